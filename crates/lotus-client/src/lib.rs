@@ -1,0 +1,1 @@
+//! Member library of Lotus Exchange.

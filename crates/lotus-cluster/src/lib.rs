@@ -1,0 +1,1 @@
+//! Peer transport, membership and replica groups.

@@ -1,0 +1,1 @@
+//! Local cluster management and the admin API client.

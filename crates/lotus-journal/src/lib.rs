@@ -1,0 +1,1 @@
+//! Shared write-ahead log, segment files and snapshots.

@@ -1,0 +1,1 @@
+//! Member wire formats of Lotus Exchange.

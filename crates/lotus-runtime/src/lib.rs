@@ -1,0 +1,1 @@
+//! Supervised lightweight processes with bounded two-lane mailboxes.

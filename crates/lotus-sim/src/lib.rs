@@ -1,0 +1,1 @@
+//! Deterministic network, disk and clock for whole clusters.

@@ -1,0 +1,24 @@
+//! Trading vocabulary shared by the Lotus Exchange crates.
+//!
+//! This crate holds plain data and no matching logic, so the engine and the independent checker
+//! can both depend on it. The journal stores several of these types through `serde`: the order of
+//! fields and variants is part of the journal format, and new variants go last.
+
+mod audit;
+mod feed;
+mod report;
+mod request;
+mod scalar;
+mod secret;
+mod symbol;
+
+pub use audit::{AppliedRequest, JournalRecord};
+pub use feed::{FeedEvent, FeedMessage};
+pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
+pub use request::{Action, Instrument, Request, Side, TimeInForce};
+pub use scalar::{
+    FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId, Sequence, SessionId,
+    Timestamp,
+};
+pub use secret::{ParseSecretError, Secret};
+pub use symbol::{ParseSymbolError, Symbol};

@@ -1,0 +1,170 @@
+//! What the venue tells a session.
+
+use crate::{OrderId, Price, Quantity, RequestId, Sequence, Side, Symbol, TimeInForce, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// A committed, replayable message to one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Position in the session's reports from the symbol's partition: gap-free, starting at 1.
+    pub number: u64,
+    /// Log timestamp of the command that caused the report.
+    pub timestamp: Timestamp,
+    /// The instrument.
+    pub symbol: Symbol,
+    /// What happened.
+    pub kind: ReportKind,
+}
+
+/// Content of a [`Report`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReportKind {
+    /// A new order entered the book. Its executions follow.
+    Accepted {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// Instrument sequence number of the event.
+        sequence: Sequence,
+        /// The order.
+        order_id: OrderId,
+        /// Side of the order.
+        side: Side,
+        /// Limit price, or `None` for a market order.
+        price: Option<Price>,
+        /// Total quantity.
+        quantity: Quantity,
+        /// Time in force of the order.
+        time_in_force: TimeInForce,
+    },
+    /// An order was replaced. Its executions at the new price follow.
+    Replaced {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// Instrument sequence number of the event.
+        sequence: Sequence,
+        /// The previous name of the order.
+        order_id: OrderId,
+        /// The name of the order from now on.
+        new_order_id: OrderId,
+        /// New limit price.
+        price: Price,
+        /// New total quantity minus the executed quantity.
+        open_quantity: Quantity,
+    },
+    /// The open quantity of an order was removed.
+    Canceled {
+        /// The cancel or replace that this answers, or `None` if the venue removed the order.
+        request_id: Option<RequestId>,
+        /// Instrument sequence number of the event.
+        sequence: Sequence,
+        /// The order that was live.
+        order_id: OrderId,
+        /// Quantity removed.
+        canceled_quantity: Quantity,
+        /// Why it was removed.
+        reason: CancelReason,
+    },
+    /// An order traded. Both sides receive the same `sequence`, the maker first.
+    Executed {
+        /// Instrument sequence number of the trade.
+        sequence: Sequence,
+        /// The order.
+        order_id: OrderId,
+        /// Side of the order.
+        side: Side,
+        /// Trade price.
+        price: Price,
+        /// Trade quantity.
+        quantity: Quantity,
+        /// Quantity of the order that is still open.
+        open_quantity: Quantity,
+        /// Whether the order was resting.
+        liquidity: Liquidity,
+    },
+    /// A request was committed and found invalid. It takes no instrument sequence number.
+    Rejected {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The `order_id` of the request.
+        order_id: OrderId,
+        /// Why it is invalid.
+        reason: RejectReason,
+    },
+}
+
+impl ReportKind {
+    /// Returns the request whose outcome this is, if any.
+    pub fn get_request_id(&self) -> Option<RequestId> {
+        match *self {
+            Self::Accepted { request_id, .. }
+            | Self::Replaced { request_id, .. }
+            | Self::Rejected { request_id, .. } => Some(request_id),
+            Self::Canceled { request_id, .. } => request_id,
+            Self::Executed { .. } => None,
+        }
+    }
+}
+
+/// Role of an order in a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liquidity {
+    /// The order was resting.
+    Maker,
+    /// The order was incoming.
+    Taker,
+}
+
+/// Why an order left the book without trading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelReason {
+    /// The member canceled it, or replaced it with a total at or below the executed quantity.
+    Requested,
+    /// A market, immediate-or-cancel or fill-or-kill order could not trade this quantity.
+    Unfilled,
+}
+
+/// Why a request is invalid. Sending it again gives the same result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RejectReason {
+    /// The price check failed.
+    #[error("the price is zero, above the limit or not a multiple of the tick size")]
+    InvalidPrice,
+    /// The quantity check failed.
+    #[error("the quantity is zero, above the limit or not a multiple of the lot size")]
+    InvalidQuantity,
+    /// The order is not live.
+    #[error("the session has no live order with this id in this instrument")]
+    UnknownOrder,
+    /// The new order id is in use.
+    #[error("the session already has a live order with this id in this instrument")]
+    DuplicateOrderId,
+    /// A replace names the wrong side.
+    #[error("the side differs from the side of the live order")]
+    SideMismatch,
+    /// The instrument is halted.
+    #[error("the instrument is halted and accepts only cancels")]
+    Halted,
+    /// The command made the instrument process fail on every replica and was skipped.
+    #[error("the request caused an internal error and had no effect")]
+    InternalError,
+    /// The symbol is not listed. Such a request is not journaled.
+    #[error("the symbol is not listed")]
+    UnknownSymbol,
+    /// The request id does not increase. Such a request is not journaled.
+    #[error("the request id is not above the session's previous request id")]
+    DuplicateRequestId,
+}
+
+/// Why a request was not sequenced. It has had no effect and never will, so it can be retried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RefuseReason {
+    /// The deadline passed, or too little of it was left to commit.
+    #[error("the request could not be sequenced before its deadline")]
+    DeadlineExpired,
+    /// A queue or the firm's share of it is full.
+    #[error("the instrument or the firm's share of it is overloaded")]
+    Overloaded,
+    /// The partition is failing over, or the session is not yet attached to it.
+    #[error("the instrument's partition is unavailable")]
+    Unavailable,
+}

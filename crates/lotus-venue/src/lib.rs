@@ -1,0 +1,1 @@
+//! Instrument, partition, session and publisher processes.
