@@ -1,0 +1,116 @@
+//! Checks one partition in a single pass over its journal.
+
+use crate::journal::JournalModel;
+use crate::recording::{Event, PartitionRecording};
+use crate::session::SessionHistory;
+use crate::subscriber::Subscribers;
+use crate::violations::{Violations, add_violation};
+use lotus_types::{AppliedRequest, JournalRecord, PartitionId, RejectReason, SessionId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Facts about the run. The default is the strictest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CheckOptions {
+    /// The journal may hold requests of unrecorded sessions, and requests and reports of recorded
+    /// sessions from before the recording.
+    pub has_unrecorded_history: bool,
+    /// Commands were poisoned on purpose, so `InternalError` is not a violation.
+    pub has_poisoned_commands: bool,
+    /// How far the log's clock may be ahead of the clock of the recorded expiries.
+    pub clock_tolerance: Duration,
+}
+
+/// The result for one partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckResult {
+    /// Number of requests in the journal.
+    pub request_count: u64,
+    /// The first violations, then a count of the rest. Empty if the history is correct.
+    pub violations: Vec<String>,
+}
+
+/// Compares a partition's journal with reference books and with what clients recorded.
+///
+/// Memory holds the recording and the resting orders. The journal is not retained.
+pub struct PartitionChecker {
+    options: CheckOptions,
+    model: JournalModel,
+    sessions: BTreeMap<SessionId, SessionHistory>,
+    subscribers: Subscribers,
+    request_count: u64,
+    violations: Violations,
+}
+
+impl PartitionChecker {
+    /// Loads the complete recording of `partition`.
+    pub fn new(
+        partition: PartitionId,
+        recording: &PartitionRecording,
+        options: CheckOptions,
+    ) -> Self {
+        let mut violations = Violations::new(partition);
+        let mut sessions = BTreeMap::new();
+        let mut subscribers = Subscribers::default();
+        let result = recording.visit_events(|event| match event {
+            Event::Session(session, event) => sessions
+                .entry(session)
+                .or_insert_with(|| SessionHistory::new(session))
+                .load_event(event, &mut violations),
+            Event::Subscriber(subscriber, event) => {
+                subscribers.load_event(subscriber, event, &mut violations);
+            }
+        });
+        if let Err(error) = result {
+            add_violation!(violations, "the recording is malformed: {error}");
+        }
+        sessions.values_mut().for_each(SessionHistory::link_requests);
+        let model = JournalModel::default();
+        Self { options, model, sessions, subscribers, request_count: 0, violations }
+    }
+
+    /// Checks the next record of the journal, which starts at the beginning of the log.
+    pub fn check_record(&mut self, record: &JournalRecord) {
+        match record {
+            JournalRecord::Listed(instrument) => self.model.list_instrument(*instrument),
+            JournalRecord::Request(applied) => self.check_request(applied),
+            JournalRecord::Report(session, report) => {
+                self.model.check_report((*session, *report), &mut self.violations);
+                if let Some(history) = self.sessions.get_mut(session) {
+                    history.check_report(report, &self.options, &mut self.violations);
+                }
+            }
+            JournalRecord::Feed(message) => {
+                self.model.check_feed_message(*message, &mut self.violations);
+                self.subscribers.check_message(message, &mut self.violations);
+            }
+        }
+    }
+
+    fn check_request(&mut self, applied: &AppliedRequest) {
+        let Self { options, model, sessions, subscribers, request_count, violations } = self;
+        *request_count += 1;
+        subscribers.check_snapshots(model, violations);
+        if let Some(history) = sessions.get_mut(&applied.session) {
+            let book = model.books.get(&applied.request.symbol);
+            history.check_request(applied, book, options, violations);
+        } else if !options.has_unrecorded_history {
+            add_violation!(violations, "journaled but never sent: {applied:?}");
+        }
+        if applied.outcome == Err(RejectReason::InternalError) && !options.has_poisoned_commands {
+            add_violation!(violations, "a command was skipped: {applied:?}");
+        }
+        model.check_request(applied, violations);
+    }
+
+    /// Checks the rules that need the whole journal, and returns the result.
+    pub fn finish(mut self) -> CheckResult {
+        self.model.check_output_complete(&mut self.violations);
+        for history in self.sessions.values() {
+            history.check_end(&mut self.violations);
+        }
+        self.subscribers.check_end(&self.model, &mut self.violations);
+        let violations = self.violations.into_messages();
+        CheckResult { request_count: self.request_count, violations }
+    }
+}

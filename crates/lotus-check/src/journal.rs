@@ -1,0 +1,124 @@
+//! Compares a partition's journal with reference books.
+//!
+//! Each request is applied to its instrument's reference book. The journal must then hold exactly
+//! the resulting reports and feed messages, numbered without gaps, before the next request.
+
+use crate::reference_book::{ReferenceBook, ReferenceEvent};
+use crate::violations::{Violations, add_violation};
+use lotus_types::{
+    AppliedRequest, FeedMessage, Instrument, RejectReason, Report, ReportKind, SessionId, Symbol,
+    Timestamp,
+};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(crate) struct JournalModel {
+    pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
+    last_timestamp: Timestamp,
+    output: ExpectedOutput,
+}
+
+/// Output of the reference books that the journal has not shown yet.
+#[derive(Default)]
+struct ExpectedOutput {
+    last_feed_number: u64,
+    last_report_numbers: FxHashMap<SessionId, u64>,
+    reports: VecDeque<(SessionId, Report)>,
+    feed_messages: VecDeque<FeedMessage>,
+}
+
+impl ExpectedOutput {
+    fn add_report(&mut self, cause: &AppliedRequest, session: SessionId, kind: ReportKind) {
+        let number = self.last_report_numbers.entry(session).or_default();
+        *number += 1;
+        let (timestamp, symbol) = (cause.timestamp, cause.request.symbol);
+        self.reports.push_back((session, Report { number: *number, timestamp, symbol, kind }));
+    }
+
+    fn add_event(&mut self, cause: &AppliedRequest, event: &ReferenceEvent) {
+        for (session, kind) in event.iterate_reports() {
+            self.add_report(cause, session, kind);
+        }
+        self.last_feed_number += 1;
+        self.feed_messages.push_back(FeedMessage {
+            number: self.last_feed_number,
+            timestamp: cause.timestamp,
+            symbol: cause.request.symbol,
+            sequence: event.sequence,
+            event: event.feed_event,
+        });
+    }
+}
+
+impl JournalModel {
+    /// Returns the number of the last feed message that the books have produced.
+    pub(crate) fn get_last_feed_number(&self) -> u64 {
+        self.output.last_feed_number
+    }
+
+    pub(crate) fn list_instrument(&mut self, instrument: Instrument) {
+        self.books
+            .entry(instrument.symbol)
+            .and_modify(|book| book.set_instrument(instrument))
+            .or_insert_with(|| ReferenceBook::new(instrument));
+    }
+
+    pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
+        self.check_output_complete(violations);
+        let AppliedRequest { timestamp, session, request, .. } = *applied;
+        let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
+        if timestamp < previous {
+            add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
+        }
+        let Some(book) = self.books.get_mut(&request.symbol) else {
+            return add_violation!(violations, "the symbol is not listed: {applied:?}");
+        };
+        // A skipped command never reaches the book, and halts the instrument.
+        let expected = if applied.outcome == Err(RejectReason::InternalError) {
+            self.output.add_event(applied, &book.halt());
+            applied.outcome
+        } else {
+            book.apply(session, request.request_id, &request.action).map(|events| {
+                events.iter().for_each(|event| self.output.add_event(applied, event));
+                events[0].sequence
+            })
+        };
+        if let Err(reason) = expected {
+            let (request_id, order_id) = (request.request_id, request.action.get_order_id());
+            let rejected = ReportKind::Rejected { request_id, order_id, reason };
+            self.output.add_report(applied, session, rejected);
+        }
+        if applied.outcome != expected {
+            add_violation!(violations, "the reference outcome is {expected:?} for {applied:?}");
+        }
+    }
+
+    pub(crate) fn check_report(
+        &mut self,
+        actual: (SessionId, Report),
+        violations: &mut Violations,
+    ) {
+        let expected = self.output.reports.pop_front();
+        if expected != Some(actual) {
+            add_violation!(violations, "journal report {actual:?}, expected {expected:?}");
+        }
+    }
+
+    pub(crate) fn check_feed_message(&mut self, actual: FeedMessage, violations: &mut Violations) {
+        let expected = self.output.feed_messages.pop_front();
+        if expected != Some(actual) {
+            add_violation!(violations, "journal feed message {actual:?}, expected {expected:?}");
+        }
+    }
+
+    /// Checks that the journal has shown all output of the previous request.
+    pub(crate) fn check_output_complete(&mut self, violations: &mut Violations) {
+        for report in self.output.reports.drain(..) {
+            add_violation!(violations, "the journal lacks report {report:?}");
+        }
+        for message in self.output.feed_messages.drain(..) {
+            add_violation!(violations, "the journal lacks feed message {message:?}");
+        }
+    }
+}

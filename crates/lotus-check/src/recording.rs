@@ -1,0 +1,219 @@
+//! What clients sent and received, encoded compactly and sharded by partition.
+//!
+//! Only the order of the events of one session, or of one subscriber, within one partition matters.
+//! Recordings of different clients can therefore be concatenated in any order.
+
+use lotus_types::{
+    FeedMessage, PartitionId, Price, Quantity, Report, Request, RequestId, Sequence, SessionId,
+    Side, Symbol, Timestamp,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A request that a session wrote to a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentRequest {
+    /// The request.
+    pub request: Request,
+    /// Any number that differs between the session's connections.
+    pub connection: u32,
+    /// When the request was sent.
+    pub sent_at: Timestamp,
+    /// The time before which an order or replace must be sequenced. It is ignored for cancels.
+    pub expiry: Option<Timestamp>,
+}
+
+/// Something that a session did or observed in one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionEvent {
+    /// The session sent a request.
+    Sent(SentRequest),
+    /// The session received a report.
+    Report(Report),
+    /// The session received `Refused`.
+    Refused(RequestId),
+    /// The session received `Invalid`.
+    Invalid(RequestId),
+    /// The session received `Pending`.
+    Pending(RequestId),
+    /// The request was still unanswered at a later connection's `ReplayComplete`.
+    Voided(RequestId),
+    /// The run ended with the session connected and with time to receive everything. It must have
+    /// every report in the journal and an outcome for every request.
+    CaughtUp,
+}
+
+/// Identifies one gap-free feed stream. A deliberate restart at another number takes a new id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SubscriberId(pub u32);
+
+/// A resting order as the feed shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VisibleOrder {
+    /// Sequence number of the event that gave the order its queue position.
+    pub reference: Sequence,
+    /// Side of the order.
+    pub side: Side,
+    /// Limit price.
+    pub price: Price,
+    /// Open quantity.
+    pub quantity: Quantity,
+}
+
+/// One instrument of a [`Snapshot`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstrumentSnapshot {
+    /// The instrument.
+    pub symbol: Symbol,
+    /// Sequence number of the last event that the snapshot includes.
+    pub last_sequence: Sequence,
+    /// Whether the instrument is halted.
+    pub is_halted: bool,
+    /// Bids, then offers, each in priority order.
+    pub orders: Vec<VisibleOrder>,
+}
+
+/// A complete answer to a snapshot request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The requested instrument, or `None` for the whole partition.
+    pub symbol: Option<Symbol>,
+    /// Number of the first feed message that the snapshot does not include.
+    pub next_number: u64,
+    /// The books.
+    pub instruments: Vec<InstrumentSnapshot>,
+}
+
+/// Something that a subscriber observed in one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubscriberEvent {
+    /// The stream must start at this number. Without this event it may start at any.
+    Started(u64),
+    /// The subscriber received a feed message.
+    Message(FeedMessage),
+    /// The subscriber received a snapshot. It does not affect the position of the stream.
+    Snapshot(Snapshot),
+    /// The run ended with the subscriber connected and with time to receive everything. Its stream
+    /// must reach the end of the journal.
+    CaughtUp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Event {
+    Session(SessionId, SessionEvent),
+    Subscriber(SubscriberId, SubscriberEvent),
+}
+
+/// The events of any number of clients in one partition, about 80 bytes per answered request.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PartitionRecording {
+    bytes: Vec<u8>,
+}
+
+impl PartitionRecording {
+    /// Wraps the concatenation of any number of [`get_bytes`](Self::get_bytes) results.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self { bytes }
+    }
+
+    /// Returns the encoded events.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Removes all events and keeps the allocation, for use after appending them to a file.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+    }
+
+    /// Appends an event of a session.
+    pub fn record_session_event(&mut self, session: SessionId, event: SessionEvent) {
+        encode_value(&Event::Session(session, event), &mut self.bytes);
+    }
+
+    /// Appends an event of a subscriber.
+    pub fn record_subscriber_event(&mut self, subscriber: SubscriberId, event: SubscriberEvent) {
+        encode_value(&Event::Subscriber(subscriber, event), &mut self.bytes);
+    }
+
+    /// Passes each event to `visit`, in order, up to the first that is malformed.
+    pub(crate) fn visit_events(&self, mut visit: impl FnMut(Event)) -> postcard::Result<()> {
+        let mut remainder = self.bytes.as_slice();
+        while !remainder.is_empty() {
+            let event;
+            (event, remainder) = postcard::take_from_bytes(remainder)?;
+            visit(event);
+        }
+        Ok(())
+    }
+}
+
+/// One [`PartitionRecording`] per partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recording {
+    partitions: Vec<PartitionRecording>,
+}
+
+impl Recording {
+    /// Creates an empty recording.
+    pub fn new(partition_count: u16) -> Self {
+        Self { partitions: vec![PartitionRecording::default(); usize::from(partition_count)] }
+    }
+
+    /// Returns the shard of `partition`.
+    pub fn get_partition(&self, partition: PartitionId) -> &PartitionRecording {
+        &self.partitions[usize::from(partition.0)]
+    }
+
+    /// Returns the shard of `partition`, for recording.
+    pub fn get_partition_mut(&mut self, partition: PartitionId) -> &mut PartitionRecording {
+        &mut self.partitions[usize::from(partition.0)]
+    }
+
+    /// Records [`SessionEvent::CaughtUp`] in every partition.
+    pub fn record_session_caught_up(&mut self, session: SessionId) {
+        for partition in &mut self.partitions {
+            partition.record_session_event(session, SessionEvent::CaughtUp);
+        }
+    }
+}
+
+fn encode_value(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to a vector cannot fail");
+}
+
+/// A first-in, first-out queue that stores its items encoded, at about a third of their size.
+pub(crate) struct CompactQueue<T> {
+    front: Option<T>,
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl<T> Default for CompactQueue<T> {
+    fn default() -> Self {
+        Self { front: None, bytes: Vec::new(), offset: 0 }
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> CompactQueue<T> {
+    pub(crate) fn push_back(&mut self, item: T) {
+        match self.front {
+            None => self.front = Some(item),
+            Some(_) => encode_value(&item, &mut self.bytes),
+        }
+    }
+
+    pub(crate) fn get_front(&self) -> Option<&T> {
+        self.front.as_ref()
+    }
+
+    pub(crate) fn pop_front(&mut self) -> Option<T> {
+        let next = (self.offset < self.bytes.len()).then(|| {
+            let (item, remainder) = postcard::take_from_bytes(&self.bytes[self.offset..])
+                .expect("the queue decodes what it encoded");
+            self.offset = self.bytes.len() - remainder.len();
+            item
+        });
+        std::mem::replace(&mut self.front, next)
+    }
+}

@@ -1,0 +1,288 @@
+//! Compares what one session recorded in one partition with the journal.
+//!
+//! The session's whole recording is loaded first, so every request's outcome as the member saw it
+//! is known when the journal shows the request.
+
+use crate::checker::CheckOptions;
+use crate::recording::{CompactQueue, SentRequest, SessionEvent};
+use crate::reference_book::ReferenceBook;
+use crate::violations::{Violations, add_violation};
+use lotus_types::{
+    Action, AppliedRequest, OrderId, RejectReason, Report, RequestId, SessionId, Symbol,
+};
+use rustc_hash::FxHashMap;
+
+/// A request's outcome as the member saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Reported,
+    Refused,
+    Invalid,
+    Voided,
+}
+
+/// A request's state in the part of the journal that has been checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum JournalState {
+    Absent,
+    /// Absent, although a later cancel of the order that it creates has been applied.
+    Overtaken,
+    Succeeded,
+    Rejected,
+}
+
+struct TrackedRequest {
+    sent: SentRequest,
+    outcome: Option<Outcome>,
+    state: JournalState,
+    /// For a cancel or replace, the index of the latest earlier request that creates its target.
+    creator_index: Option<u32>,
+}
+
+pub(crate) struct SessionHistory {
+    session: SessionId,
+    /// Sorted by request id.
+    requests: Vec<TrackedRequest>,
+    /// Received reports that the journal has not shown yet.
+    reports: CompactQueue<Report>,
+    received_numbers: Option<(u64, u64)>,
+    is_caught_up: bool,
+    /// The last order or replace applied in each instrument.
+    last_order_requests: FxHashMap<Symbol, RequestId>,
+}
+
+impl SessionHistory {
+    pub(crate) fn new(session: SessionId) -> Self {
+        Self {
+            session,
+            requests: Vec::new(),
+            reports: CompactQueue::default(),
+            received_numbers: None,
+            is_caught_up: false,
+            last_order_requests: FxHashMap::default(),
+        }
+    }
+
+    /// Loads one event and checks the rules that need no journal.
+    pub(crate) fn load_event(&mut self, event: SessionEvent, violations: &mut Violations) {
+        let (request_id, outcome) = match event {
+            SessionEvent::Sent(sent) => return self.load_request(sent, violations),
+            SessionEvent::CaughtUp => return self.is_caught_up = true,
+            SessionEvent::Report(report) => {
+                self.load_report(report, violations);
+                let Some(request_id) = report.kind.get_request_id() else { return };
+                (request_id, Some(Outcome::Reported))
+            }
+            SessionEvent::Refused(request_id) => (request_id, Some(Outcome::Refused)),
+            SessionEvent::Invalid(request_id) => (request_id, Some(Outcome::Invalid)),
+            SessionEvent::Voided(request_id) => (request_id, Some(Outcome::Voided)),
+            SessionEvent::Pending(request_id) => (request_id, None),
+        };
+        let session = self.session;
+        match self.find_request(request_id).map(|index| &mut self.requests[index]) {
+            Some(TrackedRequest { outcome: Some(first), .. }) => add_violation!(
+                violations,
+                "session {session} received {event:?} after the request's outcome {first:?}"
+            ),
+            Some(request) => request.outcome = outcome,
+            // The journal decides whether a report for an unrecorded request is legitimate.
+            None if outcome == Some(Outcome::Reported) => {}
+            None => add_violation!(
+                violations,
+                "session {session} received {event:?} for a request that it had not sent"
+            ),
+        }
+    }
+
+    fn load_request(&mut self, sent: SentRequest, violations: &mut Violations) {
+        let previous = self.requests.last().map(|request| request.sent.request.request_id);
+        if previous >= Some(sent.request.request_id) {
+            let session = self.session;
+            return add_violation!(violations, "session {session} reused a request id: {sent:?}");
+        }
+        let state = JournalState::Absent;
+        self.requests.push(TrackedRequest { sent, outcome: None, state, creator_index: None });
+    }
+
+    fn load_report(&mut self, report: Report, violations: &mut Violations) {
+        let (first, last) =
+            self.received_numbers.unwrap_or((report.number, report.number.wrapping_sub(1)));
+        if report.number != last.wrapping_add(1) {
+            let session = self.session;
+            add_violation!(violations, "session {session} received {report:?} after number {last}");
+            if report.number <= last {
+                return;
+            }
+        }
+        self.received_numbers = Some((first, report.number));
+        self.reports.push_back(report);
+    }
+
+    /// Links each cancel and replace to the request that creates its target. Call it once, after
+    /// the last [`load_event`](Self::load_event).
+    pub(crate) fn link_requests(&mut self) {
+        let mut creators = FxHashMap::default();
+        for (index, tracked) in self.requests.iter_mut().enumerate() {
+            let request = tracked.sent.request;
+            if !matches!(request.action, Action::New { .. }) {
+                let target = (request.symbol, request.action.get_order_id());
+                tracked.creator_index = creators.get(&target).copied();
+            }
+            if let Some(order_id) = request.action.get_created_order_id() {
+                let index = u32::try_from(index).expect("a session has under 2^32 requests");
+                creators.insert((request.symbol, order_id), index);
+            }
+        }
+    }
+
+    fn find_request(&self, request_id: RequestId) -> Option<usize> {
+        self.requests.binary_search_by_key(&request_id, |other| other.sent.request.request_id).ok()
+    }
+
+    /// Checks a journaled request of this session. `book` does not include it yet.
+    pub(crate) fn check_request(
+        &mut self,
+        applied: &AppliedRequest,
+        book: Option<&ReferenceBook>,
+        options: &CheckOptions,
+        violations: &mut Violations,
+    ) {
+        let request = applied.request;
+        let Some(index) = self.find_request(request.request_id) else {
+            let first = self.requests.first().map(|first| first.sent.request.request_id);
+            let is_earlier = first.is_none_or(|first| request.request_id < first);
+            if !(options.has_unrecorded_history && is_earlier) {
+                add_violation!(violations, "journaled but never sent: {applied:?}");
+            }
+            return;
+        };
+        let TrackedRequest { sent, outcome, state, .. } = self.requests[index];
+        match state {
+            JournalState::Absent => {}
+            JournalState::Overtaken => {
+                add_violation!(violations, "overtaken by the cancel of its order: {applied:?}");
+            }
+            JournalState::Succeeded | JournalState::Rejected => {
+                return add_violation!(violations, "journaled twice: {applied:?}");
+            }
+        }
+        self.requests[index].state =
+            if applied.outcome.is_ok() { JournalState::Succeeded } else { JournalState::Rejected };
+        if let Some(outcome @ (Outcome::Refused | Outcome::Invalid | Outcome::Voided)) = outcome {
+            add_violation!(violations, "journaled although {outcome:?}: {applied:?}");
+        }
+        // Only cancels overtake, so nothing is applied after a later order or replace.
+        if let Some(&later) = self.last_order_requests.get(&request.symbol)
+            && later > request.request_id
+        {
+            add_violation!(violations, "applied after the later request {later}: {applied:?}");
+        }
+
+        let mut expected = sent.request;
+        if let Action::Cancel { order_id, .. } = &mut expected.action {
+            *order_id = self.check_cancel(index, applied, book, violations);
+        } else {
+            self.last_order_requests.insert(request.symbol, request.request_id);
+            let tolerance = options.clock_tolerance.as_nanos();
+            let is_late =
+                |expiry: u64| u128::from(applied.timestamp.0) >= expiry as u128 + tolerance;
+            if sent.expiry.is_some_and(|expiry| is_late(expiry.0)) {
+                add_violation!(violations, "sequenced after its expiry: {applied:?}, {sent:?}");
+            }
+        }
+        if request != expected {
+            add_violation!(violations, "altered in the journal: {applied:?}, {sent:?}");
+        }
+    }
+
+    /// Checks that the cancel at `index` does not miss, and returns the order id that the journal
+    /// should show for it.
+    ///
+    /// The walk follows the replace chain backwards from the id that the member named, through
+    /// requests that have not succeeded, to the first id that is live.
+    fn check_cancel(
+        &mut self,
+        index: usize,
+        applied: &AppliedRequest,
+        book: Option<&ReferenceBook>,
+        violations: &mut Violations,
+    ) -> OrderId {
+        let cancel = self.requests[index].sent;
+        let named_order_id = cancel.request.action.get_order_id();
+        let journaled_order_id = applied.request.action.get_order_id();
+        let mut expected_order_id = named_order_id;
+        let mut has_found_live_order = false;
+        let mut is_same_connection = true;
+        let mut current = &self.requests[index];
+        loop {
+            let order_id = current.sent.request.action.get_order_id();
+            if !has_found_live_order {
+                if order_id == journaled_order_id {
+                    expected_order_id = order_id;
+                }
+                has_found_live_order =
+                    book.is_some_and(|book| book.get_order(self.session, order_id).is_some());
+                if has_found_live_order
+                    && is_same_connection
+                    && applied.outcome == Err(RejectReason::UnknownOrder)
+                {
+                    add_violation!(violations, "cancel missed live order {order_id}: {applied:?}");
+                }
+            }
+            let Some(creator_index) = current.creator_index else { break };
+            let creator = &mut self.requests[creator_index as usize];
+            match creator.state {
+                JournalState::Succeeded => break,
+                JournalState::Absent => creator.state = JournalState::Overtaken,
+                JournalState::Overtaken | JournalState::Rejected => {}
+            }
+            is_same_connection &= creator.sent.connection == cancel.connection;
+            current = creator;
+        }
+        expected_order_id
+    }
+
+    /// Checks a journaled report for this session.
+    pub(crate) fn check_report(
+        &mut self,
+        expected: &Report,
+        options: &CheckOptions,
+        violations: &mut Violations,
+    ) {
+        let session = self.session;
+        if self.reports.get_front().is_some_and(|front| front.number <= expected.number) {
+            let actual = self.reports.pop_front();
+            if actual != Some(*expected) {
+                add_violation!(
+                    violations,
+                    "session {session} received {actual:?}, but the journal has {expected:?}"
+                );
+            }
+            return;
+        }
+        let is_missing = match self.received_numbers {
+            Some((first, _)) if expected.number < first => !options.has_unrecorded_history,
+            None if options.has_unrecorded_history => false,
+            _ => self.is_caught_up,
+        };
+        if is_missing {
+            add_violation!(violations, "session {session} never received {expected:?}");
+        }
+    }
+
+    /// Checks what remains after the end of the journal.
+    pub(crate) fn check_end(&self, violations: &mut Violations) {
+        let session = self.session;
+        for TrackedRequest { sent, outcome, state, .. } in &self.requests {
+            let is_journaled = matches!(state, JournalState::Succeeded | JournalState::Rejected);
+            if *outcome == Some(Outcome::Reported) && !is_journaled {
+                add_violation!(violations, "session {session}: acknowledged but lost: {sent:?}");
+            } else if outcome.is_none() && self.is_caught_up {
+                add_violation!(violations, "session {session}: never answered: {sent:?}");
+            }
+        }
+        if let Some(report) = self.reports.get_front() {
+            add_violation!(violations, "session {session}: not in the journal: {report:?}");
+        }
+    }
+}
