@@ -1,0 +1,7 @@
+//! Shows that the checker passes correct histories and that each rule fails on a planted fault.
+
+mod history;
+mod journal;
+mod reference_book;
+mod session;
+mod subscriber;
