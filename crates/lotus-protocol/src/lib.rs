@@ -1,1 +1,46 @@
-//! Member wire formats of Lotus Exchange.
+//! The native order and market-data protocol of Lotus Exchange.
+//!
+//! Messages are little-endian Simple Binary Encoding (SBE) 1.0, each preceded by a two-byte frame
+//! length. `schema/lotus.xml` in this crate is the schema, and `docs/protocol.md` specifies the
+//! behaviour. The crate does no I/O, and only messages with a repeating group or text allocate.
+//!
+//! ```
+//! use lotus_protocol::ClientMessage;
+//!
+//! let message = ClientMessage::Heartbeat { client_time: 7 };
+//! let mut bytes = Vec::new();
+//! message.encode(&mut bytes);
+//! assert_eq!(ClientMessage::decode(&bytes[..5]), Ok(None));
+//! assert_eq!(ClientMessage::decode(&bytes), Ok(Some((message, bytes.len()))));
+//! ```
+
+mod error;
+mod field;
+mod frame;
+mod layout;
+mod message;
+mod tail;
+
+pub use error::ProtocolError;
+pub use message::{
+    ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
+};
+
+/// The `protocol_version` that this crate sends at login, and the `version` of its schema.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// The `schemaId` of every message header.
+pub const SCHEMA_ID: u16 = 0x4c58;
+
+/// Length of the largest frame in bytes, header included. A longer frame is refused from its first
+/// two bytes, so an input buffer of this size always makes progress.
+pub const MAX_MESSAGE_LENGTH: usize = 16_384;
+
+/// Most partitions that a venue can have, and most entries in any repeating group.
+pub const MAX_PARTITION_COUNT: u16 = 1024;
+
+/// Longest `text` of a logout in bytes. Encoding truncates a longer one.
+pub const MAX_TEXT_LENGTH: usize = 512;
+
+/// A connection is closed after this many heartbeat intervals without a message from the client.
+pub const IDLE_INTERVAL_COUNT: u32 = 3;

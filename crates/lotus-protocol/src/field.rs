@@ -1,0 +1,164 @@
+//! Fixed-length fields: the SBE encoding of each Rust type.
+
+use crate::{LogoutReason, SubscribeRejectReason};
+use lotus_types::{
+    CancelReason, FirmId, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason,
+    RejectReason, RequestId, Secret, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+};
+use std::net::Ipv6Addr;
+
+/// A type with a fixed-length encoding. Both methods receive exactly `LENGTH` bytes.
+pub(crate) trait Field: Sized {
+    /// Encoded length in bytes.
+    const LENGTH: usize;
+    /// Name of the type in the schema.
+    #[cfg(test)]
+    const SCHEMA_TYPE: &str;
+
+    fn write(&self, bytes: &mut [u8]);
+
+    /// Fails with the value of an undefined enumeration member.
+    fn read(bytes: &[u8]) -> Result<Self, u8>;
+}
+
+/// Defines fields by their conversions to and from a byte array.
+macro_rules! define_fields {
+    ($($type:ty as $name:literal [$length:literal]: $encode:expr, $decode:expr;)*) => {$(
+        impl Field for $type {
+            const LENGTH: usize = $length;
+            #[cfg(test)]
+            const SCHEMA_TYPE: &str = $name;
+
+            #[inline]
+            fn write(&self, bytes: &mut [u8]) {
+                let encode: fn(Self) -> [u8; $length] = $encode;
+                bytes.copy_from_slice(&encode(*self));
+            }
+
+            #[inline]
+            fn read(bytes: &[u8]) -> Result<Self, u8> {
+                let decode: fn([u8; $length]) -> Self = $decode;
+                Ok(decode(bytes.try_into().expect("the caller passes LENGTH bytes")))
+            }
+        }
+    )*};
+}
+
+/// Defines the fields of integer newtypes.
+macro_rules! define_newtypes {
+    ($($type:ident($integer:ty) as $name:literal [$length:literal];)*) => {
+        define_fields! {$(
+            $type as $name [$length]:
+                |value| value.0.to_le_bytes(), |bytes| $type(<$integer>::from_le_bytes(bytes));
+        )*}
+    };
+}
+
+/// The SBE null value of `uint64`.
+const NULL_PRICE: u64 = u64::MAX;
+
+define_fields! {
+    u16 as "uint16" [2]: u16::to_le_bytes, u16::from_le_bytes;
+    u32 as "uint32" [4]: u32::to_le_bytes, u32::from_le_bytes;
+    u64 as "uint64" [8]: u64::to_le_bytes, u64::from_le_bytes;
+    Symbol as "Symbol" [8]: |symbol| symbol.0, Symbol;
+    Secret as "Secret" [32]: |secret| secret.0, Secret;
+    Ipv6Addr as "IpAddress" [16]: |address| address.octets(), Ipv6Addr::from;
+    // A limit price equal to the null value must stay an invalid limit price. Encoded as it is, it
+    // would become a market order.
+    Option<Price> as "OptionalPrice" [8]:
+        |price| price.map_or(NULL_PRICE, |price| price.0.min(NULL_PRICE - 1)).to_le_bytes(),
+        |bytes| Some(Price(u64::from_le_bytes(bytes))).filter(|price| price.0 != NULL_PRICE);
+    Option<RequestId> as "OptionalRequestId" [8]:
+        |request_id| request_id.unwrap_or_default().0.to_le_bytes(),
+        |bytes| Some(RequestId(u64::from_le_bytes(bytes))).filter(|request_id| request_id.0 != 0);
+    Option<Symbol> as "OptionalSymbol" [8]:
+        |symbol| symbol.map_or([0; 8], |symbol| symbol.0),
+        |bytes| (bytes != [0; 8]).then_some(Symbol(bytes));
+}
+
+define_newtypes! {
+    PartitionId(u16) as "uint16" [2];
+    SessionId(u32) as "uint32" [4];
+    FirmId(u32) as "uint32" [4];
+    OrderId(u64) as "uint64" [8];
+    RequestId(u64) as "uint64" [8];
+    Sequence(u64) as "uint64" [8];
+    Quantity(u64) as "uint64" [8];
+    Price(u64) as "Price" [8];
+    Timestamp(u64) as "Timestamp" [8];
+}
+
+/// Defines one-byte enumerations.
+macro_rules! define_enumerations {
+    ($($type:ty as $name:literal { $($value:literal => [$($member:tt)+],)* })*) => {
+        $(impl Field for $type {
+            const LENGTH: usize = 1;
+            #[cfg(test)]
+            const SCHEMA_TYPE: &str = $name;
+
+            #[inline]
+            fn write(&self, bytes: &mut [u8]) {
+                bytes[0] = match self { $($($member)+ => $value,)* };
+            }
+
+            #[inline]
+            fn read(bytes: &[u8]) -> Result<Self, u8> {
+                match bytes[0] {
+                    $($value => Ok($($member)+),)*
+                    undefined => Err(undefined),
+                }
+            }
+        })*
+
+        /// Each enumeration's schema name, with the Rust path and value of its members.
+        #[cfg(test)]
+        pub(crate) const ENUMERATIONS: &[(&str, &[(&str, u8)])] =
+            &[$(($name, &[$((stringify!($($member)+), $value)),*])),*];
+    };
+}
+
+// Apart from `Boolean`, 0 is undefined, so a field that a client forgot to set is an error.
+define_enumerations! {
+    bool as "Boolean" { 0 => [false], 1 => [true], }
+    Side as "Side" { 1 => [Self::Buy], 2 => [Self::Sell], }
+    TimeInForce as "TimeInForce" {
+        1 => [Self::Day],
+        2 => [Self::ImmediateOrCancel],
+        3 => [Self::FillOrKill],
+    }
+    Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], }
+    CancelReason as "CancelReason" { 1 => [Self::Requested], 2 => [Self::Unfilled], }
+    RejectReason as "RejectReason" {
+        1 => [Self::InvalidPrice],
+        2 => [Self::InvalidQuantity],
+        3 => [Self::UnknownOrder],
+        4 => [Self::DuplicateOrderId],
+        5 => [Self::SideMismatch],
+        6 => [Self::Halted],
+        7 => [Self::InternalError],
+        8 => [Self::UnknownSymbol],
+        9 => [Self::DuplicateRequestId],
+    }
+    RefuseReason as "RefuseReason" {
+        1 => [Self::DeadlineExpired],
+        2 => [Self::Overloaded],
+        3 => [Self::Unavailable],
+    }
+    LogoutReason as "LogoutReason" {
+        1 => [Self::Requested],
+        2 => [Self::BadCredentials],
+        3 => [Self::UnsupportedVersion],
+        4 => [Self::ProtocolError],
+        5 => [Self::Superseded],
+        6 => [Self::InvalidEpoch],
+        7 => [Self::InvalidReportNumber],
+        8 => [Self::IdleTimeout],
+        9 => [Self::SlowConsumer],
+        10 => [Self::Move],
+    }
+    SubscribeRejectReason as "SubscribeRejectReason" {
+        1 => [Self::NotHosted],
+        2 => [Self::Unavailable],
+    }
+}

@@ -1,0 +1,286 @@
+//! The layout of every message, written once for both encoding and decoding.
+//!
+//! Each row gives the template id, the schema name, the root block's fields in wire order, an
+//! optional group or text, and the Rust value, which serves as both pattern and constructor.
+//! Fields are only ever appended, and `schema/lotus.xml` changes with them.
+
+use crate::{
+    ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
+    SubscribeRejectReason,
+    field::Field,
+    frame::{Frame, HEADER_LENGTH, Reader, Writer},
+    tail::Tail,
+};
+use lotus_types::{
+    Action, CancelReason, FeedEvent, FeedMessage, FirmId, Instrument, Liquidity, OrderId,
+    PartitionId, Price, Quantity, RefuseReason, RejectReason, Report, ReportKind, Request,
+    RequestId, Secret, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+};
+use std::net::SocketAddr;
+
+/// One field, for comparison with the schema.
+#[cfg(test)]
+pub(crate) struct FieldLayout {
+    pub name: &'static str,
+    pub schema_type: &'static str,
+    pub length: usize,
+}
+
+#[cfg(test)]
+impl FieldLayout {
+    pub const fn new<F: Field>(name: &'static str) -> Self {
+        Self { name, schema_type: F::SCHEMA_TYPE, length: F::LENGTH }
+    }
+}
+
+/// One message, for comparison with the schema.
+#[cfg(test)]
+pub(crate) struct MessageLayout {
+    pub template_id: u16,
+    pub name: &'static str,
+    pub fields: &'static [FieldLayout],
+    /// The name and entry fields of each group or text.
+    pub tails: &'static [(&'static str, &'static [FieldLayout])],
+}
+
+macro_rules! define_codec {
+    ($message:ident: $(
+        $template_id:literal $name:ident { $($field:ident: $type:ty),* $(,)? }
+        $(+ { $tail:ident: $tail_type:ty })? = [$($value:tt)+]
+    )*) => {
+        impl $message {
+            /// Appends the message to `output` as one frame.
+            ///
+            /// # Panics
+            ///
+            /// If a repeating group has more than
+            /// [`MAX_PARTITION_COUNT`](crate::MAX_PARTITION_COUNT) entries or overflows the frame.
+            #[inline]
+            pub fn encode(&self, output: &mut Vec<u8>) {
+                match self {$(
+                    $($value)+ => {
+                        const BLOCK_LENGTH: usize = 0 $(+ <$type>::LENGTH)*;
+                        let tail_length = 0 $(+ $tail.get_length())?;
+                        let start = output.len();
+                        output.extend_from_slice(&[0; HEADER_LENGTH + BLOCK_LENGTH]);
+                        $(output.resize(output.len() + $tail.get_length(), 0);)?
+                        let mut writer = Writer(&mut output[start..]);
+                        writer.write_header($template_id, BLOCK_LENGTH, tail_length);
+                        $(writer.write::<$type>($field);)*
+                        $(Tail::write($tail, &mut writer);)?
+                    }
+                )*}
+            }
+
+            /// Decodes the first frame of `bytes`. Returns the message and the frame's length, or
+            /// `None` if the frame is incomplete.
+            #[inline]
+            pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
+                let Some(frame) = Frame::parse(bytes)? else { return Ok(None) };
+                let message = match frame.template_id {
+                    $($template_id => {
+                        let mut body = Reader { message: stringify!($name), bytes: frame.body };
+                        let known_length = 0 $(+ <$type>::LENGTH)*;
+                        let _block =
+                            &mut body.take_block("block_length", frame.block_length, known_length)?;
+                        $(let $field = _block.read::<$type>(stringify!($field))?;)*
+                        $(let $tail = <$tail_type>::read(&mut body, stringify!($tail))?;)?
+                        $($value)+
+                    })*
+                    undefined => return Err(ProtocolError::TemplateId(undefined)),
+                };
+                Ok(Some((message, HEADER_LENGTH + frame.body.len())))
+            }
+
+            /// Returns the name of the message in the schema, for error texts.
+            #[allow(unused_variables, reason = "the patterns bind every field")]
+            pub fn get_name(&self) -> &'static str {
+                match self { $($($value)+ => stringify!($name),)* }
+            }
+
+            #[cfg(test)]
+            pub(crate) const LAYOUTS: &[MessageLayout] = &[$(MessageLayout {
+                template_id: $template_id,
+                name: stringify!($name),
+                fields: &[$(FieldLayout::new::<$type>(stringify!($field))),*],
+                tails: &[$((stringify!($tail), <$tail_type>::ENTRY_FIELDS))?],
+            }),*];
+        }
+    };
+}
+
+define_codec! { ClientMessage:
+    1 Login { protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64 }
+    + { partitions: Vec<PartitionPosition> }
+    = [Self::Login { protocol_version, session, secret, login_epoch, partitions }]
+
+    2 NewOrder {
+        request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId,
+        price: Option<Price>, quantity: Quantity, side: Side, time_in_force: TimeInForce,
+    } = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::New { order_id, side, price, quantity, time_in_force },
+    } }]
+
+    3 Cancel { request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId, side: Side }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Cancel { order_id, side },
+    } }]
+
+    4 Replace {
+        request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId,
+        new_order_id: OrderId, price: Price, quantity: Quantity, side: Side,
+    } = [Self::Request { expiry, request: Request {
+        request_id, symbol,
+        action: Action::Replace { order_id, new_order_id, side, price, quantity },
+    } }]
+
+    5 HeartbeatRequest { client_time: u64 } = [Self::Heartbeat { client_time }]
+
+    6 LogoutRequest {} = [Self::Logout]
+
+    21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
+    = [Self::FeedLogin { protocol_version, session, secret }]
+
+    22 Subscribe { from_number: u64, count: u64, partition: PartitionId }
+    = [Self::Subscribe { partition, from_number, count }]
+
+    23 SnapshotRequest { symbol: Option<Symbol>, partition: PartitionId }
+    = [Self::SnapshotRequest { partition, symbol }]
+}
+
+define_codec! { ServerMessage:
+    101 LoginAccepted {
+        gateway_time: u64, order_deadline_ns: u64, heartbeat_interval_ms: u32, firm: FirmId,
+        partition_count: u16,
+    } = [Self::LoginAccepted {
+        firm, partition_count, gateway_time, order_deadline_ns, heartbeat_interval_ms,
+    }]
+
+    102 ReplayComplete {
+        last_report_number: u64, highest_request_id: RequestId, partition: PartitionId,
+    } = [Self::ReplayComplete { partition, last_report_number, highest_request_id }]
+
+    103 Refused { request_id: RequestId, retry_after_us: u32, reason: RefuseReason }
+    = [Self::Refused { request_id, reason, retry_after_us }]
+
+    104 Pending { request_id: RequestId } = [Self::Pending { request_id }]
+
+    105 Invalid { request_id: RequestId, reason: RejectReason }
+    = [Self::Invalid { request_id, reason }]
+
+    106 Heartbeat { client_time: u64, gateway_time: u64 }
+    = [Self::Heartbeat { client_time, gateway_time }]
+
+    107 Logout { value: u64, reason: LogoutReason } + { text: String }
+    = [Self::Logout { reason, value, text }]
+
+    111 Accepted {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        request_id: RequestId, order_id: OrderId, price: Option<Price>, quantity: Quantity,
+        side: Side, time_in_force: TimeInForce,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Accepted {
+        request_id, sequence, order_id, side, price, quantity, time_in_force,
+    } })]
+
+    112 Replaced {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        request_id: RequestId, order_id: OrderId, new_order_id: OrderId, price: Price,
+        open_quantity: Quantity,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Replaced {
+        request_id, sequence, order_id, new_order_id, price, open_quantity,
+    } })]
+
+    113 Canceled {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        request_id: Option<RequestId>, order_id: OrderId, canceled_quantity: Quantity,
+        reason: CancelReason,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Canceled {
+        request_id, sequence, order_id, canceled_quantity, reason,
+    } })]
+
+    114 Executed {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, order_id: OrderId,
+        price: Price, quantity: Quantity, open_quantity: Quantity, side: Side,
+        liquidity: Liquidity,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Executed {
+        sequence, order_id, side, price, quantity, open_quantity, liquidity,
+    } })]
+
+    115 Rejected {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        order_id: OrderId, reason: RejectReason,
+    } = [Self::Report(Report {
+        number, timestamp, symbol, kind: ReportKind::Rejected { request_id, order_id, reason },
+    })]
+
+    121 FeedLoginAccepted { heartbeat_interval_ms: u32, partition_count: u16 }
+    = [Self::FeedLoginAccepted { partition_count, heartbeat_interval_ms }]
+
+    122 ChannelInfo { partition: PartitionId } + { addresses: Vec<SocketAddr> }
+    = [Self::ChannelInfo { partition, addresses }]
+
+    123 Subscribed { next_number: u64, partition: PartitionId }
+    = [Self::Subscribed { partition, next_number }]
+
+    124 SubscribeRejected { partition: PartitionId, reason: SubscribeRejectReason }
+    = [Self::SubscribeRejected { partition, reason }]
+
+    125 ChannelHeartbeat { next_number: u64, partition: PartitionId, is_current: bool }
+    = [Self::ChannelHeartbeat { partition, next_number, is_current }]
+
+    126 SnapshotInstrument {
+        symbol: Symbol, tick_size: Price, lot_size: Quantity, last_sequence: Sequence,
+        is_halted: bool,
+    } = [Self::SnapshotInstrument {
+        instrument: Instrument { symbol, tick_size, lot_size }, last_sequence, is_halted,
+    }]
+
+    127 SnapshotOrder {
+        symbol: Symbol, reference: Sequence, price: Price, quantity: Quantity, side: Side,
+    } = [Self::SnapshotOrder { symbol, reference, side, price, quantity }]
+
+    128 SnapshotComplete { next_number: u64, partition: PartitionId }
+    = [Self::SnapshotComplete { partition, next_number }]
+
+    131 FeedAdded {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, price: Price,
+        quantity: Quantity, side: Side,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::Added { side, price, quantity },
+    })]
+
+    132 FeedExecuted {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        reference: Sequence, price: Price, quantity: Quantity,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence,
+        event: FeedEvent::Executed { reference, price, quantity },
+    })]
+
+    133 FeedReduced {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        reference: Sequence, open_quantity: Quantity,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::Reduced { reference, open_quantity },
+    })]
+
+    134 FeedReplaced {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        reference: Sequence, price: Price, quantity: Quantity,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence,
+        event: FeedEvent::Replaced { reference, price, quantity },
+    })]
+
+    135 FeedDeleted {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, reference: Sequence,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::Deleted { reference },
+    })]
+
+    136 FeedUnchanged { number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence }
+    = [Self::Feed(FeedMessage { number, timestamp, symbol, sequence, event: FeedEvent::Unchanged })]
+
+    137 FeedHalted { number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence }
+    = [Self::Feed(FeedMessage { number, timestamp, symbol, sequence, event: FeedEvent::Halted })]
+}

@@ -1,0 +1,257 @@
+//! The messages of the order port and the feed port.
+
+use lotus_types::{
+    FeedMessage, FirmId, Instrument, PartitionId, Price, Quantity, RefuseReason, RejectReason,
+    Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol,
+};
+use std::net::SocketAddr;
+
+/// A message from a member. Each port treats the other port's messages as a protocol error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientMessage {
+    /// The first message on the order port.
+    Login {
+        /// [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) of the client.
+        protocol_version: u16,
+        /// The login.
+        session: SessionId,
+        /// Its secret.
+        secret: Secret,
+        /// Above the epoch of every earlier login of the session: Unix microseconds, raised if
+        /// necessary.
+        login_epoch: u64,
+        /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
+        partitions: Vec<PartitionPosition>,
+    },
+    /// A new order, cancel or replace.
+    Request {
+        /// The request.
+        request: Request,
+        /// Latest `gateway_time` at which it may be sequenced, or 0 for none. Ignored for cancels.
+        expiry: u64,
+    },
+    /// Keeps the connection alive and asks for the gateway's clock. Valid on both ports.
+    Heartbeat {
+        /// Any value; the reply echoes it.
+        client_time: u64,
+    },
+    /// Asks for a logout with [`LogoutReason::Requested`]. Valid on both ports.
+    Logout,
+    /// The first message on the feed port.
+    FeedLogin {
+        /// [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) of the client.
+        protocol_version: u16,
+        /// The login.
+        session: SessionId,
+        /// Its secret.
+        secret: Secret,
+    },
+    /// Starts a channel, replacing this connection's earlier subscription to it.
+    Subscribe {
+        /// The channel.
+        partition: PartitionId,
+        /// Number of the first message, or 0 for the next one published.
+        from_number: u64,
+        /// Number of messages, or 0 for no end.
+        count: u64,
+    },
+    /// Asks for the resting orders of a channel.
+    SnapshotRequest {
+        /// The channel.
+        partition: PartitionId,
+        /// One instrument, or `None` for all of the channel's.
+        symbol: Option<Symbol>,
+    },
+}
+
+/// What a session has received from one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartitionPosition {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Number of the last report received, or 0.
+    pub last_report_number: u64,
+    /// Whether the session has unanswered requests there, so the gateway should attach at once.
+    pub is_urgent: bool,
+}
+
+/// A message from the venue.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ServerMessage {
+    /// The login succeeded. Requests may follow at once.
+    LoginAccepted {
+        /// The session's firm.
+        firm: FirmId,
+        /// Argument of [`Symbol::get_partition`].
+        partition_count: u16,
+        /// The gateway's monotonic clock in nanoseconds, with an arbitrary origin.
+        gateway_time: u64,
+        /// Time from its arrival within which an order is sequenced or never.
+        order_deadline_ns: u64,
+        /// The client sends a message at least this often.
+        heartbeat_interval_ms: u32,
+    },
+    /// A committed report, live or replayed, in `number` order within its partition.
+    Report(Report),
+    /// Requests sent to `partition` on earlier connections that are still unanswered had no effect.
+    /// Sent once per partition and login.
+    ReplayComplete {
+        /// The partition.
+        partition: PartitionId,
+        /// Number of the last report before this connection attached.
+        last_report_number: u64,
+        /// Highest request id of the session in the partition's journal, or 0.
+        highest_request_id: RequestId,
+    },
+    /// The request has had no effect and never will. Not numbered and never replayed.
+    Refused {
+        /// The request.
+        request_id: RequestId,
+        /// Why it was not sequenced.
+        reason: RefuseReason,
+        /// Suggested delay before a retry.
+        retry_after_us: u32,
+    },
+    /// The request has no outcome yet; exactly one follows.
+    Pending {
+        /// The request.
+        request_id: RequestId,
+    },
+    /// A rejection that is not journaled, not numbered and never replayed.
+    Invalid {
+        /// The request.
+        request_id: RequestId,
+        /// Why it is invalid.
+        reason: RejectReason,
+    },
+    /// Reply to a client's heartbeat, on both ports.
+    Heartbeat {
+        /// Echo of the client's value.
+        client_time: u64,
+        /// The clock of [`LoginAccepted`](Self::LoginAccepted).
+        gateway_time: u64,
+    },
+    /// The last message of a connection, on both ports.
+    Logout {
+        /// Why the connection ends.
+        reason: LogoutReason,
+        /// Depends on `reason`; otherwise 0.
+        value: u64,
+        /// Explanation for people.
+        text: String,
+    },
+    /// The feed login succeeded. One [`ChannelInfo`](Self::ChannelInfo) per partition follows.
+    FeedLoginAccepted {
+        /// Number of channels, and the argument of [`Symbol::get_partition`].
+        partition_count: u16,
+        /// The client sends a message at least this often.
+        heartbeat_interval_ms: u32,
+    },
+    /// Where a channel is served.
+    ChannelInfo {
+        /// The channel.
+        partition: PartitionId,
+        /// Feed addresses of its replicas, the leader first.
+        addresses: Vec<SocketAddr>,
+    },
+    /// A subscription started. It separates the channel's new messages from those of an earlier one.
+    Subscribed {
+        /// The channel.
+        partition: PartitionId,
+        /// Number of the channel's next message on this connection.
+        next_number: u64,
+    },
+    /// A subscription or snapshot request cannot be served, or a subscription ended early.
+    SubscribeRejected {
+        /// The channel.
+        partition: PartitionId,
+        /// Why not.
+        reason: SubscribeRejectReason,
+    },
+    /// A market-data message. Its channel is the partition of its symbol.
+    Feed(FeedMessage),
+    /// Starts one instrument of a snapshot.
+    SnapshotInstrument {
+        /// Reference data.
+        instrument: Instrument,
+        /// Sequence number of the last event that the snapshot includes, or 0.
+        last_sequence: Sequence,
+        /// Whether the instrument accepts only cancels.
+        is_halted: bool,
+    },
+    /// A resting order of a snapshot: bids, then offers, in priority order.
+    SnapshotOrder {
+        /// The instrument.
+        symbol: Symbol,
+        /// Public reference of the order.
+        reference: Sequence,
+        /// Side of the order.
+        side: Side,
+        /// Limit price.
+        price: Price,
+        /// Open quantity.
+        quantity: Quantity,
+    },
+    /// Ends a snapshot.
+    SnapshotComplete {
+        /// The channel.
+        partition: PartitionId,
+        /// Number of the channel's first message that the snapshot does not include.
+        next_number: u64,
+    },
+    /// State of a subscribed channel that is idle.
+    ChannelHeartbeat {
+        /// The channel.
+        partition: PartitionId,
+        /// Number of the channel's next message on this connection.
+        next_number: u64,
+        /// `false` if this replica has no leader or is rebuilding, so another may be ahead of it.
+        is_current: bool,
+    },
+}
+
+/// Why the venue closes a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogoutReason {
+    /// The client sent a logout.
+    #[error("the client logged out")]
+    Requested,
+    /// The two causes are not distinguished.
+    #[error("the session is unknown or the secret is wrong")]
+    BadCredentials,
+    /// `value` is the highest supported version.
+    #[error("the protocol version is not supported")]
+    UnsupportedVersion,
+    /// `text` names the field and value.
+    #[error("a message was malformed or out of order")]
+    ProtocolError,
+    /// `value` is the epoch that won.
+    #[error("the session logged in elsewhere with a higher epoch")]
+    Superseded,
+    /// The client's clock is wrong.
+    #[error("the login epoch is more than a day ahead of the venue's clock")]
+    InvalidEpoch,
+    /// The client's saved position belongs to another session or venue.
+    #[error("the login names a partition or a report that does not exist")]
+    InvalidReportNumber,
+    /// See [`IDLE_INTERVAL_COUNT`](crate::IDLE_INTERVAL_COUNT).
+    #[error("the client sent nothing for three heartbeat intervals")]
+    IdleTimeout,
+    /// The connection's output buffer overflowed.
+    #[error("the client did not read its messages fast enough")]
+    SlowConsumer,
+    /// The client should log in at another node.
+    #[error("the node is cut off from the cluster")]
+    Move,
+}
+
+/// Why a node does not serve a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubscribeRejectReason {
+    /// Use an address from the channel's [`ServerMessage::ChannelInfo`].
+    #[error("the node has no replica of the partition")]
+    NotHosted,
+    /// Try another replica, or this one later.
+    #[error("the node's replica cannot serve the request now")]
+    Unavailable,
+}
