@@ -1,1 +1,23 @@
-//! Cluster configuration and reference data files.
+//! Cluster configuration: one TOML file, two secrets, and reference data in CSV files.
+//! `docs/configuration.md` describes the formats.
+//!
+//! Every [`ConfigError`] names the file, the line where there is one, and the cause, and never
+//! contains a secret.
+
+mod cluster;
+mod create;
+mod error;
+mod files;
+mod reference;
+mod settings;
+mod table;
+mod validation;
+
+pub use cluster::{ClusterConfig, NodeConfig, Role};
+pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
+pub use create::{NodeAddresses, update_settings};
+pub use error::ConfigError;
+pub use files::generate_secret;
+pub use reference::{Firm, Login, ReferenceData, read_firms, read_instruments, read_logins};
+pub use settings::{Durability, SettingError, SettingOverride, Settings};
+pub use table::{Row, TableReader};

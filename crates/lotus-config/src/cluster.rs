@@ -1,0 +1,207 @@
+//! The cluster file and the node file.
+
+use crate::files::{check_permissions, parse_toml, read_secret, read_text};
+use crate::validation::{Location, validate_cluster};
+use crate::{ConfigError, ReferenceData, Settings, reference};
+use lotus_types::Secret;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use toml::Spanned;
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Holds partition replicas.
+    Matching,
+    /// Serves member sessions.
+    Gateway,
+}
+
+/// One `[[nodes]]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Index in [`ClusterConfig::nodes`].
+    pub id: u16,
+    /// Failure domain. The replicas of a partition are in different zones.
+    pub zone: u16,
+    /// Both roles by default.
+    #[serde(default = "list_all_roles")]
+    pub roles: Vec<Role>,
+    /// Listener for other nodes.
+    pub peer_address: SocketAddr,
+    /// Listener for member sessions.
+    pub order_address: SocketAddr,
+    /// Listener for market data subscribers.
+    pub feed_address: SocketAddr,
+    /// Listener of the HTTP admin API.
+    pub admin_address: SocketAddr,
+    /// Holds the journal. Absolute after loading.
+    pub data_directory: PathBuf,
+}
+
+pub(crate) fn list_all_roles() -> Vec<Role> {
+    vec![Role::Matching, Role::Gateway]
+}
+
+impl NodeConfig {
+    /// Returns whether the node has `role`.
+    pub fn has_role(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+
+    /// Returns the four listeners with their keys.
+    pub fn list_addresses(&self) -> [(&'static str, SocketAddr); 4] {
+        [
+            ("peer_address", self.peer_address),
+            ("order_address", self.order_address),
+            ("feed_address", self.feed_address),
+            ("admin_address", self.admin_address),
+        ]
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClusterFile {
+    cluster_id: Spanned<String>,
+    partition_count: Spanned<u16>,
+    peer_secret_file: Spanned<PathBuf>,
+    admin_secret_file: Spanned<PathBuf>,
+    instruments_file: PathBuf,
+    firms_file: PathBuf,
+    logins_file: PathBuf,
+    settings: Option<Spanned<Settings>>,
+    nodes: Vec<Spanned<NodeConfig>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NodeFile {
+    cluster_file: PathBuf,
+    node: u16,
+}
+
+/// A validated cluster file with its secrets. All paths are absolute.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterConfig {
+    /// The cluster file.
+    pub path: PathBuf,
+    /// Carried by every journal file and peer handshake.
+    pub cluster_id: [u8; 16],
+    /// Number of partitions, fixed at creation.
+    pub partition_count: u16,
+    /// Authenticates nodes to each other.
+    pub peer_secret: Secret,
+    /// Bearer token of the admin API.
+    pub admin_secret: Secret,
+    /// CSV file with the columns `symbol`, `tick_size` and `lot_size`.
+    pub instruments_file: PathBuf,
+    /// CSV file with the columns `firm` and `name`.
+    pub firms_file: PathBuf,
+    /// CSV file with the columns `session`, `firm` and `secret`.
+    pub logins_file: PathBuf,
+    /// Tunable values.
+    pub settings: Settings,
+    /// The nodes, indexed by id.
+    pub nodes: Vec<NodeConfig>,
+}
+
+impl ClusterConfig {
+    /// Reads and validates a cluster file and its two secrets, but not its reference data.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        Self::parse(path, &read_text(path)?)
+    }
+
+    /// Loads the configuration of one node and returns it with the node's id. `path` is either a
+    /// node file, or a cluster file together with `node_id`.
+    pub fn load_node(path: &Path, node_id: Option<u16>) -> Result<(Self, u16), ConfigError> {
+        let text = read_text(path)?;
+        let (config, node_id) =
+            if parse_toml::<toml::Table>(path, &text)?.contains_key("cluster_file") {
+                let NodeFile { cluster_file, node } = parse_toml(path, &text)?;
+                if let Some(node_id) = node_id.filter(|&node_id| node_id != node) {
+                    let cause = format!("the file configures node {node}, but --node is {node_id}");
+                    return Err(ConfigError::new(path, cause));
+                }
+                (Self::load(&path.with_file_name(cluster_file))?, node)
+            } else {
+                let config = Self::parse(path, &text)?;
+                let cause = "this is a cluster file, so --node must select one of its nodes";
+                (config, node_id.ok_or_else(|| ConfigError::new(path, cause))?)
+            };
+        if usize::from(node_id) >= config.nodes.len() {
+            let last_id = config.nodes.len() - 1;
+            let cause = format!("there is no node {node_id}: the cluster has nodes 0 to {last_id}");
+            return Err(ConfigError::new(path, cause));
+        }
+        Ok((config, node_id))
+    }
+
+    /// Reads and validates the instruments, firms and logins.
+    pub fn load_reference_data(&self) -> Result<ReferenceData, ConfigError> {
+        let instruments = reference::read_instruments(&self.instruments_file)?;
+        let firms = reference::read_firms(&self.firms_file)?;
+        check_permissions(&self.logins_file)?;
+        let logins = reference::read_logins(&self.logins_file, &firms, || None)?;
+        Ok(ReferenceData { instruments, firms, logins })
+    }
+
+    /// Returns the order addresses of the nodes with the gateway role.
+    pub fn list_order_addresses(&self) -> Vec<SocketAddr> {
+        let gateways = self.nodes.iter().filter(|node| node.has_role(Role::Gateway));
+        gateways.map(|node| node.order_address).collect()
+    }
+
+    /// Returns the feed addresses of all nodes.
+    pub fn list_feed_addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().map(|node| node.feed_address).collect()
+    }
+
+    pub(crate) fn parse(path: &Path, text: &str) -> Result<Self, ConfigError> {
+        let mut file: ClusterFile = parse_toml(path, text)?;
+        let create_error =
+            |offset, cause: &str| ConfigError::new(path, cause).with_offset(text, offset);
+        let cluster_id = hex::FromHex::from_hex(file.cluster_id.get_ref()).map_err(|_| {
+            create_error(file.cluster_id.span().start, "cluster_id must be 32 hexadecimal digits")
+        })?;
+        let path = std::path::absolute(path).map_err(|error| ConfigError::new(path, error))?;
+        file.nodes.sort_by_key(|node| node.get_ref().id);
+        let mut nodes: Vec<_> = file.nodes.iter().map(|node| node.get_ref().clone()).collect();
+        for node in &mut nodes {
+            node.data_directory = path.with_file_name(&node.data_directory);
+        }
+        let settings = file.settings.clone().map(Spanned::into_inner).unwrap_or_default();
+        let partition_count = *file.partition_count.get_ref();
+        validate_cluster(partition_count, &nodes, &settings).map_err(|(location, cause)| {
+            let span = match location {
+                Location::PartitionCount => Some(file.partition_count.span()),
+                Location::Settings => file.settings.as_ref().map(Spanned::span),
+                Location::Node(index) => file.nodes.get(index).map(Spanned::span),
+            };
+            create_error(span.map_or(0, |span| span.start), &cause)
+        })?;
+        let load_secret = |value: &Spanned<PathBuf>| {
+            // The error for a missing file would print the value.
+            if value.get_ref().to_string_lossy().trim().parse::<Secret>().is_ok() {
+                let cause = "expected the path of a file that holds the secret, not the secret";
+                return Err(create_error(value.span().start, cause));
+            }
+            read_secret(&path.with_file_name(value.get_ref()))
+        };
+        Ok(Self {
+            cluster_id,
+            partition_count,
+            peer_secret: load_secret(&file.peer_secret_file)?,
+            admin_secret: load_secret(&file.admin_secret_file)?,
+            instruments_file: path.with_file_name(file.instruments_file),
+            firms_file: path.with_file_name(file.firms_file),
+            logins_file: path.with_file_name(file.logins_file),
+            settings,
+            nodes,
+            path,
+        })
+    }
+}

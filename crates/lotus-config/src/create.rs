@@ -1,0 +1,110 @@
+//! Writes the configuration files of a cluster directory.
+
+use crate::cluster::list_all_roles;
+use crate::files::{generate_bytes, read_text, write_file};
+use crate::validation::validate_cluster;
+use crate::{ClusterConfig, ConfigError, NodeConfig, ReferenceData, Settings, generate_secret};
+use serde::Serialize;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+/// Name of the cluster file in a cluster directory.
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+const ZONE_COUNT: u16 = 3;
+
+/// The peer, order, feed and admin address of a node.
+pub type NodeAddresses = [SocketAddr; 4];
+
+/// Returns the directory of one node inside a cluster directory.
+pub fn get_node_directory(directory: &Path, node_id: u16) -> PathBuf {
+    directory.join(format!("node-{node_id}"))
+}
+
+/// Returns the file that `lotus node --config` takes for one node of a cluster directory.
+pub fn get_node_file(directory: &Path, node_id: u16) -> PathBuf {
+    get_node_directory(directory, node_id).join("node.toml")
+}
+
+#[derive(Serialize)]
+struct Tables<'a> {
+    settings: toml::Table,
+    nodes: &'a [NodeConfig],
+}
+
+/// Writes a cluster file with a new cluster id, secrets, reference data and node files.
+/// Node `n` has `addresses[n]`, both roles and zone `n % 3`. No existing file is replaced, and
+/// nothing is written if the nodes or settings are invalid.
+pub fn create_cluster_files(
+    directory: &Path,
+    partition_count: u16,
+    addresses: &[NodeAddresses],
+    settings: &Settings,
+    reference_data: &ReferenceData,
+) -> Result<ClusterConfig, ConfigError> {
+    let create_node = |(id, addresses): (u16, &NodeAddresses)| {
+        let [peer_address, order_address, feed_address, admin_address] = *addresses;
+        NodeConfig {
+            id,
+            zone: id % ZONE_COUNT,
+            roles: list_all_roles(),
+            peer_address,
+            order_address,
+            feed_address,
+            admin_address,
+            data_directory: get_node_directory(Path::new(""), id).join("data"),
+        }
+    };
+    let nodes: Vec<_> = (0..=u16::MAX).zip(addresses).map(create_node).collect();
+    let path = directory.join(CLUSTER_FILE_NAME);
+    validate_cluster(partition_count, &nodes, settings)
+        .map_err(|(_, cause)| ConfigError::new(&path, cause))?;
+
+    let format_secret = || format!("{}\n", generate_secret().expose_hex()).into_bytes();
+    let cluster_id = hex::encode(generate_bytes::<16>());
+    let mut text = format!("cluster_id = \"{cluster_id}\"\npartition_count = {partition_count}\n");
+    let mut files = Vec::new();
+    for (key, name, contents) in [
+        ("peer_secret_file", "peer.secret", format_secret()),
+        ("admin_secret_file", "admin.secret", format_secret()),
+        ("instruments_file", "instruments.csv", reference_data.format_instruments()),
+        ("firms_file", "firms.csv", reference_data.format_firms()),
+        ("logins_file", "logins.csv", reference_data.format_logins()),
+    ] {
+        text += &format!("{key} = \"{name}\"\n");
+        files.push((directory.join(name), contents));
+    }
+    for NodeConfig { id, .. } in &nodes {
+        let contents = format!("cluster_file = \"../{CLUSTER_FILE_NAME}\"\nnode = {id}\n");
+        files.push((get_node_file(directory, *id), contents.into_bytes()));
+    }
+    let tables = Tables { settings: settings.collect_changes(&Settings::default()), nodes: &nodes };
+    let tables = toml::to_string(&tables).map_err(|error| ConfigError::new(&path, error))?;
+    files.push((path.clone(), format!("{text}\n{tables}").into_bytes()));
+
+    if let Some((path, _)) = files.iter().rfind(|(path, _)| path.exists()) {
+        let cause = "the file already exists; create the cluster in a new directory";
+        return Err(ConfigError::new(path, cause));
+    }
+    files.iter().try_for_each(|(path, contents)| write_file(path, contents))?;
+    ClusterConfig::load(&path)
+}
+
+/// Stores `settings` in the cluster file of `config`, keeping its comments and layout, and returns
+/// the new configuration. The file is unchanged if the result would be invalid.
+pub fn update_settings(
+    config: &ClusterConfig,
+    settings: &Settings,
+) -> Result<ClusterConfig, ConfigError> {
+    let path = &config.path;
+    let mut document: toml_edit::DocumentMut = read_text(path)?
+        .parse()
+        .map_err(|error: toml_edit::TomlError| ConfigError::new(path, error.message()))?;
+    let table = document.entry("settings").or_insert_with(toml_edit::table);
+    for (key, value) in settings.collect_changes(&config.settings) {
+        table[&key] = value.to_string().parse().expect("a TOML value prints as valid TOML");
+    }
+    let text = document.to_string();
+    let updated_config = ClusterConfig::parse(path, &text)?;
+    write_file(path, text.as_bytes())?;
+    Ok(updated_config)
+}

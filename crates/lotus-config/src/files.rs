@@ -1,0 +1,81 @@
+//! Reading and writing of text files and secrets.
+
+use crate::ConfigError;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use lotus_types::Secret;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+/// Limit for TOML and secret files. A node takes about 200 bytes.
+const MAX_TEXT_LENGTH: u64 = 4 << 20;
+
+/// Returns a new secret from the operating system's random number generator.
+pub fn generate_secret() -> Secret {
+    Secret(generate_bytes())
+}
+
+pub fn generate_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system's random number generator failed");
+    bytes
+}
+
+/// Opens a file as UTF-8, or as UTF-16 if its byte-order mark says so.
+pub fn open_text(path: &Path) -> Result<impl Read + Send + use<>, ConfigError> {
+    let file = File::open(path).map_err(|error| ConfigError::new(path, error))?;
+    Ok(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file))
+}
+
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let text = io::read_to_string(open_text(path)?.take(MAX_TEXT_LENGTH + 1))
+        .map_err(|error| ConfigError::new(path, error))?;
+    if text.len() as u64 > MAX_TEXT_LENGTH {
+        return Err(ConfigError::new(path, format!("the file exceeds {MAX_TEXT_LENGTH} bytes")));
+    }
+    Ok(text)
+}
+
+/// Parses `text`. The error omits the library's source excerpt, which could show a secret.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
+    toml::from_str(text).map_err(|error| {
+        let config_error = ConfigError::new(path, error.message());
+        match error.span() {
+            Some(span) => config_error.with_offset(text, span.start),
+            None => config_error,
+        }
+    })
+}
+
+/// Fails if anybody but the owner has access to the file.
+pub fn check_permissions(path: &Path) -> Result<(), ConfigError> {
+    let metadata = fs::metadata(path).map_err(|error| ConfigError::new(path, error))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let cause = format!("the file holds secrets but has mode {mode:04o}; run chmod 600 on it");
+        return Err(ConfigError::new(path, cause));
+    }
+    Ok(())
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
+    check_permissions(path)?;
+    read_text(path)?.trim().parse().map_err(|error| ConfigError::new(path, error).with_line(1))
+}
+
+/// Replaces the file atomically and durably, with mode 0600. Creates missing directories.
+pub fn write_file(path: &Path, contents: &[u8]) -> Result<(), ConfigError> {
+    let write_atomically = || {
+        let absolute_path = std::path::absolute(path)?;
+        let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_atomically().map_err(|error| ConfigError::new(path, error))
+}

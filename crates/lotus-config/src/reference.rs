@@ -1,0 +1,145 @@
+//! Instruments, firms and logins, and their CSV files.
+
+use crate::{ConfigError, Row, TableReader};
+use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId};
+use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
+use std::hash::Hash;
+use std::path::Path;
+
+const INSTRUMENT_COLUMNS: [&str; 3] = ["symbol", "tick_size", "lot_size"];
+const FIRM_COLUMNS: [&str; 2] = ["firm", "name"];
+const LOGIN_COLUMNS: [&str; 3] = ["session", "firm", "secret"];
+/// A spreadsheet evaluates a cell that starts with one of these, unless `'` precedes it.
+const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
+
+/// A member firm.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Firm {
+    /// Identifies the firm in logins.
+    pub id: FirmId,
+    /// For display.
+    pub name: String,
+}
+
+/// The credentials of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Login {
+    /// The session.
+    pub session: SessionId,
+    /// The firm that the session trades for.
+    pub firm: FirmId,
+    /// Proves the session's identity.
+    pub secret: Secret,
+}
+
+/// The contents of the three CSV files, in file order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReferenceData {
+    /// Instruments with distinct symbols.
+    pub instruments: Vec<Instrument>,
+    /// Firms with distinct ids.
+    pub firms: Vec<Firm>,
+    /// Logins with distinct sessions and known firms.
+    pub logins: Vec<Login>,
+}
+
+/// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units) and `lot_size`.
+pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
+    read_unique_rows(path, &INSTRUMENT_COLUMNS, |row| {
+        let symbol = row.parse_text(0)?;
+        let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
+        if !(Price(1)..=Price::MAX).contains(&tick_size) {
+            let (value, maximum) = (tick_size.format_decimal(), Price::MAX.format_decimal());
+            return Err(row.create_error(format!("tick_size {value} is not in 0.0001..={maximum}")));
+        }
+        if !(Quantity(1)..=Quantity::MAX).contains(&lot_size) {
+            let cause = format!("lot_size {lot_size} is not in 1..={}", Quantity::MAX);
+            return Err(row.create_error(cause));
+        }
+        Ok((symbol, Instrument { symbol, tick_size, lot_size }))
+    })
+}
+
+/// Reads a CSV file with the columns `firm` and `name`.
+pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
+    read_unique_rows(path, &FIRM_COLUMNS, |row| {
+        let (id, text) = (FirmId(row.parse_integer(0)?), row.get_text(1)?);
+        if text.is_empty() || text.contains(char::is_control) {
+            return Err(row.create_error(format!("name {text:?} must be one non-empty line")));
+        }
+        let unescaped = text.strip_prefix('\'').filter(|name| name.starts_with(FORMULA_PREFIXES));
+        Ok((id, Firm { id, name: unescaped.unwrap_or(text).to_owned() }))
+    })
+}
+
+/// Reads a CSV file with the columns `session`, `firm` and `secret`. An empty `secret` takes the
+/// value of `create_secret`, and is an error if that returns `None`.
+pub fn read_logins(
+    path: &Path,
+    firms: &[Firm],
+    create_secret: impl Fn() -> Option<Secret>,
+) -> Result<Vec<Login>, ConfigError> {
+    let firm_ids: HashSet<_> = firms.iter().map(|firm| firm.id).collect();
+    read_unique_rows(path, &LOGIN_COLUMNS, |row| {
+        let (session, firm) = (SessionId(row.parse_integer(0)?), FirmId(row.parse_integer(1)?));
+        if !firm_ids.contains(&firm) {
+            return Err(row.create_error(format!("firm {firm} is not in the firms file")));
+        }
+        let created_secret = row.is_empty(2).then(&create_secret).flatten();
+        let secret = created_secret.map_or_else(|| row.parse_text(2), Ok)?;
+        Ok((session, Login { session, firm, secret }))
+    })
+}
+
+/// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.
+fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
+    path: &Path,
+    columns: &[&'static str],
+    parse_row: impl Fn(&Row) -> Result<(Key, Value), ConfigError>,
+) -> Result<Vec<Value>, ConfigError> {
+    let mut reader = TableReader::open(path, columns)?;
+    let (mut values, mut lines) = (Vec::new(), HashMap::new());
+    while let Some(row) = reader.read_row()? {
+        let (key, value) = parse_row(&row)?;
+        if let Some(line) = lines.insert(key, row.get_line()) {
+            return Err(row.create_error(format!("{} {key} is already on line {line}", columns[0])));
+        }
+        values.push(value);
+    }
+    Ok(values)
+}
+
+impl ReferenceData {
+    pub(crate) fn format_instruments(&self) -> Vec<u8> {
+        format_table(INSTRUMENT_COLUMNS, &self.instruments, |instrument| {
+            let Instrument { symbol, tick_size, lot_size } = instrument;
+            [symbol.to_string(), tick_size.format_decimal(), lot_size.to_string()]
+        })
+    }
+
+    pub(crate) fn format_firms(&self) -> Vec<u8> {
+        format_table(FIRM_COLUMNS, &self.firms, |Firm { id, name }| {
+            let escape = if name.starts_with(FORMULA_PREFIXES) { "'" } else { "" };
+            [id.to_string(), format!("{escape}{name}")]
+        })
+    }
+
+    pub(crate) fn format_logins(&self) -> Vec<u8> {
+        format_table(LOGIN_COLUMNS, &self.logins, |Login { session, firm, secret }| {
+            [session.to_string(), firm.to_string(), secret.expose_hex()]
+        })
+    }
+}
+
+fn format_table<Value, const COLUMN_COUNT: usize>(
+    columns: [&str; COLUMN_COUNT],
+    values: &[Value],
+    format_row: impl Fn(&Value) -> [String; COLUMN_COUNT],
+) -> Vec<u8> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    for row in std::iter::once(columns.map(String::from)).chain(values.iter().map(format_row)) {
+        writer.write_record(row).expect("writing to a Vec cannot fail");
+    }
+    writer.into_inner().expect("writing to a Vec cannot fail")
+}

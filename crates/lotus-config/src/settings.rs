@@ -1,0 +1,173 @@
+//! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
+
+use crate::error::hide_secrets;
+use serde::{Deserialize, Serialize};
+use std::str::FromStr;
+use std::time::Duration;
+
+/// When a replica counts an entry as stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Durability {
+    /// Synced to disk: acknowledged orders survive a power loss on every node.
+    Synced,
+    /// Written to the operating system: acknowledged orders survive the loss of any one node.
+    Written,
+}
+
+/// The `[settings]` table of the cluster file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// When a replica counts an entry as stored.
+    pub durability: Durability,
+    /// An order or replace that cannot be sequenced within this time of its arrival is refused.
+    #[serde(with = "duration_text")]
+    pub order_deadline: Duration,
+    /// How long a cancel is held during a failover before it is refused.
+    #[serde(with = "duration_text")]
+    pub cancel_deadline: Duration,
+    /// Interval of member heartbeats. A session that is silent for three of them is logged out.
+    #[serde(with = "duration_text")]
+    pub session_heartbeat_interval: Duration,
+    /// Interval of heartbeats between nodes.
+    #[serde(with = "duration_text")]
+    pub peer_heartbeat_interval: Duration,
+    /// Lower bound of the adaptive timeout after which a silent node is suspected.
+    #[serde(with = "duration_text")]
+    pub failure_timeout: Duration,
+    /// How long a replica without a leader waits before it campaigns without a suspicion.
+    #[serde(with = "duration_text")]
+    pub election_timeout: Duration,
+    /// How long a partition's preferred leader must be healthy before leadership returns to it.
+    #[serde(with = "duration_text")]
+    pub leader_return_delay: Duration,
+    /// Size of one write-ahead log segment, in bytes.
+    #[serde(with = "size_text")]
+    pub journal_segment_size: u64,
+    /// Whether the scheduler spins instead of sleeping. That saves a wakeup per message but takes
+    /// a whole core per node, so turn it on only where each node has a dedicated core.
+    pub busy_poll: bool,
+    /// Whether the admin API accepts faults. For test clusters only.
+    pub fault_injection: bool,
+    /// Allows fewer than three zones, where losing one node can lose acknowledged orders.
+    pub development: bool,
+    /// Declares the network private, which allows unencrypted listeners beyond loopback.
+    pub private_network: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            durability: Durability::Synced,
+            order_deadline: Duration::from_millis(5),
+            cancel_deadline: Duration::from_secs(1),
+            session_heartbeat_interval: Duration::from_secs(10),
+            peer_heartbeat_interval: Duration::from_millis(10),
+            failure_timeout: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(500),
+            leader_return_delay: Duration::from_secs(10),
+            journal_segment_size: 16 << 20,
+            busy_poll: false,
+            fault_injection: false,
+            development: false,
+            private_network: false,
+        }
+    }
+}
+
+/// An unknown setting or an invalid value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct SettingError(String);
+
+impl Settings {
+    /// Sets one value from command-line text, such as `("order_deadline", "20ms")`.
+    pub fn set(&mut self, key: &str, value: &str) -> Result<(), SettingError> {
+        let mut table = self.create_table();
+        table.insert(key.to_owned(), value.parse().unwrap_or_else(|_| value.into()));
+        *self = table.try_into().map_err(|error: toml::de::Error| {
+            SettingError(hide_secrets(&format!("setting {key:?}: {}", error.message())))
+        })?;
+        Ok(())
+    }
+
+    /// Sets the values in order.
+    pub fn apply_overrides(&mut self, overrides: &[SettingOverride]) -> Result<(), SettingError> {
+        overrides.iter().try_for_each(|setting| self.set(&setting.key, &setting.value))
+    }
+
+    /// Returns the values that differ from those in `base`.
+    pub(crate) fn collect_changes(&self, base: &Self) -> toml::Table {
+        let (mut table, base_table) = (self.create_table(), base.create_table());
+        table.retain(|key, value| base_table.get(key) != Some(value));
+        table
+    }
+
+    fn create_table(&self) -> toml::Table {
+        toml::Table::try_from(self).expect("every setting has a TOML representation")
+    }
+}
+
+/// A `KEY=VALUE` command-line argument. Parsing checks both the key and the value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettingOverride {
+    /// Name of a field of [`Settings`].
+    pub key: String,
+    /// The value as typed.
+    pub value: String,
+}
+
+impl FromStr for SettingOverride {
+    type Err = SettingError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (key, value) = text.split_once('=').ok_or_else(|| {
+            SettingError("expected KEY=VALUE, such as order_deadline=20ms".to_owned())
+        })?;
+        let (key, value) = (key.trim().to_owned(), value.trim().to_owned());
+        Settings::default().set(&key, &value)?;
+        Ok(Self { key, value })
+    }
+}
+
+/// A duration as text with a unit. The range keeps timer arithmetic from overflowing.
+mod duration_text {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use std::{ops::RangeInclusive, time::Duration};
+
+    const RANGE: RangeInclusive<Duration> = Duration::from_micros(1)..=Duration::from_hours(24);
+
+    pub fn serialize<S: Serializer>(value: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&humantime::format_duration(*value))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        let value = toml::Value::deserialize(deserializer)?;
+        let duration = value.as_str().and_then(|text| humantime::parse_duration(text).ok());
+        duration.filter(|duration| RANGE.contains(duration)).ok_or_else(|| {
+            Error::custom(format!(
+                "{value} is not a duration from \"1us\" to \"24h\", such as \"5ms\""
+            ))
+        })
+    }
+}
+
+/// A byte count as an integer or as text with a unit.
+mod size_text {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(*value)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let value = toml::Value::deserialize(deserializer)?;
+        let size = match &value {
+            toml::Value::String(text) => text.parse().ok().map(|bytesize::ByteSize(size)| size),
+            _ => value.as_integer().and_then(|size| size.try_into().ok()),
+        };
+        size.filter(|&size| i64::try_from(size).is_ok())
+            .ok_or_else(|| Error::custom(format!("{value} is not a size, such as \"16MiB\"")))
+    }
+}

@@ -1,0 +1,55 @@
+//! Numbers as spreadsheets write them, in any locale.
+
+/// Separators that only ever group thousands.
+const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}', '_'];
+
+/// Returns the digits before and after the decimal separator of an unsigned number.
+///
+/// `1,250` and `1.250` mean 1250 in one locale and 1.25 in another, so they are refused, except
+/// for the second if `is_point_decimal`.
+pub fn split_number(text: &str, is_point_decimal: bool) -> Result<(String, &str), String> {
+    let number = text.strip_prefix('+').unwrap_or(text);
+    let (whole, fraction) = match number.rfind(['.', ',']).map(|index| number.split_at(index)) {
+        Some((whole, rest)) if !whole.contains(&rest[..1]) => {
+            let is_decimal = is_point_decimal && rest.starts_with('.');
+            if rest.len() == 4 && is_leading_group(whole) && is_digits(&rest[1..]) && !is_decimal {
+                let fraction = &rest[1..];
+                return Err(format!(
+                    "{text:?} is ambiguous, because {:?} can be a decimal or a thousands \
+                     separator; write {whole}{fraction} or {whole}.{fraction}0",
+                    &rest[..1]
+                ));
+            }
+            (whole, &rest[1..])
+        }
+        _ => (number, ""),
+    };
+    match remove_grouping(whole) {
+        Some(whole) if is_digits(fraction) && whole.len() + fraction.len() > 0 => {
+            Ok((whole, fraction))
+        }
+        _ if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() => Err(
+            format!("{text:?} is in scientific notation, which can lose digits; write it in full"),
+        ),
+        _ => Err(format!("{text:?} is not an unsigned number")),
+    }
+}
+
+fn remove_grouping(whole: &str) -> Option<String> {
+    let Some(separator) = whole.chars().find(|character| !character.is_ascii_digit()) else {
+        return Some(whole.to_owned());
+    };
+    let mut groups = whole.split(separator);
+    let is_valid = (GROUP_SEPARATORS.contains(&separator) || ['.', ','].contains(&separator))
+        && groups.next().is_some_and(is_leading_group)
+        && groups.all(|group| group.len() == 3 && is_digits(group));
+    is_valid.then(|| whole.replace(separator, ""))
+}
+
+fn is_leading_group(text: &str) -> bool {
+    (1..=3).contains(&text.len()) && is_digits(text) && !text.starts_with('0')
+}
+
+fn is_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}

@@ -1,0 +1,137 @@
+//! Rules that relate several values of a cluster file.
+
+use crate::{NodeConfig, Role, Settings};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_PARTITION_COUNT: u16 = 4096;
+const MAX_NODE_COUNT: usize = 1024;
+const REQUIRED_ZONE_COUNT: usize = 3;
+/// Direct I/O needs whole blocks.
+const BLOCK_SIZE: u64 = 4096;
+
+/// The part of the cluster file that violates a rule.
+pub enum Location {
+    PartitionCount,
+    Settings,
+    /// An index into the nodes.
+    Node(usize),
+}
+
+/// Validates a cluster whose `nodes` are sorted by id.
+pub fn validate_cluster(
+    partition_count: u16,
+    nodes: &[NodeConfig],
+    settings: &Settings,
+) -> Result<(), (Location, String)> {
+    validate_settings(settings).map_err(|cause| (Location::Settings, cause))?;
+    for (index, node) in nodes.iter().enumerate() {
+        validate_node(node, &nodes[..index], settings)
+            .map_err(|cause| (Location::Node(index), format!("node {}: {cause}", node.id)))?;
+    }
+    validate_topology(nodes, settings).map_err(|cause| (Location::Node(0), cause))?;
+    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
+        let cause =
+            format!("partition_count {partition_count} is not in 1..={MAX_PARTITION_COUNT}");
+        return Err((Location::PartitionCount, cause));
+    }
+    Ok(())
+}
+
+fn validate_settings(settings: &Settings) -> Result<(), String> {
+    let Settings { peer_heartbeat_interval, journal_segment_size, .. } = *settings;
+    for (key, timeout) in [
+        ("failure_timeout", settings.failure_timeout),
+        ("election_timeout", settings.election_timeout),
+    ] {
+        if timeout < 2 * peer_heartbeat_interval {
+            return Err(format!(
+                "{key} {timeout:?} must be at least twice peer_heartbeat_interval \
+                 {peer_heartbeat_interval:?}"
+            ));
+        }
+    }
+    if settings.session_heartbeat_interval.as_millis() == 0 {
+        let interval = settings.session_heartbeat_interval;
+        return Err(format!("session_heartbeat_interval {interval:?} must be at least 1ms"));
+    }
+    if !(1 << 20..=1 << 30).contains(&journal_segment_size)
+        || !journal_segment_size.is_multiple_of(BLOCK_SIZE)
+    {
+        return Err(format!(
+            "journal_segment_size {journal_segment_size} must be a multiple of {BLOCK_SIZE} \
+             from \"1MiB\" to \"1GiB\""
+        ));
+    }
+    Ok(())
+}
+
+fn validate_node(
+    node: &NodeConfig,
+    earlier_nodes: &[NodeConfig],
+    settings: &Settings,
+) -> Result<(), String> {
+    let expected_id = earlier_nodes.len();
+    if usize::from(node.id) < expected_id {
+        return Err("the id is used twice".to_owned());
+    } else if usize::from(node.id) > expected_id {
+        return Err(format!("ids must count from 0 without gaps, but id {expected_id} is missing"));
+    } else if expected_id >= MAX_NODE_COUNT {
+        return Err(format!("a cluster has at most {MAX_NODE_COUNT} nodes"));
+    } else if node.roles.is_empty() {
+        return Err("roles must contain \"matching\", \"gateway\" or both".to_owned());
+    }
+    let mut own_addresses = BTreeMap::new();
+    for (key, address) in node.list_addresses() {
+        if address.ip().is_unspecified() || address.port() == 0 {
+            return Err(format!("{key} {address} must be an address that others can connect to"));
+        }
+        if !address.ip().is_loopback() && !settings.private_network {
+            return Err(format!(
+                "{key} {address} is not a loopback address, and traffic is not encrypted; \
+                 if the network is private, set private_network = true"
+            ));
+        }
+        if let Some(other_key) = own_addresses.insert(address, key) {
+            return Err(format!("{key} {address} is also its {other_key}"));
+        }
+    }
+    for other in earlier_nodes {
+        let (ip, other_ip) = (node.peer_address.ip(), other.peer_address.ip());
+        let is_same_host = ip == other_ip || (ip.is_loopback() && other_ip.is_loopback());
+        if ip.is_loopback() != other_ip.is_loopback() {
+            return Err(format!(
+                "peer_address {ip} and node {}'s {other_ip} cannot reach each other, because \
+                 only one is a loopback address",
+                other.id
+            ));
+        }
+        for (other_key, address) in other.list_addresses() {
+            // Every host has its own loopback interface.
+            let is_shared = is_same_host || !address.ip().is_loopback();
+            if let Some(key) = own_addresses.get(&address).filter(|_| is_shared) {
+                return Err(format!("{key} {address} is also node {}'s {other_key}", other.id));
+            }
+        }
+        if is_same_host && node.data_directory == other.data_directory {
+            return Err(format!("data_directory is also that of node {} on this host", other.id));
+        }
+    }
+    Ok(())
+}
+
+fn validate_topology(nodes: &[NodeConfig], settings: &Settings) -> Result<(), String> {
+    for (role, name) in [(Role::Matching, "matching"), (Role::Gateway, "gateway")] {
+        if !nodes.iter().any(|node| node.has_role(role)) {
+            return Err(format!("no node has the role \"{name}\""));
+        }
+    }
+    let matching_nodes = nodes.iter().filter(|node| node.has_role(Role::Matching));
+    let zone_count = matching_nodes.map(|node| node.zone).collect::<BTreeSet<_>>().len();
+    if zone_count < REQUIRED_ZONE_COUNT && !settings.development {
+        return Err(format!(
+            "matching nodes must span {REQUIRED_ZONE_COUNT} zones, but span {zone_count}; \
+             the setting development = true allows that, at the risk of losing acknowledged orders"
+        ));
+    }
+    Ok(())
+}

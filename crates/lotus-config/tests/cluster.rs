@@ -1,0 +1,208 @@
+//! Creating, loading and validating a cluster directory.
+
+use lotus_config::*;
+use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+fn create_reference_data(login_count: u32) -> ReferenceData {
+    let symbol = "ACME".parse().unwrap();
+    let create_login =
+        |index| Login { session: SessionId(index), firm: FirmId(7), secret: generate_secret() };
+    ReferenceData {
+        instruments: vec![Instrument {
+            symbol,
+            tick_size: Price(12_500),
+            lot_size: Quantity(1000),
+        }],
+        firms: vec![Firm { id: FirmId(7), name: "=Müller, \"Söhne\"".to_owned() }],
+        logins: (0..login_count).map(create_login).collect(),
+    }
+}
+
+fn create_cluster(directory: &Path, data: &ReferenceData) -> Result<ClusterConfig, ConfigError> {
+    let addresses = [7000, 7010, 7020]
+        .map(|port| [0, 1, 2, 3].map(|offset| ([127, 0, 0, 1], port + offset).into()));
+    create_cluster_files(directory, 12, &addresses, &Settings::default(), data)
+}
+
+/// Creates a cluster, replaces the first `old` in one of its files, and returns the load error.
+fn load_with_edit(file_name: &str, old: &str, new: &str) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_cluster(directory.path(), &create_reference_data(2)).unwrap();
+    let path = directory.path().join(file_name);
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains(old), "{old:?} is not in {text}");
+    fs::write(&path, text.replacen(old, new, 1)).unwrap();
+    let result = ClusterConfig::load(&config.path).and_then(|config| config.load_reference_data());
+    result.unwrap_err().to_string().replace(&format!("{}/", directory.path().display()), "")
+}
+
+#[test]
+fn loads_what_it_created_with_sixty_thousand_logins() {
+    let directory = tempfile::tempdir().unwrap();
+    let data = create_reference_data(60_000);
+    let config = create_cluster(directory.path(), &data).unwrap();
+
+    assert_eq!(config.load_reference_data().unwrap(), data);
+    assert_eq!(config.nodes[2].data_directory, directory.path().join("node-2/data"));
+    assert_ne!(config.peer_secret, config.admin_secret);
+    assert!(fs::read_to_string(&config.firms_file).unwrap().contains("\"'=Müller"));
+}
+
+#[test]
+fn refuses_to_replace_an_existing_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_cluster(directory.path(), &create_reference_data(1)).unwrap();
+
+    let error = create_cluster(directory.path(), &create_reference_data(1)).unwrap_err();
+
+    assert!(error.to_string().contains("cluster.toml: the file already exists"), "{error}");
+    assert_eq!(ClusterConfig::load(&config.path).unwrap(), config);
+}
+
+#[test]
+fn selects_a_node_by_node_file_or_by_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_cluster(directory.path(), &create_reference_data(1)).unwrap();
+    let node_file = get_node_file(directory.path(), 1);
+    let load_node = |path: &Path, node_id| {
+        ClusterConfig::load_node(path, node_id)
+            .map(|(config, node_id)| (config.cluster_id, node_id))
+    };
+
+    assert_eq!(load_node(&node_file, None), Ok((config.cluster_id, 1)));
+    assert_eq!(load_node(&config.path, Some(2)), Ok((config.cluster_id, 2)));
+    for (path, node_id, expected) in [
+        (&node_file, Some(2), "configures node 1, but --node is 2"),
+        (&config.path, None, "--node must select"),
+        (&config.path, Some(3), "the cluster has nodes 0 to 2"),
+    ] {
+        let actual = load_node(path, node_id).unwrap_err().to_string();
+        assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
+    }
+}
+
+#[test]
+fn names_the_line_and_cause_of_each_cluster_file_error() {
+    for (old, new, expected) in [
+        ("partition_count", "partitions", "2: unknown field `partitions`"),
+        ("count = 12", "count = 0", "2: partition_count 0 is not in 1..=4096"),
+        ("cluster_id = \"", "cluster_id = \"x", "1: cluster_id must be 32 hexadecimal digits"),
+        ("[settings]", "[settings]\ndeadline = 1", "10: unknown field `deadline`"),
+        ("[settings]", "[settings]\norder_deadline = 5", "10: 5 is not a duration"),
+        ("[settings]", "[settings]\nfailure_timeout = \"1us\"", "9: failure_timeout 1µs must be"),
+        ("[settings]", "[settings]\njournal_segment_size = \"16MB\"", "9: journal_segment_size"),
+        ("zone = 1", "zone = 1\nrack = 2", "24: unknown field `rack`"),
+        ("zone = 2", "zone = 1", "11: matching nodes must span 3 zones, but span 2"),
+        ("\"matching\", ", "", "11: matching nodes must span 3 zones"),
+        ("id = 1", "id = 0", "21: node 0: the id is used twice"),
+        ("id = 2", "id = 3", "31: node 3: ids must count from 0 without gaps"),
+        (
+            ":7011",
+            ":7002",
+            "21: node 1: order_address 127.0.0.1:7002 is also node 0's feed_address",
+        ),
+        (":7011", ":7010", "21: node 1: order_address 127.0.0.1:7010 is also its peer_address"),
+        ("127.0.0.1:7011", "192.0.2.1:7011", "21: node 1: order_address 192.0.2.1:7011 is not a"),
+        ("127.0.0.1:7011", "0.0.0.0:7011", "21: node 1: order_address 0.0.0.0:7011 must be"),
+        ("node-1/data", "node-0/data", "21: node 1: data_directory is also that of node 0"),
+    ] {
+        let (actual, expected) =
+            (load_with_edit("cluster.toml", old, new), format!("cluster.toml:{expected}"));
+        assert!(actual.starts_with(&expected), "expected {expected:?}, got {actual:?}");
+    }
+}
+
+#[test]
+fn names_the_line_and_cause_of_each_reference_data_error() {
+    for (file_name, old, new, expected) in [
+        ("instruments.csv", "ACME", "ACME,1,1\nACME", "3: symbol ACME is already on line 2"),
+        ("instruments.csv", "1.25", "0", "2: tick_size 0.00 is not in"),
+        ("instruments.csv", "1000", "0", "2: lot_size 0 is not in"),
+        ("firms.csv", "\n7,", "\n7,A\n7,", "3: firm 7 is already on line 2"),
+        ("logins.csv", "\n1,7,", "\n0,7,", "3: session 0 is already on line 2"),
+        ("logins.csv", "\n1,7,", "\n1,8,", "3: firm 8 is not in the firms file"),
+        ("logins.csv", "\n1,7,", "\n5,7,\n1,7,", "3: secret: the value is empty"),
+        ("logins.csv", "\n1,7,", "\n1,7,0", "3: secret: a secret must be 64 hexadecimal digits"),
+    ] {
+        let (actual, expected) =
+            (load_with_edit(file_name, old, new), format!("{file_name}:{expected}"));
+        assert!(actual.starts_with(&expected), "expected {expected:?}, got {actual:?}");
+    }
+}
+
+#[test]
+fn hides_a_secret_in_the_wrong_column_or_key() {
+    let secret = "c0ffee12".repeat(8);
+    for (file_name, old, new) in [
+        ("logins.csv", "\n1,7,", format!("\n{secret},7,")),
+        ("cluster.toml", "peer.secret", secret.clone()),
+        ("cluster.toml", "\"peer.secret\"", secret.clone()),
+        ("cluster.toml", "count = 12", format!("count = \"{secret}\"")),
+        ("admin.secret", "\n", secret.clone()),
+    ] {
+        let message = load_with_edit(file_name, old, &new);
+        assert!(message.starts_with(file_name) && !message.contains("c0ffee12"), "{message}");
+    }
+}
+
+#[test]
+fn refuses_secret_files_that_others_can_read() {
+    for file_name in ["peer.secret", "admin.secret", "logins.csv"] {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_cluster(directory.path(), &create_reference_data(1)).unwrap();
+        fs::set_permissions(directory.path().join(file_name), PermissionsExt::from_mode(0o640))
+            .unwrap();
+
+        let result =
+            ClusterConfig::load(&config.path).and_then(|config| config.load_reference_data());
+
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(file_name) && message.contains("mode 0640"), "{message}");
+    }
+}
+
+#[test]
+fn updates_settings_and_keeps_comments() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_cluster(directory.path(), &create_reference_data(1)).unwrap();
+    fs::write(&config.path, format!("# Note\n{}", fs::read_to_string(&config.path).unwrap()))
+        .unwrap();
+    let overrides = [
+        "durability=written",
+        "order_deadline=20ms",
+        "busy_poll=true",
+        "journal_segment_size=2MiB",
+    ];
+    let mut settings = config.settings.clone();
+    settings.apply_overrides(&overrides.map(|text| text.parse().unwrap())).unwrap();
+
+    update_settings(&config, &settings).unwrap();
+    update_settings(&config, &Settings { journal_segment_size: 1, ..settings }).unwrap_err();
+
+    let expected = Settings {
+        durability: Durability::Written,
+        order_deadline: Duration::from_millis(20),
+        busy_poll: true,
+        journal_segment_size: 2 << 20,
+        ..Settings::default()
+    };
+    assert_eq!(ClusterConfig::load(&config.path).unwrap().settings, expected);
+    assert!(fs::read_to_string(&config.path).unwrap().starts_with("# Note\n"));
+}
+
+#[test]
+fn rejects_invalid_overrides() {
+    for (text, expected) in [
+        ("durability", "expected KEY=VALUE"),
+        ("durabilty=written", "unknown field `durabilty`, expected one of `durability`"),
+        ("durability=fast", "expected `synced` or `written`"),
+        ("order_deadline=0ms", "is not a duration"),
+    ] {
+        let actual = text.parse::<SettingOverride>().unwrap_err().to_string();
+        assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
+    }
+}
