@@ -5,7 +5,7 @@ use crate::recording::{Event, PartitionRecording};
 use crate::session::SessionHistory;
 use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
-use lotus_types::{AppliedRequest, JournalRecord, PartitionId, RejectReason, SessionId};
+use lotus_types::{AppliedRequest, FeedEvent, JournalRecord, PartitionId, RejectReason, SessionId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -81,6 +81,13 @@ impl PartitionChecker {
                 }
             }
             JournalRecord::Feed(message) => {
+                if message.event == FeedEvent::Halted {
+                    self.subscribers.check_snapshots(&self.model, &mut self.violations);
+                }
+                if self.model.apply_unrequested_halt(message) && !self.options.has_poisoned_commands
+                {
+                    add_violation!(self.violations, "a command was skipped: {message:?}");
+                }
                 self.model.check_feed_message(*message, &mut self.violations);
                 self.subscribers.check_message(message, &mut self.violations);
             }

@@ -6,8 +6,8 @@
 use crate::reference_book::{ReferenceBook, ReferenceEvent};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    AppliedRequest, FeedMessage, Instrument, RejectReason, Report, ReportKind, SessionId, Symbol,
-    Timestamp,
+    AppliedRequest, FeedEvent, FeedMessage, Instrument, RejectReason, Report, ReportKind,
+    SessionId, Symbol, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -29,22 +29,27 @@ struct ExpectedOutput {
 }
 
 impl ExpectedOutput {
-    fn add_report(&mut self, cause: &AppliedRequest, session: SessionId, kind: ReportKind) {
+    fn add_report(
+        &mut self,
+        timestamp: Timestamp,
+        symbol: Symbol,
+        session: SessionId,
+        kind: ReportKind,
+    ) {
         let number = self.last_report_numbers.entry(session).or_default();
         *number += 1;
-        let (timestamp, symbol) = (cause.timestamp, cause.request.symbol);
         self.reports.push_back((session, Report { number: *number, timestamp, symbol, kind }));
     }
 
-    fn add_event(&mut self, cause: &AppliedRequest, event: &ReferenceEvent) {
+    fn add_event(&mut self, timestamp: Timestamp, symbol: Symbol, event: &ReferenceEvent) {
         for (session, kind) in event.iterate_reports() {
-            self.add_report(cause, session, kind);
+            self.add_report(timestamp, symbol, session, kind);
         }
         self.last_feed_number += 1;
         self.feed_messages.push_back(FeedMessage {
             number: self.last_feed_number,
-            timestamp: cause.timestamp,
-            symbol: cause.request.symbol,
+            timestamp,
+            symbol,
             sequence: event.sequence,
             event: event.feed_event,
         });
@@ -76,18 +81,20 @@ impl JournalModel {
         };
         // A skipped command never reaches the book, and halts the instrument.
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
-            self.output.add_event(applied, &book.halt());
+            self.output.add_event(timestamp, request.symbol, &book.halt());
             applied.outcome
         } else {
             book.apply(session, request.request_id, &request.action).map(|events| {
-                events.iter().for_each(|event| self.output.add_event(applied, event));
+                events
+                    .iter()
+                    .for_each(|event| self.output.add_event(timestamp, request.symbol, event));
                 events[0].sequence
             })
         };
         if let Err(reason) = expected {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());
             let rejected = ReportKind::Rejected { request_id, order_id, reason };
-            self.output.add_report(applied, session, rejected);
+            self.output.add_report(timestamp, request.symbol, session, rejected);
         }
         if applied.outcome != expected {
             add_violation!(violations, "the reference outcome is {expected:?} for {applied:?}");
@@ -103,6 +110,16 @@ impl JournalModel {
         if expected != Some(actual) {
             add_violation!(violations, "journal report {actual:?}, expected {expected:?}");
         }
+    }
+
+    /// Halts the book if `message` is a halt that no request caused, which a skipped command
+    /// other than a member request produces. Returns whether it is one.
+    pub(crate) fn apply_unrequested_halt(&mut self, message: &FeedMessage) -> bool {
+        let is_unrequested =
+            message.event == FeedEvent::Halted && self.output.feed_messages.is_empty();
+        let book = self.books.get_mut(&message.symbol).filter(|_| is_unrequested);
+        book.map(|book| self.output.add_event(message.timestamp, message.symbol, &book.halt()))
+            .is_some()
     }
 
     pub(crate) fn check_feed_message(&mut self, actual: FeedMessage, violations: &mut Violations) {
