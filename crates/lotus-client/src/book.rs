@@ -1,0 +1,158 @@
+//! The public order book of one instrument, built from a snapshot and the feed.
+
+use lotus_types::{FeedEvent, FeedMessage, Instrument, Price, Quantity, Sequence, Side, Symbol};
+use std::collections::BTreeMap;
+
+/// An order as the feed shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestingOrder {
+    /// Sequence number of the event that gave it its queue position.
+    pub reference: Sequence,
+    /// Side of the order.
+    pub side: Side,
+    /// Limit price.
+    pub price: Price,
+    /// Open quantity.
+    pub quantity: Quantity,
+}
+
+/// One instrument of a [`Snapshot`](crate::Snapshot).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InstrumentSnapshot {
+    /// Reference data.
+    pub instrument: Instrument,
+    /// Sequence number of the last event included, or 0.
+    pub last_sequence: Sequence,
+    /// Whether the instrument accepts only cancels.
+    pub is_halted: bool,
+    /// Bids, then offers, in priority order.
+    pub orders: Vec<RestingOrder>,
+}
+
+/// The orders at one price.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Level {
+    /// The price.
+    pub price: Price,
+    /// Total open quantity, which can exceed 64 bits.
+    pub quantity: u128,
+    /// Number of orders.
+    pub order_count: usize,
+}
+
+/// A feed message that does not follow from the book. The book is unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message:?} does not apply to the book of {symbol} at sequence {last_sequence}")]
+pub struct BookError {
+    /// The book's instrument.
+    pub symbol: Symbol,
+    /// The book's last sequence number.
+    pub last_sequence: Sequence,
+    /// It has another symbol, skips or repeats a sequence number, or names a missing order or more
+    /// than its open quantity.
+    pub message: FeedMessage,
+}
+
+/// The resting orders of one instrument.
+///
+/// Time priority is the order of references, so the book stores only the orders and sorts them
+/// when asked: applying a message is O(log n), and listing a side is O(n log n).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OrderBook {
+    symbol: Symbol,
+    last_sequence: Sequence,
+    is_halted: bool,
+    orders: BTreeMap<Sequence, RestingOrder>,
+}
+
+impl OrderBook {
+    /// Returns the book before the instrument's first event.
+    pub fn new(symbol: Symbol) -> Self {
+        Self { symbol, last_sequence: Sequence(0), is_halted: false, orders: BTreeMap::new() }
+    }
+
+    /// Returns the book that `snapshot` describes.
+    pub fn from_snapshot(snapshot: &InstrumentSnapshot) -> Self {
+        Self {
+            symbol: snapshot.instrument.symbol,
+            last_sequence: snapshot.last_sequence,
+            is_halted: snapshot.is_halted,
+            orders: snapshot.orders.iter().map(|order| (order.reference, *order)).collect(),
+        }
+    }
+
+    /// Applies the instrument's next message.
+    pub fn apply(&mut self, message: &FeedMessage) -> Result<(), BookError> {
+        let is_next = message.symbol == self.symbol
+            && message.sequence.0.checked_sub(1) == Some(self.last_sequence.0);
+        if !is_next || self.apply_event(message.sequence, message.event).is_none() {
+            let (symbol, last_sequence) = (self.symbol, self.last_sequence);
+            return Err(BookError { symbol, last_sequence, message: *message });
+        }
+        self.last_sequence = message.sequence;
+        Ok(())
+    }
+
+    /// Returns the sequence number of the last event applied, or 0.
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.last_sequence
+    }
+
+    /// Returns whether the instrument accepts only cancels.
+    pub fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// Returns the orders of `side` in price-time priority.
+    pub fn list_orders(&self, side: Side) -> Vec<RestingOrder> {
+        let mut orders: Vec<_> =
+            self.orders.values().filter(|order| order.side == side).copied().collect();
+        orders.sort_by(|left, right| match side {
+            Side::Buy => right.price.cmp(&left.price),
+            Side::Sell => left.price.cmp(&right.price),
+        });
+        orders
+    }
+
+    /// Returns the price levels of `side`, best first.
+    pub fn list_levels(&self, side: Side) -> Vec<Level> {
+        self.list_orders(side)
+            .chunk_by(|left, right| left.price == right.price)
+            .map(|orders| Level {
+                price: orders[0].price,
+                quantity: orders.iter().map(|order| u128::from(order.quantity.0)).sum(),
+                order_count: orders.len(),
+            })
+            .collect()
+    }
+
+    fn apply_event(&mut self, sequence: Sequence, event: FeedEvent) -> Option<()> {
+        match event {
+            FeedEvent::Added { side, price, quantity } => {
+                let order = RestingOrder { reference: sequence, side, price, quantity };
+                self.orders.insert(sequence, order);
+            }
+            FeedEvent::Executed { reference, quantity, .. } => {
+                let order = self.orders.get_mut(&reference)?;
+                order.quantity = Quantity(order.quantity.0.checked_sub(quantity.0)?);
+                if order.quantity.0 == 0 {
+                    self.orders.remove(&reference);
+                }
+            }
+            FeedEvent::Reduced { reference, open_quantity } => {
+                let order = self.orders.get_mut(&reference);
+                order.filter(|order| open_quantity <= order.quantity)?.quantity = open_quantity;
+            }
+            FeedEvent::Replaced { reference, price, quantity } => {
+                let side = self.orders.remove(&reference)?.side;
+                self.apply_event(sequence, FeedEvent::Added { side, price, quantity })?;
+            }
+            FeedEvent::Deleted { reference } => {
+                self.orders.remove(&reference)?;
+            }
+            FeedEvent::Unchanged => {}
+            FeedEvent::Halted => self.is_halted = true,
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,331 @@
+//! Runs any number of state machines on real sockets, on the caller's thread.
+
+use crate::{
+    Command, ConnectionId, StateMachine,
+    machine::convert_to_ns,
+    socket::{BufferedSocket, ReadStatus},
+};
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io,
+    net::SocketAddr,
+    time::{Duration, Instant, SystemTime},
+};
+
+/// Most bytes read from one socket in one iteration.
+const READ_LENGTH: usize = 256 * 1024;
+/// Most sockets reported by the operating system in one iteration.
+const READY_CAPACITY: usize = 1024;
+
+#[derive(Debug)]
+struct Slot<M> {
+    machine: M,
+    /// Each open connection with its key in `Poller::connections`.
+    connection_keys: Vec<(ConnectionId, usize)>,
+    /// The machine's live entry in `Poller::timers`. It may be earlier than its deadline, so that
+    /// a deadline that moves later costs nothing.
+    timer: Option<u64>,
+    is_dirty: bool,
+}
+
+#[derive(Debug)]
+struct Connection {
+    socket: BufferedSocket,
+    address: SocketAddr,
+    machine_index: usize,
+    id: ConnectionId,
+    /// Whether the connection is in `Poller::readable_keys`.
+    is_readable: bool,
+    /// The peer has closed or a write failed: read to the end, whatever the length of a read.
+    is_closing: bool,
+}
+
+/// An event loop for [`SessionState`](crate::SessionState)s or
+/// [`SubscriberState`](crate::SubscriberState)s.
+///
+/// An iteration costs time only for the machines that have work, and writes to each connection
+/// once, however many requests were queued on it.
+#[derive(Debug)]
+pub struct Poller<M: StateMachine> {
+    poll: Poll,
+    ready: Events,
+    slots: Vec<Slot<M>>,
+    connections: Slab<Connection>,
+    dirty_indexes: Vec<usize>,
+    readable_keys: Vec<usize>,
+    /// Connection attempts that failed at once, for the next iteration to report.
+    failed_attempts: Vec<(usize, ConnectionId)>,
+    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    scratch: Vec<u8>,
+    events: Vec<M::Event>,
+    connection_count: u64,
+    last_error: Option<(SocketAddr, io::Error)>,
+    clock: Clock,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Clock {
+    start_instant: Instant,
+    start_time: u64,
+}
+
+impl Clock {
+    fn get_time(self) -> u64 {
+        self.start_time + convert_to_ns(self.start_instant.elapsed())
+    }
+}
+
+impl<M: StateMachine> Poller<M> {
+    /// Creates an empty poller.
+    pub fn new() -> io::Result<Self> {
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
+        let start_time = wall_time.as_nanos() as u64;
+        let clock = Clock { start_instant: Instant::now(), start_time };
+        Ok(Self {
+            poll: Poll::new()?,
+            ready: Events::with_capacity(READY_CAPACITY),
+            slots: Vec::new(),
+            connections: Slab::new(),
+            dirty_indexes: Vec::new(),
+            readable_keys: Vec::new(),
+            failed_attempts: Vec::new(),
+            timers: BinaryHeap::new(),
+            scratch: vec![0; READ_LENGTH],
+            events: Vec::new(),
+            connection_count: 0,
+            last_error: None,
+            clock,
+        })
+    }
+
+    /// Returns the `now` of this poller's machines: a monotonic clock that was set to the Unix time
+    /// in nanoseconds when the poller was created.
+    pub fn get_time(&self) -> u64 {
+        self.clock.get_time()
+    }
+
+    /// Adds a machine and returns its index. Indexes count from 0.
+    pub fn add(&mut self, machine: M) -> usize {
+        let slot = Slot { machine, connection_keys: Vec::new(), timer: None, is_dirty: false };
+        self.slots.push(slot);
+        self.mark_dirty(self.slots.len() - 1);
+        self.slots.len() - 1
+    }
+
+    /// Returns the machine at `index`.
+    pub fn get(&self, index: usize) -> &M {
+        &self.slots[index].machine
+    }
+
+    /// Returns the machine at `index`. The next [`flush`](Self::flush) or [`poll`](Self::poll)
+    /// executes its commands.
+    pub fn get_mut(&mut self, index: usize) -> &mut M {
+        self.mark_dirty(index);
+        &mut self.slots[index].machine
+    }
+
+    /// Returns the latest socket error and its peer. Machines see such an error only as a close.
+    pub fn get_last_error(&self) -> Option<&(SocketAddr, io::Error)> {
+        self.last_error.as_ref()
+    }
+
+    /// Executes the commands of every machine that has changed.
+    pub fn flush(&mut self) {
+        let mut dirty_indexes = std::mem::take(&mut self.dirty_indexes);
+        for index in dirty_indexes.drain(..) {
+            self.execute_commands(index);
+            let slot = &mut self.slots[index];
+            slot.is_dirty = false;
+            if let Some(deadline) = slot.machine.get_next_deadline()
+                && slot.timer.is_none_or(|timer| deadline < timer)
+            {
+                slot.timer = Some(deadline);
+                self.timers.push(Reverse((deadline, index)));
+            }
+        }
+        self.dirty_indexes = dirty_indexes;
+    }
+
+    /// Runs one iteration: flushes, waits for input or a machine's timer, and passes each event to
+    /// `handle_event` with its machine's index and the time when it was produced.
+    ///
+    /// The wait ends after `timeout`, which the operating system rounds up to a whole millisecond
+    /// unless it is zero. An iteration can end earlier with no event.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(usize, u64, M::Event),
+    ) -> io::Result<()> {
+        self.flush();
+        self.wait_for_sockets(timeout)?;
+        // Input comes before timers, so that a response that has arrived does not time out.
+        let mut readable_keys = std::mem::take(&mut self.readable_keys);
+        readable_keys.retain(|&key| self.read_connection(key, &mut handle_event));
+        self.readable_keys = readable_keys;
+
+        let now = self.get_time();
+        while let Some((index, id)) = self.failed_attempts.pop() {
+            self.slots[index].machine.handle_close(now, id, &mut self.events);
+            self.deliver_events(index, now, &mut handle_event);
+        }
+        while let Some(&Reverse((time, index))) = self.timers.peek()
+            && time <= now
+        {
+            self.timers.pop();
+            let slot = &mut self.slots[index];
+            if slot.timer.take_if(|timer| *timer == time).is_some() {
+                slot.machine.handle_timer(now, &mut self.events);
+                self.deliver_events(index, now, &mut handle_event);
+            }
+        }
+        Ok(())
+    }
+
+    fn wait_for_sockets(&mut self, mut timeout: Duration) -> io::Result<()> {
+        if !self.readable_keys.is_empty() || !self.failed_attempts.is_empty() {
+            timeout = Duration::ZERO;
+        } else if let Some(Reverse((time, _))) = self.timers.peek() {
+            timeout = timeout.min(Duration::from_nanos(time.saturating_sub(self.get_time())));
+        }
+        match self.poll.poll(&mut self.ready, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        for event in &self.ready {
+            let Token(key) = event.token();
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.is_closing |= event.is_read_closed() || event.is_error();
+            if event.is_writable()
+                && !connection.is_closing
+                && let Err(error) = connection.socket.handle_writable()
+            {
+                self.last_error = Some((connection.address, error));
+                connection.is_closing = true;
+            }
+            if event.is_readable() || connection.is_closing {
+                connection.mark_readable(key, &mut self.readable_keys);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads once, and returns whether the connection must be read again in the next iteration.
+    fn read_connection(
+        &mut self,
+        key: usize,
+        handle_event: &mut impl FnMut(usize, u64, M::Event),
+    ) -> bool {
+        let connection = &mut self.connections[key];
+        let (index, id) = (connection.machine_index, connection.id);
+        let slot = &mut self.slots[index];
+        let mut input_time = None;
+        let result = connection.socket.read(&mut self.scratch, |bytes| {
+            let now = *input_time.insert(self.clock.get_time());
+            slot.machine.handle_input(now, id, bytes, &mut self.events)
+        });
+        let now = input_time.unwrap_or_else(|| self.clock.get_time());
+        let status = result.unwrap_or_else(|error| {
+            self.last_error = Some((connection.address, error));
+            ReadStatus::Closed
+        });
+        let is_closed = status == ReadStatus::Closed
+            || (status == ReadStatus::Drained && connection.is_closing && input_time.is_none());
+        let is_readable = !is_closed && (status == ReadStatus::MoreInput || connection.is_closing);
+        connection.is_readable = is_readable;
+        if is_closed {
+            self.connections.remove(key);
+            slot.connection_keys.retain(|&(other_id, _)| other_id != id);
+            slot.machine.handle_close(now, id, &mut self.events);
+        }
+        self.deliver_events(index, now, handle_event);
+        is_readable
+    }
+
+    fn deliver_events(
+        &mut self,
+        index: usize,
+        now: u64,
+        handle_event: &mut impl FnMut(usize, u64, M::Event),
+    ) {
+        self.mark_dirty(index);
+        self.events.drain(..).for_each(|event| handle_event(index, now, event));
+    }
+
+    fn execute_commands(&mut self, index: usize) {
+        let Slot { machine, connection_keys, .. } = &mut self.slots[index];
+        machine.drain_commands(|command| match command {
+            Command::Connect(id, address) => {
+                self.connection_count += 1;
+                let entry = self.connections.vacant_entry();
+                match open_socket(&self.poll, entry.key(), address, self.connection_count) {
+                    Ok(socket) => {
+                        connection_keys.push((id, entry.key()));
+                        entry.insert(Connection {
+                            socket,
+                            address,
+                            machine_index: index,
+                            id,
+                            is_readable: false,
+                            is_closing: false,
+                        });
+                    }
+                    Err(error) => {
+                        self.last_error = Some((address, error));
+                        self.failed_attempts.push((index, id));
+                    }
+                }
+            }
+            Command::Send(id, bytes) => {
+                let Some(&(_, key)) = connection_keys.iter().find(|entry| entry.0 == id) else {
+                    return;
+                };
+                let connection = &mut self.connections[key];
+                // The peer's last messages, such as its logout, are still read.
+                if !connection.is_closing
+                    && let Err(error) = connection.socket.write(bytes)
+                {
+                    self.last_error = Some((connection.address, error));
+                    connection.is_closing = true;
+                    connection.mark_readable(key, &mut self.readable_keys);
+                }
+            }
+            Command::Close(id) => {
+                if let Some(position) = connection_keys.iter().position(|entry| entry.0 == id) {
+                    let (_, key) = connection_keys.swap_remove(position);
+                    if self.connections.remove(key).is_readable {
+                        self.readable_keys.retain(|&other_key| other_key != key);
+                    }
+                }
+            }
+        });
+    }
+
+    fn mark_dirty(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.slots[index].is_dirty, true) {
+            self.dirty_indexes.push(index);
+        }
+    }
+}
+
+impl Connection {
+    fn mark_readable(&mut self, key: usize, readable_keys: &mut Vec<usize>) {
+        if !std::mem::replace(&mut self.is_readable, true) {
+            readable_keys.push(key);
+        }
+    }
+}
+
+fn open_socket(
+    poll: &Poll,
+    key: usize,
+    address: SocketAddr,
+    connection_number: u64,
+) -> io::Result<BufferedSocket> {
+    let mut socket = BufferedSocket::connect(address, connection_number)?;
+    let interests = Interest::READABLE | Interest::WRITABLE;
+    poll.registry().register(&mut socket.stream, Token(key), interests)?;
+    Ok(socket)
+}

@@ -1,0 +1,200 @@
+//! Exactly-once accounting of a session's requests and reports, across connections.
+//!
+//! Invariants: the reports passed on from a partition are numbered consecutively; a request leaves
+//! `outstanding` with exactly one outcome event; and a request is voided only after every report
+//! up to the partition's `ReplayComplete` has been passed on.
+
+use super::{
+    SessionAnomaly, SessionEvent, SessionPosition,
+    outstanding::{Entry, OutstandingRequests, Status},
+};
+use crate::DisconnectReason;
+use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
+use lotus_types::{PartitionId, Report, RequestId, Symbol};
+use std::time::Duration;
+
+#[derive(Debug)]
+pub(super) struct Ledger {
+    pub position: SessionPosition,
+    pub outstanding: OutstandingRequests,
+    /// Whether any partition has ever attached this instance.
+    pub has_attached: bool,
+    /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
+    is_replayed: Vec<bool>,
+    /// Reports of lower request ids belong to earlier clients of the session.
+    first_request_id: Option<RequestId>,
+}
+
+impl Ledger {
+    pub fn new(position: SessionPosition) -> Self {
+        let partition_count = position.last_report_numbers.len();
+        assert!(
+            partition_count <= MAX_PARTITION_COUNT.into(),
+            "the position has {partition_count} partitions, above {MAX_PARTITION_COUNT}"
+        );
+        Self {
+            position,
+            outstanding: OutstandingRequests::default(),
+            has_attached: false,
+            is_replayed: Vec::new(),
+            first_request_id: None,
+        }
+    }
+
+    /// Returns the `partitions` of a login.
+    pub fn list_positions(&self) -> Vec<PartitionPosition> {
+        let mut positions: Vec<_> = (self.position.last_report_numbers.iter().zip(0..))
+            .map(|(&last_report_number, index)| PartitionPosition {
+                partition: PartitionId(index),
+                last_report_number,
+                is_urgent: false,
+            })
+            .collect();
+        for entry in self.outstanding.iterate() {
+            positions[usize::from(entry.partition.0)].is_urgent = true;
+        }
+        positions.retain(|position| position.last_report_number > 0 || position.is_urgent);
+        positions
+    }
+
+    /// Starts a login at a venue with `partition_count` partitions. Returns `false` if that is
+    /// invalid or differs from the count that the position was recorded with.
+    pub fn begin_login(&mut self, partition_count: u16) -> bool {
+        let numbers = &mut self.position.last_report_numbers;
+        let is_valid = (1..=MAX_PARTITION_COUNT).contains(&partition_count)
+            && (numbers.is_empty() || numbers.len() == usize::from(partition_count));
+        if is_valid {
+            numbers.resize(partition_count.into(), 0);
+            self.is_replayed = vec![false; partition_count.into()];
+        }
+        is_valid
+    }
+
+    pub fn is_replay_complete(&self) -> bool {
+        self.is_replayed.iter().all(|&is_replayed| is_replayed)
+    }
+
+    /// Assigns the next request id, unless none is left.
+    pub fn add_request(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
+        let request_id = RequestId(self.position.last_request_id.0.checked_add(1)?);
+        let partition = self.get_partition(symbol);
+        self.position.last_request_id = request_id;
+        self.first_request_id.get_or_insert(request_id);
+        self.outstanding.push(request_id, partition);
+        Some((request_id, partition))
+    }
+
+    /// Handles a report, a `ReplayComplete` or an unnumbered response.
+    pub fn handle_message(
+        &mut self,
+        message: &ServerMessage,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), DisconnectReason> {
+        let mut update = |request_id, status| {
+            let is_current = |entry: &Entry| entry.status != Status::InDoubt;
+            let anomaly =
+                || SessionAnomaly::UnexpectedResponse { message: message.get_name(), request_id };
+            self.outstanding.update(request_id, status, is_current).ok_or_else(anomaly)
+        };
+        let event = match *message {
+            ServerMessage::Refused { request_id, reason, retry_after_us } => {
+                let retry_after = Duration::from_micros(retry_after_us.into());
+                update(request_id, Status::Resolved).map(|partition| SessionEvent::Refused {
+                    partition,
+                    request_id,
+                    reason,
+                    retry_after,
+                })
+            }
+            ServerMessage::Invalid { request_id, reason } => update(request_id, Status::Resolved)
+                .map(|partition| SessionEvent::Invalid { partition, request_id, reason }),
+            ServerMessage::Pending { request_id } => update(request_id, Status::Pending)
+                .map(|partition| SessionEvent::Pending { partition, request_id }),
+            ServerMessage::Report(report) => {
+                return self.handle_report(report, message.get_name(), events);
+            }
+            ServerMessage::ReplayComplete { partition, last_report_number, highest_request_id }
+                if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
+            {
+                self.position.last_request_id =
+                    self.position.last_request_id.max(highest_request_id);
+                return self.complete_replay(partition, last_report_number, events);
+            }
+            _ => return Err(DisconnectReason::UnexpectedMessage(message.get_name())),
+        };
+        events.push(event.unwrap_or_else(SessionEvent::Anomaly));
+        Ok(())
+    }
+
+    fn handle_report(
+        &mut self,
+        report: Report,
+        message: &'static str,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), DisconnectReason> {
+        let partition = self.get_partition(report.symbol);
+        let last_number = &mut self.position.last_report_numbers[usize::from(partition.0)];
+        if report.number <= *last_number {
+            let anomaly = SessionAnomaly::DuplicateReport { partition, report };
+            events.push(SessionEvent::Anomaly(anomaly));
+            return Ok(());
+        }
+        if report.number - 1 > *last_number {
+            return Err(report_gap(partition, *last_number, report.number, events));
+        }
+        *last_number = report.number;
+
+        let mut is_outcome = false;
+        if let Some(request_id) = report.kind.get_request_id() {
+            // A report that precedes `ReplayComplete` is older than this connection. If it has the
+            // id of a request of this connection, an earlier client used that id too.
+            let is_replayed = self.is_replayed[usize::from(partition.0)];
+            let is_match = |entry: &Entry| {
+                entry.partition == partition && (is_replayed || entry.status == Status::InDoubt)
+            };
+            is_outcome = self.outstanding.update(request_id, Status::Resolved, is_match).is_some();
+            let is_own_id = self.first_request_id.is_some_and(|first| request_id >= first);
+            if !is_outcome && (is_replayed || is_own_id) {
+                let anomaly = SessionAnomaly::UnexpectedResponse { message, request_id };
+                events.push(SessionEvent::Anomaly(anomaly));
+            }
+        }
+        events.push(SessionEvent::Report { partition, report, is_outcome });
+        Ok(())
+    }
+
+    fn complete_replay(
+        &mut self,
+        partition: PartitionId,
+        last_report_number: u64,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), DisconnectReason> {
+        let last_number = self.position.last_report_numbers[usize::from(partition.0)];
+        if last_report_number > last_number {
+            return Err(report_gap(partition, last_number, last_report_number, events));
+        }
+        self.is_replayed[usize::from(partition.0)] = true;
+        self.has_attached = true;
+        self.outstanding.void(partition, |request_id| {
+            events.push(SessionEvent::Voided { partition, request_id });
+        });
+        events.push(SessionEvent::ReplayComplete(partition));
+        Ok(())
+    }
+
+    fn get_partition(&self, symbol: Symbol) -> PartitionId {
+        symbol.get_partition(self.is_replayed.len() as u16)
+    }
+}
+
+fn report_gap(
+    partition: PartitionId,
+    last_number: u64,
+    actual_number: u64,
+    events: &mut Vec<SessionEvent>,
+) -> DisconnectReason {
+    let expected_number = last_number + 1;
+    let anomaly = SessionAnomaly::ReportGap { partition, expected_number, actual_number };
+    events.push(SessionEvent::Anomaly(anomaly));
+    DisconnectReason::ReportGap
+}

@@ -1,0 +1,218 @@
+//! Options, events and errors of a session.
+
+use crate::{Credentials, DisconnectReason};
+use lotus_types::{FirmId, PartitionId, RefuseReason, RejectReason, Report, RequestId};
+use serde::{Deserialize, Serialize};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+/// Settings of a [`SessionState`](crate::SessionState).
+#[derive(Clone, Debug)]
+pub struct SessionOptions {
+    /// Order addresses of the gateways. At least one.
+    pub gateways: Arc<[SocketAddr]>,
+    /// The gateway to try first, modulo their number. The default is the session id.
+    pub first_gateway_index: usize,
+    /// The login.
+    pub credentials: Credentials,
+    /// Time to connect and log in, 400 ms by default. Consecutive failures lengthen it.
+    pub login_timeout: Duration,
+    /// The session moves when its oldest request or heartbeat has had no response of any kind for
+    /// this long plus four order deadlines. The default of 180 ms makes that 200 ms.
+    pub response_timeout: Duration,
+    /// Longest delay between connection attempts, 500 ms by default.
+    pub max_backoff: Duration,
+    /// The expiry stamped on new orders and replaces.
+    pub order_lifetime: OrderLifetime,
+    /// Bound on the rate difference between the client's and a gateway's monotonic clocks, in parts
+    /// per million. The default is 200.
+    pub max_drift_ppm: u32,
+    /// Most requests without an outcome, 1,048,576 by default.
+    pub max_outstanding_count: usize,
+    /// Seeds the jitter and the order in which gateways are tried. The default is the session id.
+    pub seed: u64,
+}
+
+impl SessionOptions {
+    /// Returns the default settings.
+    pub fn new(gateways: impl Into<Arc<[SocketAddr]>>, credentials: Credentials) -> Self {
+        Self {
+            gateways: gateways.into(),
+            first_gateway_index: credentials.session.0 as usize,
+            credentials,
+            login_timeout: Duration::from_millis(400),
+            response_timeout: Duration::from_millis(180),
+            max_backoff: Duration::from_millis(500),
+            order_lifetime: OrderLifetime::TwoDeadlines,
+            max_drift_ppm: 200,
+            max_outstanding_count: 1 << 20,
+            seed: credentials.session.0.into(),
+        }
+    }
+}
+
+/// How long after it is sent an order may still be sequenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderLifetime {
+    /// Twice the venue's order deadline. It must cover the one-way network delay.
+    TwoDeadlines,
+    /// This long.
+    Fixed(Duration),
+    /// No expiry: only the venue's deadline applies, which counts from the arrival at the gateway.
+    Unlimited,
+}
+
+/// What a session needs to continue in another process. `default()` is the position of a session
+/// that has never logged in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionPosition {
+    /// Epoch of the latest login.
+    pub login_epoch: u64,
+    /// The next request takes the id after this one.
+    pub last_request_id: RequestId,
+    /// Number of the last report passed on, indexed by partition.
+    pub last_report_numbers: Vec<u64>,
+}
+
+/// A request that was queued for sending. Exactly one outcome event follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SentRequest {
+    /// The id that the session chose.
+    pub request_id: RequestId,
+    /// The partition of its symbol.
+    pub partition: PartitionId,
+    /// The latest time on the caller's clock at which its expiry can fall, or `None` if it has no
+    /// expiry. It is never sequenced after this time.
+    pub latest_expiry: Option<u64>,
+}
+
+/// Why a request was not sent. It has no id and no outcome event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// Requests are never queued for a later connection.
+    #[error("the session is not logged in")]
+    Disconnected,
+    /// See [`SessionOptions::max_outstanding_count`].
+    #[error("{0} requests have no outcome yet, which is max_outstanding_count")]
+    TooManyOutstanding(usize),
+    /// An earlier client of the session used the highest possible id.
+    #[error("the session has used request id 18446744073709551615")]
+    RequestIdsExhausted,
+}
+
+/// What a session tells the application.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionEvent {
+    /// Requests can be sent.
+    LoggedIn {
+        /// The gateway.
+        gateway: SocketAddr,
+        /// The session's firm.
+        firm: FirmId,
+        /// Number of partitions of the venue.
+        partition_count: u16,
+        /// The venue's order deadline.
+        order_deadline: Duration,
+    },
+    /// A connection or connection attempt ended, and the session will try another gateway.
+    Disconnected {
+        /// The gateway.
+        gateway: SocketAddr,
+        /// Why it ended.
+        reason: DisconnectReason,
+    },
+    /// The connection ended and the session does not reconnect. Requests without an outcome stay
+    /// in doubt until [`connect`](crate::SessionState::connect) is called again.
+    Stopped(DisconnectReason),
+    /// The next report of a partition, live or replayed.
+    Report {
+        /// The partition of its symbol.
+        partition: PartitionId,
+        /// The report.
+        report: Report,
+        /// Whether it is the outcome of a request sent through this `SessionState`.
+        is_outcome: bool,
+    },
+    /// Outcome: the request is invalid and was not journaled.
+    Invalid {
+        /// The partition of its symbol.
+        partition: PartitionId,
+        /// The request.
+        request_id: RequestId,
+        /// Why it is invalid.
+        reason: RejectReason,
+    },
+    /// Outcome: the request has had no effect and never will.
+    Refused {
+        /// The partition of its symbol.
+        partition: PartitionId,
+        /// The request.
+        request_id: RequestId,
+        /// Why it was not sequenced.
+        reason: RefuseReason,
+        /// Suggested delay before a retry.
+        retry_after: Duration,
+    },
+    /// Outcome: the request was sent on an earlier connection, has had no effect and never will.
+    Voided {
+        /// The partition of its symbol.
+        partition: PartitionId,
+        /// The request.
+        request_id: RequestId,
+    },
+    /// The gateway has the request, and its outcome will be late.
+    Pending {
+        /// The partition of its symbol.
+        partition: PartitionId,
+        /// The request.
+        request_id: RequestId,
+    },
+    /// Every report of the partition from before this login has been passed on.
+    ReplayComplete(PartitionId),
+    /// The gateway broke the protocol. A correct venue never causes this.
+    Anomaly(SessionAnomaly),
+}
+
+impl SessionEvent {
+    /// Returns the request whose one outcome this event is.
+    pub fn get_resolved_request_id(&self) -> Option<RequestId> {
+        match *self {
+            Self::Report { report, is_outcome: true, .. } => report.kind.get_request_id(),
+            Self::Invalid { request_id, .. }
+            | Self::Refused { request_id, .. }
+            | Self::Voided { request_id, .. } => Some(request_id),
+            _ => None,
+        }
+    }
+}
+
+/// A violation of the protocol by a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SessionAnomaly {
+    /// The session reconnects to fetch the missing reports.
+    #[error("partition {partition}: expected report {expected_number}, got up to {actual_number}")]
+    ReportGap {
+        /// The partition.
+        partition: PartitionId,
+        /// The first missing number.
+        expected_number: u64,
+        /// The number in the report or `ReplayComplete` that revealed the gap.
+        actual_number: u64,
+    },
+    /// The report is not passed on again.
+    #[error("partition {partition}: report {} arrived again", report.number)]
+    DuplicateReport {
+        /// The partition.
+        partition: PartitionId,
+        /// The second copy.
+        report: Report,
+    },
+    /// A response names a request that already has an outcome or was never sent. If it is a
+    /// report, that is still passed on.
+    #[error("{message} names request {request_id}, which awaits no response")]
+    UnexpectedResponse {
+        /// Name of the message in the schema.
+        message: &'static str,
+        /// The request.
+        request_id: RequestId,
+    },
+}

@@ -1,0 +1,143 @@
+//! A non-blocking TCP connection with the buffers for partial reads and writes.
+
+use mio::net::TcpStream;
+use socket2::{Domain, Socket, Type};
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::SocketAddr,
+};
+
+/// Whether a socket may have more input after a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadStatus {
+    Drained,
+    MoreInput,
+    Closed,
+}
+
+/// Both buffers are empty and unallocated unless a message is split or the kernel's buffer is full.
+#[derive(Debug)]
+pub(crate) struct BufferedSocket {
+    pub stream: TcpStream,
+    /// The start of an incomplete message.
+    input: Vec<u8>,
+    output: Vec<u8>,
+    /// Length of the prefix of `output` that has been written.
+    written_length: usize,
+    is_established: bool,
+}
+
+impl BufferedSocket {
+    /// Starts connecting. `connection_number` selects the source address of loopback connections.
+    pub fn connect(address: SocketAddr, connection_number: u64) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        socket.set_tcp_nodelay(true)?;
+        if address.is_ipv4() && address.ip().is_loopback() {
+            bind_loopback_source(&socket, connection_number)?;
+        }
+        if let Err(error) = socket.connect(&address.into())
+            && error.raw_os_error() != Some(libc::EINPROGRESS)
+        {
+            return Err(error);
+        }
+        Ok(Self {
+            stream: TcpStream::from_std(socket.into()),
+            input: Vec::new(),
+            output: Vec::new(),
+            written_length: 0,
+            is_established: false,
+        })
+    }
+
+    /// Writes `bytes` with one system call, and buffers what the kernel does not take.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let is_writable = self.is_established && self.output.is_empty();
+        let length = if is_writable { write_available(&self.stream, bytes)? } else { 0 };
+        self.output.extend_from_slice(&bytes[length..]);
+        Ok(())
+    }
+
+    /// Writes buffered output after a writable event.
+    pub fn handle_writable(&mut self) -> io::Result<()> {
+        self.is_established = true;
+        self.written_length += write_available(&self.stream, &self.output[self.written_length..])?;
+        if self.written_length > self.output.len() / 2 {
+            self.output = self.output.split_off(std::mem::take(&mut self.written_length));
+        }
+        Ok(())
+    }
+
+    /// Reads once into `scratch`, which is longer than any message, and passes the unconsumed input
+    /// to `consume`, which returns the length that it used.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        consume: impl FnOnce(&[u8]) -> usize,
+    ) -> io::Result<ReadStatus> {
+        let start = self.input.len();
+        let end = match self.stream.read(&mut scratch[start..]) {
+            Ok(0) => return Ok(ReadStatus::Closed),
+            Ok(length) => start + length,
+            Err(error) => {
+                return match error.kind() {
+                    ErrorKind::WouldBlock => Ok(ReadStatus::Drained),
+                    ErrorKind::Interrupted => Ok(ReadStatus::MoreInput),
+                    _ => Err(error),
+                };
+            }
+        };
+        scratch[..start].copy_from_slice(&self.input);
+        let consumed_length = consume(&scratch[..end]);
+        self.input = scratch[consumed_length..end].to_vec();
+        // A short read has emptied a stream socket (epoll(7)), which saves the read that would block.
+        Ok(if end < scratch.len() { ReadStatus::Drained } else { ReadStatus::MoreInput })
+    }
+}
+
+/// Writes until `bytes` is exhausted or the socket would block, and returns the length written.
+fn write_available(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut length = 0;
+    while length < bytes.len() {
+        match stream.write(&bytes[length..]) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(written_length) => length += written_length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(length)
+}
+
+/// Spreads loopback connections over 64 source addresses, because one address has only about
+/// 28,000 ephemeral ports for each destination.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "socket2 has no wrapper for IP_BIND_ADDRESS_NO_PORT")]
+fn bind_loopback_source(socket: &Socket, connection_number: u64) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    // Without this option `bind` would reserve a port at once, for all destinations (ip(7)).
+    let enabled: libc::c_int = 1;
+    // SAFETY: the descriptor is open, and the pointer and length describe `enabled`, which outlives
+    // the call.
+    let status = unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_IP,
+            libc::IP_BIND_ADDRESS_NO_PORT,
+            (&raw const enabled).cast(),
+            size_of_val(&enabled) as libc::socklen_t,
+        )
+    };
+    if status != 0 {
+        // Some sandboxed kernels lack the option; the default source address still works there.
+        return Ok(());
+    }
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1 + (connection_number % 64) as u8], 0)).into())
+}
+
+/// Other systems route only 127.0.0.1 by default.
+#[cfg(not(target_os = "linux"))]
+fn bind_loopback_source(_socket: &Socket, _connection_number: u64) -> io::Result<()> {
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! One channel's position in its stream, independent of the replica that serves it.
+//!
+//! Invariant: the messages passed on are numbered consecutively. Every replica publishes the same
+//! message under a number, so the number alone decides whether a message is passed on, and replies
+//! to replaced subscriptions are harmless.
+
+use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
+use crate::{InstrumentSnapshot, RestingOrder};
+use lotus_protocol::{ClientMessage, ServerMessage};
+use lotus_types::{FeedMessage, PartitionId};
+use std::net::SocketAddr;
+
+/// What the subscriber must do after a channel handled a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reaction {
+    None,
+    /// Send [`Channel::create_request`] to the same replica.
+    Request,
+    /// Use another replica.
+    Move,
+}
+
+/// The channel's state at its current replica.
+#[derive(Debug, Default)]
+pub(super) struct Assignment {
+    pub link_index: usize,
+    /// Ticks spent waiting for `Subscribed`.
+    waiting_tick_count: u64,
+    /// Number of the next message on the connection, once `Subscribed` has arrived.
+    stream_number: Option<u64>,
+    /// The part of the snapshot received so far.
+    instruments: Vec<InstrumentSnapshot>,
+}
+
+#[derive(Debug)]
+pub(super) struct Channel {
+    partition: PartitionId,
+    /// Links of the replicas, the leader first.
+    pub link_indexes: Vec<usize>,
+    /// Replicas that have failed the channel since it last made progress.
+    pub failed_link_indexes: Vec<usize>,
+    /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
+    pub subscription: Option<Subscription>,
+    pub assignment: Option<Assignment>,
+}
+
+impl Channel {
+    pub fn new(partition: PartitionId) -> Self {
+        Self {
+            partition,
+            link_indexes: Vec::new(),
+            failed_link_indexes: Vec::new(),
+            subscription: None,
+            assignment: None,
+        }
+    }
+
+    pub fn assign(&mut self, link_index: usize) {
+        self.assignment = Some(Assignment { link_index, ..Assignment::default() });
+    }
+
+    pub fn get_link_index(&self) -> Option<usize> {
+        self.assignment.as_ref().map(|assignment| assignment.link_index)
+    }
+
+    pub fn is_streaming(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| assignment.stream_number.is_some())
+    }
+
+    pub fn is_awaiting_snapshot(&self) -> bool {
+        matches!(self.subscription, Some(Subscription { start: Start::Snapshot(_), .. }))
+    }
+
+    /// Returns the request for what remains of the subscription.
+    pub fn create_request(&self) -> Option<ClientMessage> {
+        let Subscription { start, count } = self.subscription?;
+        let (partition, count) = (self.partition, count.unwrap_or(0));
+        Some(match start {
+            Start::Live => ClientMessage::Subscribe { partition, from_number: 0, count },
+            Start::Number(from_number) => {
+                ClientMessage::Subscribe { partition, from_number, count }
+            }
+            Start::Snapshot(symbol) => ClientMessage::SnapshotRequest { partition, symbol },
+        })
+    }
+
+    /// Returns the request that ends the stream at a replica: it is replaced by the shortest one.
+    pub fn create_stop_request(&self) -> ClientMessage {
+        ClientMessage::Subscribe { partition: self.partition, from_number: 0, count: 1 }
+    }
+
+    /// Counts a tick and returns how many have passed without the awaited `Subscribed`. A snapshot
+    /// has no time limit while its node answers heartbeats.
+    pub fn count_waiting_tick(&mut self) -> u64 {
+        let is_awaiting_snapshot = self.is_awaiting_snapshot();
+        match &mut self.assignment {
+            Some(assignment) if assignment.stream_number.is_none() && !is_awaiting_snapshot => {
+                assignment.waiting_tick_count += 1;
+                assignment.waiting_tick_count
+            }
+            _ => 0,
+        }
+    }
+
+    /// Ends the subscription if nothing remains of it.
+    pub fn complete_if_exhausted(&mut self, events: &mut Vec<SubscriberEvent>) {
+        if !self.is_awaiting_snapshot()
+            && self.subscription.take_if(|subscription| subscription.count == Some(0)).is_some()
+        {
+            self.assignment = None;
+            events.push(SubscriberEvent::Completed(self.partition));
+        }
+    }
+
+    /// Handles a message of this channel from its current replica at `address`.
+    pub fn handle_message(
+        &mut self,
+        address: SocketAddr,
+        message: &ServerMessage,
+        events: &mut Vec<SubscriberEvent>,
+    ) -> Reaction {
+        if let ServerMessage::SubscribeRejected { .. } = message {
+            // The replica has ended the stream itself, so it needs no stop request.
+            self.assignment.iter_mut().for_each(|assignment| assignment.stream_number = None);
+            return Reaction::Move;
+        }
+        let reaction = if self.is_awaiting_snapshot() {
+            self.handle_snapshot_message(message, events)
+        } else {
+            self.handle_stream_message(address, message, events)
+        };
+        self.complete_if_exhausted(events);
+        reaction
+    }
+
+    fn handle_stream_message(
+        &mut self,
+        address: SocketAddr,
+        message: &ServerMessage,
+        events: &mut Vec<SubscriberEvent>,
+    ) -> Reaction {
+        let partition = self.partition;
+        let (Some(subscription), Some(assignment)) = (&mut self.subscription, &mut self.assignment)
+        else {
+            return Reaction::None;
+        };
+        match (message, assignment.stream_number) {
+            (&ServerMessage::Subscribed { next_number: stream_number, .. }, _) => {
+                let next_number = match subscription.start {
+                    Start::Number(number) => number,
+                    _ => stream_number.max(1),
+                };
+                subscription.start = Start::Number(next_number);
+                // A stream that starts too late answers a replaced request.
+                let is_usable = stream_number <= next_number;
+                assignment.stream_number = is_usable.then_some(stream_number);
+                if is_usable {
+                    events.push(SubscriberEvent::Subscribed { partition, address, next_number });
+                }
+            }
+            (&ServerMessage::Feed(message), Some(expected_number)) => {
+                let FeedMessage { number: actual_number, .. } = message;
+                if actual_number != expected_number {
+                    let anomaly =
+                        FeedAnomaly { address, partition, expected_number, actual_number };
+                    events.push(SubscriberEvent::Anomaly(anomaly));
+                    return Reaction::Move;
+                }
+                let following_number = actual_number.saturating_add(1);
+                assignment.stream_number = Some(following_number);
+                if subscription.start == Start::Number(actual_number) {
+                    subscription.start = Start::Number(following_number);
+                    subscription.count = subscription.count.map(|count| count - 1);
+                    self.failed_link_indexes.clear();
+                    events.push(SubscriberEvent::Message { partition, message });
+                }
+            }
+            (ServerMessage::ChannelHeartbeat { is_current: false, .. }, Some(_)) => {
+                return Reaction::Move;
+            }
+            (ServerMessage::ChannelHeartbeat { is_current: true, .. }, Some(_)) => {
+                self.failed_link_indexes.clear();
+            }
+            _ => {}
+        }
+        Reaction::None
+    }
+
+    fn handle_snapshot_message(
+        &mut self,
+        message: &ServerMessage,
+        events: &mut Vec<SubscriberEvent>,
+    ) -> Reaction {
+        let (Some(subscription), Some(assignment)) = (&mut self.subscription, &mut self.assignment)
+        else {
+            return Reaction::None;
+        };
+        match *message {
+            ServerMessage::SnapshotInstrument { instrument, last_sequence, is_halted } => {
+                let orders = Vec::new();
+                let snapshot = InstrumentSnapshot { instrument, last_sequence, is_halted, orders };
+                assignment.instruments.push(snapshot);
+            }
+            ServerMessage::SnapshotOrder { symbol, reference, side, price, quantity } => {
+                match assignment.instruments.last_mut() {
+                    Some(snapshot) if snapshot.instrument.symbol == symbol => {
+                        snapshot.orders.push(RestingOrder { reference, side, price, quantity });
+                    }
+                    _ => return Reaction::Move,
+                }
+            }
+            ServerMessage::SnapshotComplete { partition, next_number } => {
+                let instruments = std::mem::take(&mut assignment.instruments);
+                let snapshot = Snapshot { partition, next_number, instruments };
+                events.push(SubscriberEvent::Snapshot(snapshot));
+                subscription.start = Start::Number(next_number);
+                return Reaction::Request;
+            }
+            _ => {}
+        }
+        Reaction::None
+    }
+}
