@@ -4,7 +4,7 @@ use crate::{NodeConfig, Role, Settings};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_PARTITION_COUNT: u16 = 4096;
-const MAX_NODE_COUNT: usize = 1024;
+const MAX_NODE_COUNT: usize = 128;
 const REQUIRED_ZONE_COUNT: usize = 3;
 /// Direct I/O needs whole blocks.
 const BLOCK_SIZE: u64 = 4096;

@@ -1,0 +1,68 @@
+//! Client of a node's HTTP admin API.
+
+use crate::NodeFault;
+use anyhow::{Context, Result, ensure};
+use lotus_types::Secret;
+use serde::de::DeserializeOwned;
+use std::net::SocketAddr;
+use std::time::Duration;
+use ureq::http::Request;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
+
+/// Blocking client for one node. Each call uses a new connection, so it survives node restarts.
+#[derive(Clone, Debug)]
+pub struct AdminClient {
+    address: SocketAddr,
+    secret: Secret,
+    timeout: Duration,
+}
+
+impl AdminClient {
+    /// Creates a client for the node's `admin_address` with the cluster's admin secret.
+    pub fn new(address: SocketAddr, secret: Secret) -> Self {
+        Self { address, secret, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Limits each call, which otherwise waits 5 s for a paused node.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Calls `GET path` and parses the JSON response.
+    pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let body = self.send_request("GET", path, Vec::new())?;
+        serde_json::from_slice(&body)
+            .with_context(|| format!("GET {path} at {} returned unexpected JSON", self.address))
+    }
+
+    /// Calls `POST /faults`. The cluster must have the setting `fault_injection`.
+    pub fn inject_fault(&self, fault: &NodeFault) -> Result<()> {
+        self.send_request("POST", "/faults", serde_json::to_vec(fault)?).map(drop)
+    }
+
+    fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {
+        // A proxy from the environment or a redirect would receive the secret.
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+        let config = config.http_status_as_error(false).timeout_global(Some(self.timeout));
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.address))
+            .header("Authorization", format!("Bearer {}", self.secret.expose_hex()))
+            .header("Content-Type", "application/json")
+            .body(body)?;
+        let exchange = || {
+            let (head, body) = config.build().new_agent().run(request)?.into_parts();
+            let body = body.into_with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
+            let status = head.status;
+            ensure!(
+                status.is_success(),
+                "HTTP {status}: {}",
+                String::from_utf8_lossy(&body).trim()
+            );
+            Ok(body)
+        };
+        exchange().with_context(|| format!("{method} {path} at {} failed", self.address))
+    }
+}

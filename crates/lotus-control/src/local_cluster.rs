@@ -1,0 +1,296 @@
+//! A cluster whose nodes are processes on this machine.
+
+use crate::process::{NodeProcess, wait_until};
+use crate::watchdog::Watchdog;
+use crate::{AdminClient, ports};
+use anyhow::{Context, Result, ensure};
+use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, ReferenceData, Settings};
+use lotus_config::{get_node_directory, get_node_file};
+use rustix::process::Signal;
+use std::net::UdpSocket;
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{fs, io};
+
+/// Time between SIGTERM and SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A killed process finishes its disk I/O first.
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const PARTITIONS_PER_NODE: u16 = 4;
+
+/// What a new local cluster consists of.
+#[derive(Clone, Debug)]
+pub struct LocalClusterOptions {
+    /// Node `n` is in zone `n % 3`. Fewer than three nodes need the setting `development`.
+    pub node_count: u16,
+    /// Four per node if `None`.
+    pub partition_count: Option<u16>,
+    /// Settings of all nodes.
+    pub settings: Settings,
+    /// Instruments, firms and logins.
+    pub reference_data: ReferenceData,
+}
+
+/// Controls the node processes of a cluster directory. It can be shared between threads.
+///
+/// Until [`detach`](Self::detach), the nodes that this value started are killed when it is dropped
+/// or its process exits, even by SIGKILL. Nodes that others started are only stopped on request.
+pub struct LocalCluster {
+    config: ClusterConfig,
+    executable: PathBuf,
+    processes: Vec<Mutex<NodeProcess>>,
+    watchdog: Mutex<Option<Watchdog>>,
+    _port_reservations: Vec<UdpSocket>,
+}
+
+impl LocalCluster {
+    /// Creates a cluster in `directory`, on free loopback ports. It starts no node.
+    pub fn create(directory: &Path, options: &LocalClusterOptions) -> Result<Self> {
+        let LocalClusterOptions { node_count, partition_count, settings, reference_data } = options;
+        let blocks = (0..*node_count).map(|_| ports::reserve_addresses());
+        let (addresses, reservations): (Vec<_>, Vec<_>) = blocks.collect::<Result<_>>()?;
+        let partition_count =
+            partition_count.unwrap_or(node_count.saturating_mul(PARTITIONS_PER_NODE));
+        let config = lotus_config::create_cluster_files(
+            directory,
+            partition_count,
+            &addresses,
+            settings,
+            reference_data,
+        )?;
+        Self::new(config, reservations)
+    }
+
+    /// Opens the cluster in `directory`, whose nodes may be running.
+    pub fn open(directory: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(directory),
+            "{} contains no {CLUSTER_FILE_NAME}; `lotus up --dir DIR` creates a cluster",
+            directory.display()
+        );
+        let config = ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME))?;
+        // Binding fails if another process controls this cluster and holds the reservations.
+        let addresses = config.nodes.iter().map(|node| node.peer_address);
+        let loopback_addresses = addresses.filter(|address| address.ip().is_loopback());
+        let reservations = loopback_addresses.flat_map(UdpSocket::bind).collect();
+        Self::new(config, reservations)
+    }
+
+    /// Returns whether `directory` contains a cluster.
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(CLUSTER_FILE_NAME).exists()
+    }
+
+    fn new(config: ClusterConfig, reservations: Vec<UdpSocket>) -> Result<Self> {
+        let directory = config.path.with_file_name("");
+        let create_process = |node| NodeProcess::new(get_node_directory(&directory, node));
+        Ok(Self {
+            executable: std::env::current_exe().context("cannot locate this executable")?,
+            processes: config.nodes.iter().map(|node| create_process(node.id).into()).collect(),
+            watchdog: Mutex::new(None),
+            _port_reservations: reservations,
+            config,
+        })
+    }
+
+    /// Sets the `lotus` binary that runs the nodes. The default is the current executable.
+    pub fn with_executable(mut self, executable: impl Into<PathBuf>) -> Self {
+        self.executable = executable.into();
+        self
+    }
+
+    /// Returns the configuration, including all addresses and data directories.
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Returns the absolute path of the cluster directory.
+    pub fn get_directory(&self) -> &Path {
+        self.config.path.parent().expect("the cluster file has an absolute path")
+    }
+
+    /// Returns the ids of all nodes. Methods that take a `node` panic on any other value.
+    pub fn get_node_ids(&self) -> Range<u16> {
+        0..self.config.nodes.len() as u16
+    }
+
+    /// Returns a client for the admin API of `node`.
+    pub fn get_admin_client(&self, node: u16) -> AdminClient {
+        let address = self.config.nodes[usize::from(node)].admin_address;
+        AdminClient::new(address, self.config.admin_secret)
+    }
+
+    /// Returns the file that receives the output of `node`.
+    pub fn get_log_file(&self, node: u16) -> PathBuf {
+        self.lock_process(node).log_file.clone()
+    }
+
+    /// Returns the process id of `node` if it is running or paused.
+    pub fn find_pid(&self, node: u16) -> Result<Option<u32>> {
+        self.lock_process(node).find_pid()
+    }
+
+    /// Returns the nodes that are running or paused.
+    pub fn list_running_nodes(&self) -> Result<Vec<u16>> {
+        let find_node = |node| self.find_pid(node).map(|pid| pid.and(Some(node))).transpose();
+        self.get_node_ids().filter_map(find_node).collect()
+    }
+
+    /// Fails with the exit status and the end of the log unless `node` is running or paused.
+    pub fn check_running(&self, node: u16) -> Result<()> {
+        let mut process = self.lock_process(node);
+        ensure!(process.find_pid()?.is_some(), "node {node} {}", process.describe_exit());
+        Ok(())
+    }
+
+    /// Starts every node that is not running, without waiting for any.
+    pub fn start(&self) -> Result<()> {
+        let running_nodes = self.list_running_nodes()?;
+        let mut stopped_nodes = self.get_node_ids().filter(|node| !running_nodes.contains(node));
+        stopped_nodes.try_for_each(|node| self.start_node(node))
+    }
+
+    /// Starts `node`, which must not be running, without waiting for it.
+    pub fn start_node(&self, node: u16) -> Result<()> {
+        let mut watchdog_slot = lock_mutex(&self.watchdog);
+        let watchdog = match &mut *watchdog_slot {
+            Some(watchdog) => watchdog,
+            slot => slot.insert(Watchdog::start()?),
+        };
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "--config"]).arg(get_node_file(self.get_directory(), node));
+        command.process_group(watchdog.get_process_group());
+        self.lock_process(node).spawn(command).with_context(|| format!("cannot start node {node}"))
+    }
+
+    /// Leaves the nodes that were started so far running after this process exits.
+    pub fn detach(&self) -> Result<()> {
+        lock_mutex(&self.watchdog).take().map(Watchdog::cancel).transpose()?;
+        self.get_node_ids().for_each(|node| self.lock_process(node).release_child());
+        Ok(())
+    }
+
+    /// Stops all nodes as [`stop_nodes`](Self::stop_nodes) does.
+    pub fn stop(&self) -> Result<()> {
+        self.stop_nodes(&self.get_node_ids().collect::<Vec<_>>())
+    }
+
+    /// Sends SIGTERM to `nodes`, resumes paused ones, and kills any that remain after 10 s.
+    /// Returns when all have exited.
+    pub fn stop_nodes(&self, nodes: &[u16]) -> Result<()> {
+        self.signal_nodes(nodes, Signal::TERM)?;
+        self.signal_nodes(nodes, Signal::CONT)?;
+        if self.wait_until_exited(nodes, STOP_TIMEOUT)? { Ok(()) } else { self.kill_nodes(nodes) }
+    }
+
+    /// Sends SIGKILL to all `nodes` at once, and returns when they have exited.
+    pub fn kill_nodes(&self, nodes: &[u16]) -> Result<()> {
+        self.signal_nodes(nodes, Signal::KILL)?;
+        let has_exited = self.wait_until_exited(nodes, KILL_TIMEOUT)?;
+        ensure!(has_exited, "one of the nodes {nodes:?} is running {KILL_TIMEOUT:?} after SIGKILL");
+        Ok(())
+    }
+
+    /// Sends SIGSTOP to those of `nodes` that are running.
+    pub fn pause_nodes(&self, nodes: &[u16]) -> Result<()> {
+        self.signal_nodes(nodes, Signal::STOP)
+    }
+
+    /// Sends SIGCONT to those of `nodes` that are running or paused.
+    pub fn resume_nodes(&self, nodes: &[u16]) -> Result<()> {
+        self.signal_nodes(nodes, Signal::CONT)
+    }
+
+    /// Kills `node` and deletes its data. Its configuration and secrets stay.
+    pub fn wipe_node(&self, node: u16) -> Result<()> {
+        self.kill_nodes(&[node])?;
+        remove_directory(self.get_data_directory(node))
+    }
+
+    /// Copies the data of `node` for [`rollback_node`](Self::rollback_node). The copy is not
+    /// atomic, so the node should be stopped or idle.
+    pub fn save_node_data(&self, node: u16) -> Result<()> {
+        copy_directory(self.get_data_directory(node), &self.get_saved_directory(node))
+    }
+
+    /// Kills `node` and replaces its data with the saved copy, which can be used again.
+    pub fn rollback_node(&self, node: u16) -> Result<()> {
+        let saved_directory = self.get_saved_directory(node);
+        ensure!(saved_directory.is_dir(), "node {node} has no saved copy of its data");
+        self.kill_nodes(&[node])?;
+        copy_directory(&saved_directory, self.get_data_directory(node))
+    }
+
+    fn get_data_directory(&self, node: u16) -> &Path {
+        &self.config.nodes[usize::from(node)].data_directory
+    }
+
+    fn get_saved_directory(&self, node: u16) -> PathBuf {
+        get_node_directory(self.get_directory(), node).join("saved-data")
+    }
+
+    /// A failure for one node does not keep the signal from the others.
+    fn signal_nodes(&self, nodes: &[u16], signal: Signal) -> Result<()> {
+        let signal_node = |&node| self.lock_process(node).send_signal(signal);
+        nodes.iter().map(signal_node).filter_map(Result::err).last().map_or(Ok(()), Err)
+    }
+
+    fn wait_until_exited(&self, nodes: &[u16], timeout: Duration) -> Result<bool> {
+        wait_until(timeout, || Ok(!self.list_running_nodes()?.iter().any(|id| nodes.contains(id))))
+    }
+
+    fn lock_process(&self, node: u16) -> MutexGuard<'_, NodeProcess> {
+        lock_mutex(&self.processes[usize::from(node)])
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // The watchdog kills all nodes at once. They are reaped afterwards.
+        drop(lock_mutex(&self.watchdog).take());
+        for node in self.get_node_ids() {
+            if let Err(error) = self.lock_process(node).kill_child() {
+                eprintln!("cannot kill node {node}: {error}");
+            }
+        }
+    }
+}
+
+/// Clean-up must also work after a panic in another thread.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn remove_directory(directory: &Path) -> Result<()> {
+    ignore_not_found(fs::remove_dir_all(directory))
+        .with_context(|| format!("cannot delete {}", directory.display()))
+}
+
+/// Replaces `target` with a copy of `source`, skipping files that a running node removes.
+fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    remove_directory(target)?;
+    let copy_entries = || {
+        fs::create_dir_all(target)?;
+        for entry in fs::read_dir(source)? {
+            let entry = entry?;
+            let entry_target = target.join(entry.file_name());
+            if entry.file_type()?.is_dir() {
+                copy_directory(&entry.path(), &entry_target)?;
+            } else {
+                ignore_not_found(fs::copy(entry.path(), entry_target).map(drop))?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    copy_entries()
+        .with_context(|| format!("cannot copy {} to {}", source.display(), target.display()))
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
