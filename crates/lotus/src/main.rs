@@ -30,7 +30,10 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Bench => bench,
+    BenchWorker => bench_worker,
     Check => check,
+    Fault => fault,
 }
 
 fn main() -> ExitCode {

@@ -1,0 +1,268 @@
+//! Starts and ends faults at their times.
+
+use super::{
+    FaultKind, FaultTarget, ScheduledFault,
+    effects::{ActiveFault, Impairments, ProcessState, compute_impairments, compute_process_state},
+};
+use crate::{map_concurrently, status::ClusterStatus};
+use anyhow::{Context, Result};
+use lotus_control::{CrashTarget, LocalCluster, NodeFault};
+use lotus_types::PartitionId;
+use std::time::{Duration, Instant};
+
+/// How long a symbolic target waits for its partition to have a leader.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Something that a [`FaultSchedule`] has just done.
+#[derive(Clone, Debug)]
+pub enum FaultEvent {
+    /// A fault has taken effect.
+    Started {
+        /// The fault.
+        spec: ScheduledFault,
+        /// When its injection began.
+        time: Instant,
+        /// What its target resolved to.
+        nodes: Vec<u16>,
+        /// The partitions that those nodes led, or the one of a crashed instrument.
+        partitions: Vec<PartitionId>,
+    },
+    /// A killed node's process was started.
+    Restarted(u16),
+    /// A fault has ended.
+    Ended(ScheduledFault),
+}
+
+#[derive(Clone, Default)]
+struct NodeState {
+    process: ProcessState,
+    /// What the node has confirmed.
+    impairments: Impairments,
+}
+
+/// Executes a validated list of faults. Times count from a start that the caller chooses.
+pub struct FaultSchedule<'a> {
+    cluster: &'a LocalCluster,
+    /// Latest first.
+    pending: Vec<ScheduledFault>,
+    active: Vec<ActiveFault>,
+    nodes: Vec<NodeState>,
+    /// Why a running node does not have its impairments yet.
+    admin_error: Option<anyhow::Error>,
+}
+
+fn get_end(spec: &ScheduledFault) -> Option<Duration> {
+    match spec.fault.kind {
+        FaultKind::Crash => Some(spec.start),
+        _ => spec.fault.duration.map(|duration| spec.start + duration),
+    }
+}
+
+impl<'a> FaultSchedule<'a> {
+    /// Copies the data of every node that a rollback may target, and starts no fault yet.
+    pub fn new(cluster: &'a LocalCluster, faults: &[ScheduledFault]) -> Result<Self> {
+        let mut pending = faults.to_vec();
+        pending.sort_by_key(|spec| spec.start);
+        pending.reverse();
+        let nodes = vec![NodeState::default(); cluster.get_node_ids().len()];
+        let schedule = Self { cluster, pending, active: Vec::new(), nodes, admin_error: None };
+        for spec in faults.iter().filter(|spec| spec.fault.kind == FaultKind::Rollback) {
+            let status = schedule.fetch_status(&[*spec]);
+            let nodes = match spec.fault.target.get_symbol() {
+                Some(symbol) => status.list_replicas(schedule.get_partition(symbol))?,
+                None => schedule.resolve_target(spec.fault.target, &status)?,
+            };
+            nodes.into_iter().try_for_each(|node| cluster.save_node_data(node))?;
+        }
+        Ok(schedule)
+    }
+
+    /// Returns when a fault next starts or ends, or `None` if none does.
+    pub fn get_next_time(&self) -> Option<Duration> {
+        let ends = self.active.iter().filter_map(|fault| get_end(&fault.spec));
+        ends.chain(self.pending.last().map(|spec| spec.start)).min()
+    }
+
+    /// Returns whether a fault keeps `node` killed.
+    pub fn is_killed(&self, node: u16) -> bool {
+        self.nodes[usize::from(node)].process == ProcessState::Killed
+    }
+
+    /// Starts and ends the faults that are due at `elapsed`. Call it regularly: it also gives a
+    /// restarted or resumed node its cuts and delays, once that answers.
+    pub fn advance(
+        &mut self,
+        elapsed: Duration,
+        observe: &mut impl FnMut(FaultEvent),
+    ) -> Result<()> {
+        while let Some(time) = self.get_next_time().filter(|&time| time <= elapsed) {
+            self.end_faults(|spec| get_end(spec).is_some_and(|end| end <= time), observe)?;
+            let index = self.pending.partition_point(|spec| spec.start > time);
+            let due: Vec<_> = self.pending.drain(index..).rev().collect();
+            if !due.is_empty() {
+                self.start_faults(&due, observe)?;
+            }
+        }
+        self.update_impairments();
+        Ok(())
+    }
+
+    /// Ends every active fault.
+    pub fn end_all(&mut self, observe: &mut impl FnMut(FaultEvent)) -> Result<()> {
+        self.end_faults(|_| true, observe)?;
+        self.confirm_impairments()
+    }
+
+    /// Waits until every running node has the cuts and delays of the active faults, and no others.
+    pub fn confirm_impairments(&mut self) -> Result<()> {
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        while self.admin_error.is_some() && Instant::now() < deadline {
+            std::thread::sleep(RETRY_INTERVAL);
+            self.update_impairments();
+        }
+        self.admin_error.take().map_or(Ok(()), Err)
+    }
+
+    fn get_partition(&self, symbol: lotus_types::Symbol) -> PartitionId {
+        symbol.get_partition(self.cluster.get_config().partition_count)
+    }
+
+    /// Returns the status once the partitions that `specs` name have leaders, or on a timeout.
+    fn fetch_status(&self, specs: &[ScheduledFault]) -> ClusterStatus {
+        let is_running =
+            |&node: &u16| self.nodes[usize::from(node)].process == ProcessState::Running;
+        let nodes: Vec<_> = self.cluster.get_node_ids().filter(is_running).collect();
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        loop {
+            let status = ClusterStatus::fetch(self.cluster, &nodes);
+            let mut symbols = specs.iter().filter_map(|spec| spec.fault.target.get_symbol());
+            let is_resolved =
+                symbols.all(|symbol| status.find_leader(self.get_partition(symbol)).is_some());
+            if is_resolved || Instant::now() > deadline {
+                return status;
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    fn resolve_target(&self, target: FaultTarget, status: &ClusterStatus) -> Result<Vec<u16>> {
+        let list_replicas = |symbol| status.list_replicas(self.get_partition(symbol));
+        let nodes = self.cluster.get_config().nodes.iter();
+        Ok(match target {
+            FaultTarget::Node(node) => vec![node],
+            FaultTarget::Zone(zone) => {
+                nodes.filter(|node| node.zone == zone).map(|node| node.id).collect()
+            }
+            FaultTarget::All => self.cluster.get_node_ids().collect(),
+            FaultTarget::Owner(symbol) => list_replicas(symbol)?[..1].to_vec(),
+            FaultTarget::Standby(symbol) => list_replicas(symbol)?[1..2].to_vec(),
+            FaultTarget::Link(symbol) => list_replicas(symbol)?[..2].to_vec(),
+        })
+    }
+
+    /// Starts simultaneous faults. All their targets resolve before any takes effect.
+    fn start_faults(
+        &mut self,
+        specs: &[ScheduledFault],
+        observe: &mut impl FnMut(FaultEvent),
+    ) -> Result<()> {
+        let status = self.fetch_status(specs);
+        let mut started = Vec::new();
+        for &spec in specs {
+            let nodes = self.resolve_target(spec.fault.target, &status);
+            started
+                .push(ActiveFault { spec, nodes: nodes.with_context(|| format!("fault {spec}"))? });
+        }
+        self.active.extend_from_slice(&started);
+        let time = Instant::now();
+        // SIGSTOP takes effect at once. Reaping a killed process can take longer than the outage.
+        let stopped_nodes: Vec<_> = (self.cluster.get_node_ids())
+            .filter(|&node| compute_process_state(&started, node) != ProcessState::Running)
+            .collect();
+        self.cluster.pause_nodes(&stopped_nodes)?;
+        for &node in &stopped_nodes {
+            self.nodes[usize::from(node)].process = compute_process_state(&self.active, node);
+        }
+        self.update_impairments();
+        for ActiveFault { spec, nodes } in started.iter().cloned() {
+            let partitions = match (spec.fault.kind, spec.fault.target.get_symbol()) {
+                (FaultKind::Crash, Some(symbol)) => {
+                    let target = CrashTarget::Instrument(symbol.to_string());
+                    let client = self.cluster.get_admin_client(nodes[0]);
+                    client.inject_fault(&NodeFault::CrashProcess { target })?;
+                    vec![self.get_partition(symbol)]
+                }
+                _ => status.list_led_partitions(&nodes),
+            };
+            observe(FaultEvent::Started { spec, time, nodes, partitions });
+        }
+        let killed_nodes: Vec<_> =
+            stopped_nodes.into_iter().filter(|&node| self.is_killed(node)).collect();
+        self.cluster.kill_nodes(&killed_nodes)?;
+        for ActiveFault { spec, nodes } in &started {
+            nodes.iter().try_for_each(|&node| match spec.fault.kind {
+                FaultKind::Wipe => self.cluster.wipe_node(node),
+                FaultKind::Rollback => self.cluster.rollback_node(node),
+                _ => Ok(()),
+            })?;
+        }
+        Ok(())
+    }
+
+    fn end_faults(
+        &mut self,
+        is_ended: impl Fn(&ScheduledFault) -> bool,
+        observe: &mut impl FnMut(FaultEvent),
+    ) -> Result<()> {
+        let ended: Vec<_> = self.active.extract_if(.., |fault| is_ended(&fault.spec)).collect();
+        for (node, state) in self.cluster.get_node_ids().zip(&mut self.nodes) {
+            let process = compute_process_state(&self.active, node);
+            let previous = std::mem::replace(&mut state.process, process);
+            if previous == ProcessState::Killed && process != previous {
+                self.cluster.start_node(node)?;
+                state.impairments = Impairments::default();
+                observe(FaultEvent::Restarted(node));
+            }
+            match process {
+                _ if process == previous => {}
+                ProcessState::Paused => self.cluster.pause_nodes(&[node])?,
+                _ => self.cluster.resume_nodes(&[node])?,
+            }
+        }
+        self.update_impairments();
+        ended.into_iter().for_each(|fault| observe(FaultEvent::Ended(fault.spec)));
+        Ok(())
+    }
+
+    fn update_impairments(&mut self) {
+        let (cluster, node_count) = (self.cluster, self.nodes.len() as u16);
+        let changes: Vec<_> = (cluster.get_node_ids().zip(&mut self.nodes))
+            .map(|(node, state)| (node, compute_impairments(&self.active, node, node_count), state))
+            .filter(|(_, required, state)| {
+                state.process == ProcessState::Running && state.impairments != *required
+            })
+            .collect();
+        let results = map_concurrently(changes, |(node, required, state)| {
+            let client = cluster.get_admin_client(node).with_timeout(ADMIN_TIMEOUT);
+            for change in required.list_changes(&state.impairments) {
+                client
+                    .inject_fault(&change)
+                    .with_context(|| format!("node {node} took no fault"))?;
+            }
+            state.impairments = required;
+            anyhow::Ok(())
+        });
+        self.admin_error = results.into_iter().find_map(Result::err);
+    }
+}
+
+/// Ends every fault, whoever started it: resumes, restarts and reconnects all nodes.
+pub fn clear_faults(cluster: &LocalCluster) -> Result<()> {
+    let running_nodes = cluster.list_running_nodes()?;
+    cluster.resume_nodes(&running_nodes)?;
+    cluster.start()?;
+    (running_nodes.into_iter())
+        .try_for_each(|node| cluster.get_admin_client(node).inject_fault(&NodeFault::Clear))
+}

@@ -1,0 +1,201 @@
+//! The coordinator's part of the load: starts the workers, injects the faults, and lets all settle.
+
+use crate::{
+    Interrupt,
+    fault::{FaultEvent, FaultSchedule, ScheduledFault},
+    monitor::{MonitorEvent, Observations, monitor_cluster},
+    status::{ClusterStatus, wait_until_replicated},
+    worker::{Instruction, LastSequences, Notice, WorkerProcess, wait_for_notices},
+};
+use anyhow::{Result, bail};
+use lotus_control::LocalCluster;
+use lotus_types::PartitionId;
+use std::{
+    collections::BTreeMap,
+    sync::mpsc::{self, Sender},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+/// Time for the start instruction to reach every worker.
+const START_DELAY: Duration = Duration::from_millis(200);
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Workers have their own timeouts. This one ends a run in which one of them hangs.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(900);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Time for the last fills to reach their makers once every request and replica has settled.
+const SETTLE_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Workers {
+    pub generators: Vec<WorkerProcess>,
+    pub subscribers: Vec<WorkerProcess>,
+    /// The prober and the bad neighbours.
+    pub auxiliaries: Vec<WorkerProcess>,
+}
+
+impl Workers {
+    fn iterate(&mut self) -> impl Iterator<Item = &mut WorkerProcess> {
+        self.generators.iter_mut().chain(&mut self.subscribers).chain(&mut self.auxiliaries)
+    }
+
+    pub fn wait_until_ready(&mut self, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+        for group in [&mut self.generators, &mut self.subscribers, &mut self.auxiliaries] {
+            wait_for_notices(group, WORKER_TIMEOUT, &mut check)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for every request's outcome, and then for the feed messages of the acknowledged ones.
+    fn drain(&mut self, interrupt: &Interrupt) -> Result<()> {
+        let check = || interrupt.check();
+        send_all(
+            self.generators.iter_mut().chain(&mut self.auxiliaries),
+            &Instruction::Drain(Vec::new()),
+        )?;
+        let mut last_sequences = LastSequences::new();
+        for notice in wait_for_notices(&mut self.generators, WORKER_TIMEOUT, check)? {
+            let Notice::Drained(sequences) = notice else { bail!("a generator did not drain") };
+            last_sequences.resize(sequences.len(), 0);
+            last_sequences.iter_mut().zip(sequences).for_each(|(last, own)| *last = own.max(*last));
+        }
+        send_all(&mut self.subscribers, &Instruction::Drain(last_sequences))?;
+        wait_for_notices(&mut self.auxiliaries, WORKER_TIMEOUT, check)?;
+        wait_for_notices(&mut self.subscribers, WORKER_TIMEOUT, check).map(drop)
+    }
+}
+
+fn send_all<'a>(
+    workers: impl IntoIterator<Item = &'a mut WorkerProcess>,
+    instruction: &Instruction,
+) -> Result<()> {
+    workers.into_iter().try_for_each(|worker| worker.send(instruction))
+}
+
+/// A fault as it was executed.
+pub(crate) struct StartedFault {
+    pub spec: ScheduledFault,
+    /// From the start of the load.
+    pub time: Duration,
+    pub nodes: Vec<u16>,
+    pub partitions: Vec<PartitionId>,
+}
+
+/// What the coordinator itself observed.
+pub(crate) struct LoadOutcome {
+    /// Unix nanoseconds.
+    pub start_time: u64,
+    pub faults: Vec<StartedFault>,
+    pub observations: Observations,
+    pub violations: Vec<String>,
+}
+
+struct Coordinator<'a> {
+    cluster: &'a LocalCluster,
+    workers: &'a mut Workers,
+    interrupt: &'a Interrupt,
+    start: Instant,
+    monitor: Sender<MonitorEvent>,
+    faults: Vec<StartedFault>,
+    /// The first unplanned exit of each node.
+    exits: BTreeMap<u16, String>,
+}
+
+impl Coordinator<'_> {
+    fn observe_fault(&mut self, event: FaultEvent) {
+        // A worker or monitor that has failed is noticed where its results are read.
+        match event {
+            FaultEvent::Started { spec, time, nodes, partitions } => {
+                send_all(&mut self.workers.auxiliaries, &Instruction::ProbeFault).ok();
+                eprintln!("Fault {spec} started on nodes {nodes:?}");
+                self.faults.push(StartedFault { spec, time: time - self.start, nodes, partitions });
+            }
+            FaultEvent::Restarted(node) => {
+                self.monitor.send(MonitorEvent::Restarted(node, Instant::now())).ok();
+            }
+            FaultEvent::Ended(_) => {}
+        }
+    }
+
+    fn record_exits(&mut self, schedule: &FaultSchedule) {
+        for node in self.cluster.get_node_ids().filter(|&node| !schedule.is_killed(node)) {
+            if let Err(error) = self.cluster.check_running(node) {
+                self.exits.entry(node).or_insert_with(|| format!("unplanned exit: {error}"));
+            }
+        }
+    }
+
+    fn execute_schedule(&mut self, schedule: &mut FaultSchedule, duration: Duration) -> Result<()> {
+        std::thread::sleep(self.start.saturating_duration_since(Instant::now()));
+        loop {
+            self.interrupt.check()?;
+            self.workers.iterate().try_for_each(WorkerProcess::check_running)?;
+            self.record_exits(schedule);
+            let elapsed = self.start.elapsed().min(duration);
+            schedule.advance(elapsed, &mut |event| self.observe_fault(event))?;
+            if elapsed == duration {
+                return Ok(());
+            }
+            let next_time = schedule.get_next_time().map_or(duration, |time| time.min(duration));
+            std::thread::sleep(next_time.saturating_sub(self.start.elapsed()).min(CHECK_INTERVAL));
+        }
+    }
+
+    fn run_load(&mut self, schedule: &mut FaultSchedule, duration: Duration) -> Result<()> {
+        let result = self.execute_schedule(schedule, duration);
+        self.monitor.send(MonitorEvent::LoadEnded).ok();
+        // A cluster that was already running must get its nodes back, also after an error.
+        let end_result = schedule.end_all(&mut |event| self.observe_fault(event));
+        result?;
+        self.workers.drain(self.interrupt)?;
+        self.record_exits(schedule);
+        let mut is_settled = false;
+        // A node that exited takes no admin request and never catches up.
+        if self.exits.is_empty() {
+            end_result?;
+            let (cluster, interrupt) = (self.cluster, self.interrupt);
+            let check = || {
+                interrupt.check()?;
+                cluster.get_node_ids().try_for_each(|node| cluster.check_running(node))
+            };
+            match wait_until_replicated(cluster, CATCH_UP_TIMEOUT, check) {
+                Ok(()) => is_settled = true,
+                Err(error) => eprintln!("warning: {error:#}"),
+            }
+        }
+        self.interrupt.check()?;
+        std::thread::sleep(SETTLE_DELAY);
+        self.record_exits(schedule);
+        send_all(self.workers.iterate(), &Instruction::Finish { is_settled })
+    }
+}
+
+/// Runs the load of ready workers. Afterwards they are sending their results.
+pub(crate) fn apply_load(
+    cluster: &LocalCluster,
+    workers: &mut Workers,
+    faults: &[ScheduledFault],
+    duration: Duration,
+    interrupt: &Interrupt,
+) -> Result<LoadOutcome> {
+    let mut schedule = FaultSchedule::new(cluster, faults)?;
+    let status = ClusterStatus::fetch(cluster, &cluster.get_node_ids().collect::<Vec<_>>());
+    let start = Instant::now() + START_DELAY;
+    let start_time = (UNIX_EPOCH.elapsed()? + START_DELAY).as_nanos() as u64;
+    send_all(workers.iterate(), &Instruction::Start(start_time))?;
+    std::thread::scope(|scope| {
+        let (monitor, events) = mpsc::channel();
+        let thread = scope.spawn(move || monitor_cluster(cluster, status, start, &events));
+        let (faults, exits) = Default::default();
+        let mut coordinator =
+            Coordinator { cluster, workers, interrupt, start, monitor, faults, exits };
+        coordinator.run_load(&mut schedule, duration)?;
+        let Coordinator { monitor, faults, exits, .. } = coordinator;
+        drop(monitor);
+        let observations = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        Ok(LoadOutcome {
+            start_time,
+            faults,
+            observations,
+            violations: exits.into_values().collect(),
+        })
+    })
+}

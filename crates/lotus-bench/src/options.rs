@@ -1,0 +1,96 @@
+//! The command line of `lotus bench`.
+
+use crate::fault::{ScheduledFault, parse_seconds};
+use anyhow::{Context, Result};
+use lotus_config::SettingOverride;
+use std::{path::PathBuf, time::Duration};
+
+/// A built-in load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// 120,000 requests/s from 60,000 sessions on 4,000 instruments
+    Steady,
+    /// steady, with one second at five times the rate
+    Open,
+    /// 40,000 requests/s from 48 sessions, all on S0000
+    Hot,
+    /// 1,000,000 requests/s from 48 sessions
+    Throughput,
+    /// steady, while one firm floods S0000
+    Overload,
+}
+
+/// What to run.
+#[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("load").required(true).args(["scenario", "script"]))]
+pub struct BenchOptions {
+    /// Built-in load
+    #[arg(long, value_name = "NAME")]
+    pub scenario: Option<Scenario>,
+    /// CSV file of scheduled requests
+    #[arg(long, value_name = "FILE")]
+    pub script: Option<PathBuf>,
+    /// Number of nodes, in three zones
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    pub nodes: u16,
+    /// Multiplies a scenario's rates (also --rate) and session counts
+    #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
+    pub scale: f64,
+    /// Requests per second, instead of the scenario's own
+    #[arg(long, value_name = "R", value_parser = parse_positive)]
+    pub rate: Option<f64>,
+    /// Duration of the load [default: 20]; a script always runs to its last row
+    #[arg(long, value_name = "S", value_parser = parse_seconds)]
+    pub seconds: Option<Duration>,
+    /// Seed of a scenario's random choices
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// AT_SECONDS:KIND:TARGET[:DURATION_SECONDS], such as 12:pause:owner=S0007:3
+    #[arg(long = "fault", value_name = "SPEC")]
+    pub faults: Vec<ScheduledFault>,
+    /// Overrides a cluster setting, such as durability=written
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<SettingOverride>,
+    /// Creates the cluster in this directory and keeps its files
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: Option<PathBuf>,
+    /// Writes the JSON report to this file
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Uses the cluster that `lotus up` runs in this directory, and leaves it running
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["directory", "nodes", "settings"])]
+    pub cluster: Option<PathBuf>,
+    /// Number of sessions, instead of the scenario's own; --scale does not apply
+    #[arg(long, value_name = "N", conflicts_with = "script", value_parser = clap::value_parser!(u32).range(1..))]
+    pub sessions: Option<u32>,
+    /// Number of generator processes for the normal traffic [default: by rate and cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub generators: Option<u16>,
+    /// Enters 2 million resting orders, 37,000 of them on S0000, before the load
+    #[arg(long, conflicts_with = "script")]
+    pub preload: bool,
+    /// Requests per second of the flooding firm in the overload scenario
+    #[arg(long, value_name = "R", default_value_t = 4e6, value_parser = parse_positive)]
+    pub flood_rate: f64,
+    /// Logs in 30,000 more sessions within 2 s, starting at this second
+    #[arg(long, value_name = "AT_SECONDS", value_parser = parse_seconds)]
+    pub login_storm: Option<Duration>,
+    /// Adds a member that reconnects in a loop and asks for all its 100,000 reports each time
+    #[arg(long)]
+    pub replay_loop: bool,
+    /// Adds a subscriber at every node that never reads
+    #[arg(long)]
+    pub stalled_subscriber: bool,
+}
+
+impl BenchOptions {
+    /// Returns `count` times the scale, and at least 1.
+    pub(crate) fn scale_count(&self, count: usize) -> usize {
+        ((count as f64 * self.scale).round() as usize).max(1)
+    }
+}
+
+fn parse_positive(text: &str) -> Result<f64> {
+    let value = text.parse().ok().filter(|value| *value > 0.0 && *value <= 1e8);
+    value.context("expected a number above 0 and at most 100000000")
+}

@@ -1,0 +1,131 @@
+//! Turns the options of a run into reference data and one plan per worker process.
+
+mod roster;
+mod scenario;
+mod script;
+
+pub use roster::find_probe_symbols;
+pub use script::SCRIPT_COLUMNS;
+
+use crate::{
+    BenchOptions, Scenario,
+    worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
+    workload::{Operation, Step},
+};
+use anyhow::{Result, ensure};
+use lotus_config::{Login, ReferenceData};
+use lotus_types::Symbol;
+use roster::Roster;
+use std::time::Duration;
+
+/// A process may open 20,000 files on common systems.
+const MAX_SESSIONS_PER_GENERATOR: usize = 15_000;
+const MAX_SESSIONS_PER_NODE: usize = 19_000;
+/// A generator sends about this many requests per second with one system call each.
+const UNBATCHED_RATE_PER_GENERATOR: f64 = 75_000.0;
+const STORM_SESSION_COUNT: usize = 30_000;
+const STORM_DURATION_NS: u64 = 2_000_000_000;
+
+/// The measured traffic.
+pub(crate) struct Load {
+    pub duration: Duration,
+    /// Steps and samples refer to these by index.
+    pub symbols: Vec<Symbol>,
+    pub generators: Vec<GeneratorPlan>,
+    /// Mean requests per second in the busiest second.
+    pub peak_rate: f64,
+}
+
+/// Everything that is decided before the cluster starts.
+pub(crate) struct Plan {
+    pub load: Load,
+    /// One reserved symbol per partition, in partition order. Empty if no worker needs them.
+    pub reserved_symbols: Vec<Symbol>,
+    /// One per node if there are faults.
+    pub probe_logins: Vec<Login>,
+    pub feed_login: Login,
+    pub replay_login: Option<Login>,
+    /// What the cluster must list.
+    pub reference_data: ReferenceData,
+}
+
+impl Plan {
+    /// Plans a run. With `existing`, it uses only the instruments and logins of that data.
+    pub fn new(
+        options: &BenchOptions,
+        node_count: usize,
+        partition_count: u16,
+        existing: Option<ReferenceData>,
+    ) -> Result<Self> {
+        let mut roster = Roster::new(existing);
+        let probe_count = if options.faults.is_empty() { 0 } else { node_count };
+        let storm_count =
+            options.login_storm.map_or(0, |_| options.scale_count(STORM_SESSION_COUNT));
+        let mut load = match &options.script {
+            Some(path) => script::plan_script(path, options, &mut roster)?,
+            None => {
+                let scenario = options.scenario.unwrap_or(Scenario::Steady);
+                let spare_count = probe_count + storm_count + usize::from(options.replay_loop);
+                scenario::plan_scenario(scenario, options, spare_count, &mut roster)?
+            }
+        };
+        let fault_starts = options.faults.iter().map(|fault| fault.start);
+        if let Some(start) = fault_starts.chain(options.login_storm).max() {
+            ensure!(
+                start < load.duration,
+                "a fault or login storm starts at {start:?}, but the load ends at {:?}: raise --seconds",
+                load.duration
+            );
+        }
+        if let Some(start) = options.login_storm {
+            load.generators.extend(plan_login_storm(start, &roster.take_logins(storm_count)?));
+        }
+        let session_count: usize = load.generators.iter().map(|plan| plan.sessions.len()).sum();
+        ensure!(
+            session_count <= MAX_SESSIONS_PER_NODE * node_count,
+            "{session_count} sessions on {node_count} nodes exceed {MAX_SESSIONS_PER_NODE} per \
+             node: raise --nodes, or lower --scale or --sessions"
+        );
+        let needs_reserved_symbols = probe_count > 0 || options.replay_loop;
+        Ok(Self {
+            load,
+            reserved_symbols: match needs_reserved_symbols {
+                true => roster.list_reserved_symbols(partition_count)?,
+                false => Vec::new(),
+            },
+            probe_logins: roster.take_logins(probe_count)?,
+            replay_login: roster.take_logins(options.replay_loop.into())?.pop(),
+            feed_login: roster.get_any_login()?,
+            reference_data: roster.into_reference_data(),
+        })
+    }
+}
+
+/// Returns the number of cores that this process may use.
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Leaves three quarters of the cores to the cluster, unless the sessions need more processes.
+fn count_generators(options: &BenchOptions, session_count: usize, peak_rate: f64) -> usize {
+    let for_rate =
+        ((peak_rate / UNBATCHED_RATE_PER_GENERATOR).ceil() as usize).min(count_cores() / 4);
+    let for_sessions = session_count.div_ceil(MAX_SESSIONS_PER_GENERATOR);
+    options.generators.map_or(for_rate, usize::from).min(session_count).max(for_sessions).max(1)
+}
+
+fn plan_login_storm(start: Duration, logins: &[Login]) -> Vec<GeneratorPlan> {
+    let create_plan = |logins: &[Login]| {
+        let create_step = |(login, index): (&Login, u64)| Step {
+            time_ns: start.as_nanos() as u64 + STORM_DURATION_NS * index / logins.len() as u64,
+            session: login.session,
+            operation: Operation::Connect,
+        };
+        GeneratorPlan {
+            sessions: logins.iter().map(|login| SessionPlan::new(login, false)).collect(),
+            workload: WorkloadPlan::Steps(logins.iter().zip(0..).map(create_step).collect()),
+            is_flooder: false,
+        }
+    };
+    logins.chunks(MAX_SESSIONS_PER_GENERATOR).map(create_plan).collect()
+}

@@ -1,0 +1,178 @@
+//! The built-in scenarios.
+
+use super::{Load, count_cores, count_generators, roster::Roster};
+use crate::{
+    BenchOptions, Scenario,
+    worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
+    workload::{RatePlan, SymbolPlan, SyntheticPlan},
+};
+use anyhow::{Result, ensure};
+use lotus_config::Login;
+use lotus_types::Instrument;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+const DEFAULT_DURATION: Duration = Duration::from_secs(20);
+const SYMBOL_COUNT: usize = 4_000;
+const SESSION_COUNT: usize = 60_000;
+const BUSY_SESSION_COUNT: usize = 48;
+const FLOOD_SESSION_COUNT: usize = 16;
+const FLOOD_RATE_PER_GENERATOR: f64 = 500_000.0;
+const REQUIRED_RATE: f64 = 120_000.0;
+const BURST_SIZE: f64 = 2_000.0;
+/// The opening second of `open` is this one, or the middle one of a shorter run.
+const OPEN_SECOND: u64 = 5;
+const OPEN_RATE_FACTOR: f64 = 5.0;
+/// With this Zipf exponent the first of 4,000 symbols takes 1/15: 40,000 of 600,000 requests.
+const RATE_EXPONENT: f64 = 0.877;
+const PRELOAD_ORDER_COUNT: f64 = 2_000_000.0;
+const MAX_DEPTH: f64 = 37_000.0;
+/// With this Zipf exponent the first of 4,000 books holds 37,000 of 2 million orders.
+const DEPTH_EXPONENT: f64 = 0.636;
+/// Resting orders per request per second: 44% are adds, and they rest for 0.56 s at the median.
+const DEPTH_PER_RATE: f64 = 0.25;
+
+/// Traffic that several generators share equally.
+struct Traffic<'a> {
+    rates: RatePlan,
+    instruments: &'a [Instrument],
+    /// The busy sessions come first.
+    logins: &'a [Login],
+    busy_count: usize,
+    generator_count: usize,
+    is_flood: bool,
+}
+
+/// Plans `scenario`, leaving `spare_login_count` of a running cluster's logins free.
+pub(super) fn plan_scenario(
+    scenario: Scenario,
+    options: &BenchOptions,
+    spare_login_count: usize,
+    roster: &mut Roster,
+) -> Result<Load> {
+    let duration = options.seconds.unwrap_or(DEFAULT_DURATION);
+    ensure!(!duration.is_zero(), "--seconds must be above 0");
+    let (default_rate, default_session_count) = match scenario {
+        Scenario::Steady | Scenario::Open | Scenario::Overload => (REQUIRED_RATE, SESSION_COUNT),
+        Scenario::Hot => (40_000.0, BUSY_SESSION_COUNT),
+        Scenario::Throughput => (1_000_000.0, BUSY_SESSION_COUNT),
+    };
+    let rate = options.rate.unwrap_or(default_rate) * options.scale;
+    let open_second = OPEN_SECOND.min(duration.as_secs() / 2);
+    let rates = RatePlan {
+        duration_ns: duration.as_nanos() as u64,
+        rate,
+        peak: (scenario == Scenario::Open).then_some((open_second, rate * OPEN_RATE_FACTOR)),
+        burst_size: BURST_SIZE * options.scale.min(rate / REQUIRED_RATE),
+        burst_seed: options.seed,
+    };
+    let instruments = roster.list_scenario_instruments(SYMBOL_COUNT)?;
+    let mut generators = Vec::new();
+    let mut peak_rate = rates.get_peak_rate();
+
+    if scenario == Scenario::Overload {
+        let rate = options.flood_rate * options.scale;
+        let logins = roster.take_firm(FLOOD_SESSION_COUNT)?;
+        let generator_count = ((rate / FLOOD_RATE_PER_GENERATOR).ceil() as usize)
+            .clamp(1, (count_cores() / 4).clamp(1, logins.len()));
+        let flood = Traffic {
+            rates: RatePlan { rate, burst_size: 0.0, ..rates },
+            instruments: &instruments[..1],
+            logins: &logins,
+            busy_count: logins.len(),
+            generator_count,
+            is_flood: true,
+        };
+        generators.extend(flood.split(options));
+        peak_rate += rate;
+    }
+
+    let available_count = roster.count_free_logins().saturating_sub(spare_login_count).max(1);
+    let session_count = match options.sessions {
+        Some(count) => count as usize,
+        None => options.scale_count(default_session_count).min(available_count),
+    };
+    let generator_count = count_generators(options, session_count, rates.get_peak_rate());
+    let busy_count = match session_count <= BUSY_SESSION_COUNT {
+        true => session_count,
+        false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),
+    };
+    let traffic = Traffic {
+        rates,
+        instruments: if scenario == Scenario::Hot { &instruments[..1] } else { &instruments },
+        logins: &roster.take_logins(session_count)?,
+        busy_count,
+        generator_count,
+        is_flood: false,
+    };
+    generators.extend(traffic.split(options));
+    let symbols = instruments.iter().map(|instrument| instrument.symbol).collect();
+    Ok(Load { duration, symbols, generators, peak_rate })
+}
+
+/// Returns Zipf shares that add up to 1.
+fn compute_shares(count: usize, exponent: f64) -> Vec<f64> {
+    let weights: Vec<f64> = (1..=count).map(|rank| (rank as f64).powf(-exponent)).collect();
+    let sum: f64 = weights.iter().sum();
+    weights.iter().map(|weight| weight / sum).collect()
+}
+
+impl Traffic<'_> {
+    fn plan_symbols(&self, options: &BenchOptions, generator_index: usize) -> Vec<SymbolPlan> {
+        let rate_shares = compute_shares(self.instruments.len(), RATE_EXPONENT);
+        let depth_shares = compute_shares(self.instruments.len(), DEPTH_EXPONENT);
+        let plan_symbol = |(index, instrument): (usize, &Instrument)| {
+            let depth = match options.preload && !self.is_flood {
+                true => (PRELOAD_ORDER_COUNT * depth_shares[index]).min(MAX_DEPTH) * options.scale,
+                false => (self.rates.rate * rate_shares[index] * DEPTH_PER_RATE).min(MAX_DEPTH),
+            };
+            let own_depth = (depth.round() as usize + generator_index) / self.generator_count;
+            let Instrument { tick_size, lot_size, .. } = *instrument;
+            SymbolPlan { weight: rate_shares[index], depth: own_depth as u32, tick_size, lot_size }
+        };
+        self.instruments.iter().enumerate().map(plan_symbol).collect()
+    }
+
+    fn split(&self, options: &BenchOptions) -> Vec<GeneratorPlan> {
+        // No generator creates more than one order id per microsecond.
+        let first_order_serial = options.cluster.as_ref().map_or(0, |_| {
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            now.as_micros() as u64 % (1 << 39)
+        });
+        let plan_generator = |index: usize| {
+            let logins: Vec<_> =
+                self.logins.iter().skip(index).step_by(self.generator_count).collect();
+            let mut busy_sessions: Vec<_> = logins.iter().map(|login| login.session).collect();
+            let other_sessions =
+                busy_sessions.split_off((self.busy_count - index).div_ceil(self.generator_count));
+            let workload = SyntheticPlan {
+                seed: options.seed.rotate_left(32) ^ u64::from(logins[0].session.0),
+                rates: self.rates.multiply(1.0 / self.generator_count as f64),
+                symbols: self.plan_symbols(options, index),
+                busy_sessions,
+                other_sessions,
+                is_preloaded: options.preload && !self.is_flood,
+                first_order_serial,
+            };
+            GeneratorPlan {
+                sessions: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),
+                workload: WorkloadPlan::Synthetic(workload),
+                is_flooder: self.is_flood,
+            }
+        };
+        (0..self.generator_count).map(plan_generator).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busiest_symbol_has_the_required_rate_and_depth() {
+        let rate =
+            compute_shares(SYMBOL_COUNT, RATE_EXPONENT)[0] * REQUIRED_RATE * OPEN_RATE_FACTOR;
+        let depth = compute_shares(SYMBOL_COUNT, DEPTH_EXPONENT)[0] * PRELOAD_ORDER_COUNT;
+        assert!((rate / 40_000.0 - 1.0).abs() < 0.005, "rate {rate}");
+        assert!((depth / MAX_DEPTH - 1.0).abs() < 0.005, "depth {depth}");
+    }
+}

@@ -1,0 +1,277 @@
+//! Scripts: CSV files of scheduled requests. `docs/benchmarking.md` describes the format.
+
+use super::{Load, count_generators, roster::Roster};
+use crate::{
+    BenchOptions,
+    worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
+    workload::{Operation, Step},
+};
+use anyhow::{Result, ensure};
+use lotus_config::{ConfigError, Row, TableReader};
+use lotus_types::{Action, FirmId, OrderId, Price, Quantity, SessionId, Side, Symbol, TimeInForce};
+use std::{collections::HashMap, path::Path, time::Duration};
+
+/// The header of a script.
+pub const SCRIPT_COLUMNS: [&str; 11] = [
+    "time_ns",
+    "session",
+    "firm",
+    "action",
+    "order_id",
+    "new_order_id",
+    "symbol",
+    "side",
+    "price",
+    "quantity",
+    "time_in_force",
+];
+const TIME_NS: usize = 0;
+const SESSION: usize = 1;
+const FIRM: usize = 2;
+const ACTION: usize = 3;
+const ORDER_ID: usize = 4;
+const NEW_ORDER_ID: usize = 5;
+const SYMBOL: usize = 6;
+const SIDE: usize = 7;
+const PRICE: usize = 8;
+const QUANTITY: usize = 9;
+const TIME_IN_FORCE: usize = 10;
+
+const MAX_TIME_NS: u64 = 86_400_000_000_000;
+
+#[derive(Debug)]
+struct ScriptSession {
+    firm: FirmId,
+    is_connected_at_start: bool,
+    step_count: usize,
+}
+
+#[derive(Debug, Default)]
+struct Script {
+    steps: Vec<Step>,
+    symbols: Vec<Symbol>,
+    symbol_indexes: HashMap<Symbol, u32>,
+    sessions: HashMap<SessionId, ScriptSession>,
+}
+
+/// Parses a field that holds one of `choices`, in any letter case.
+fn parse_choice<T: Copy>(
+    row: &Row,
+    column: usize,
+    choices: &[(&str, T)],
+) -> Result<T, ConfigError> {
+    let text = row.get_text(column)?;
+    let choice = choices.iter().find(|(name, _)| name.eq_ignore_ascii_case(text));
+    choice.map(|(_, value)| *value).ok_or_else(|| {
+        let names: Vec<_> = choices.iter().map(|(name, _)| *name).collect();
+        row.create_error(format!("{} {text:?} is not one of {names:?}", SCRIPT_COLUMNS[column]))
+    })
+}
+
+fn parse_side(row: &Row) -> Result<Side, ConfigError> {
+    parse_choice(row, SIDE, &[("B", Side::Buy), ("S", Side::Sell)])
+}
+
+fn parse_new(row: &Row) -> Result<Action, ConfigError> {
+    let price = (!row.is_empty(PRICE)).then(|| row.parse_integer(PRICE)).transpose()?.map(Price);
+    let choices = [
+        ("day", TimeInForce::Day),
+        ("ioc", TimeInForce::ImmediateOrCancel),
+        ("fok", TimeInForce::FillOrKill),
+    ];
+    Ok(Action::New {
+        order_id: OrderId(row.parse_integer(ORDER_ID)?),
+        side: parse_side(row)?,
+        price,
+        quantity: Quantity(row.parse_integer(QUANTITY)?),
+        // A market order never rests, so it needs no time in force.
+        time_in_force: match price.is_none() && row.is_empty(TIME_IN_FORCE) {
+            true => TimeInForce::ImmediateOrCancel,
+            false => parse_choice(row, TIME_IN_FORCE, &choices)?,
+        },
+    })
+}
+
+fn parse_cancel(row: &Row) -> Result<Action, ConfigError> {
+    Ok(Action::Cancel { order_id: OrderId(row.parse_integer(ORDER_ID)?), side: parse_side(row)? })
+}
+
+fn parse_replace(row: &Row) -> Result<Action, ConfigError> {
+    Ok(Action::Replace {
+        order_id: OrderId(row.parse_integer(ORDER_ID)?),
+        new_order_id: OrderId(row.parse_integer(NEW_ORDER_ID)?),
+        side: parse_side(row)?,
+        price: Price(row.parse_integer(PRICE)?),
+        quantity: Quantity(row.parse_integer(QUANTITY)?),
+    })
+}
+
+#[derive(Clone, Copy)]
+enum RowKind {
+    Request(fn(&Row) -> Result<Action, ConfigError>),
+    Connection(Operation),
+}
+
+const ROW_KINDS: [(&str, RowKind); 5] = [
+    ("new", RowKind::Request(parse_new)),
+    ("cancel", RowKind::Request(parse_cancel)),
+    ("replace", RowKind::Request(parse_replace)),
+    ("connect", RowKind::Connection(Operation::Connect)),
+    ("disconnect", RowKind::Connection(Operation::Disconnect)),
+];
+
+impl Script {
+    fn read(path: &Path) -> Result<Self, ConfigError> {
+        let mut reader = TableReader::open(path, &SCRIPT_COLUMNS)?;
+        let mut script = Self::default();
+        while let Some(row) = reader.read_row()? {
+            script.add_row(&row)?;
+        }
+        Ok(script)
+    }
+
+    fn add_row(&mut self, row: &Row) -> Result<(), ConfigError> {
+        let time_ns = row.parse_integer(TIME_NS)?;
+        let previous_ns = self.steps.last().map_or(0, |step| step.time_ns);
+        if !(previous_ns..=MAX_TIME_NS).contains(&time_ns) {
+            return Err(row.create_error(format!(
+                "time_ns {time_ns} is not between the previous row's {previous_ns} and one day"
+            )));
+        }
+        let operation = match parse_choice(row, ACTION, &ROW_KINDS)? {
+            RowKind::Request(parse_action) => {
+                Operation::Send { symbol_index: self.add_symbol(row)?, action: parse_action(row)? }
+            }
+            RowKind::Connection(operation) => operation,
+        };
+        let session = SessionId(row.parse_integer(SESSION)?);
+        let firm = FirmId(row.parse_integer(FIRM)?);
+        let is_connected_at_start = operation != Operation::Connect;
+        let first = ScriptSession { firm, is_connected_at_start, step_count: 0 };
+        let known = self.sessions.entry(session).or_insert(first);
+        if known.firm != firm {
+            let cause = format!("session {session} belongs to firm {}, not {firm}", known.firm);
+            return Err(row.create_error(cause));
+        }
+        known.step_count += 1;
+        self.steps.push(Step { time_ns, session, operation });
+        Ok(())
+    }
+
+    fn add_symbol(&mut self, row: &Row) -> Result<u32, ConfigError> {
+        let symbol: Symbol = row.parse_text(SYMBOL)?;
+        if symbol.is_reserved() {
+            return Err(row.create_error(format!("symbol {symbol} is reserved: it starts with _")));
+        }
+        Ok(*self.symbol_indexes.entry(symbol).or_insert_with(|| {
+            self.symbols.push(symbol);
+            self.symbols.len() as u32 - 1
+        }))
+    }
+}
+
+pub(super) fn plan_script(
+    path: &Path,
+    options: &BenchOptions,
+    roster: &mut Roster,
+) -> Result<Load> {
+    let Script { steps, symbols, sessions, .. } = Script::read(path)?;
+    ensure!(!steps.is_empty(), "{}: the script has no rows", path.display());
+    roster.list_symbols(&symbols, Price(1))?;
+    let fault_starts = options.faults.iter().map(|fault| fault.start);
+    let last_time =
+        fault_starts.fold(Duration::from_nanos(steps[steps.len() - 1].time_ns), Ord::max);
+    let duration = options.seconds.unwrap_or_default().max(last_time + Duration::from_nanos(1));
+    let seconds = steps.chunk_by(|a, b| a.time_ns / 1_000_000_000 == b.time_ns / 1_000_000_000);
+    let peak_rate = seconds.map(<[Step]>::len).max().unwrap_or(0) as f64;
+
+    // Dealing the sessions out from the busiest down evens out the generators' rates.
+    let mut sessions: Vec<_> = sessions.into_iter().collect();
+    sessions.sort_by_key(|(id, session)| (std::cmp::Reverse(session.step_count), *id));
+    let generator_count = count_generators(options, sessions.len(), peak_rate);
+    let mut parts = vec![(Vec::new(), Vec::new()); generator_count];
+    let mut generator_indexes = HashMap::new();
+    for ((id, session), index) in sessions.into_iter().zip((0..generator_count).cycle()) {
+        let login = roster.take_login(id, session.firm)?;
+        parts[index].0.push(SessionPlan::new(&login, session.is_connected_at_start));
+        generator_indexes.insert(id, index);
+    }
+    for step in steps {
+        parts[generator_indexes[&step.session]].1.push(step);
+    }
+    let create_plan = |(sessions, steps)| GeneratorPlan {
+        sessions,
+        workload: WorkloadPlan::Steps(steps),
+        is_flooder: false,
+    };
+    Ok(Load {
+        duration,
+        symbols,
+        generators: parts.into_iter().map(create_plan).collect(),
+        peak_rate,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_rows(rows: &str) -> Result<Script, ConfigError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("{}\n{rows}", SCRIPT_COLUMNS.join(","))).unwrap();
+        Script::read(file.path())
+    }
+
+    #[test]
+    fn reads_every_action() {
+        let script = read_rows(
+            "0,4,1,new,1,,ACME,B,1000,5,day\n\
+             0,9,2,connect,,,,,,,\n\
+             10,4,1,replace,1,2,ACME,b,1100,7,\n\
+             20,4,1,Cancel,2,,ACME,B,,,\n\
+             30,9,2,new,1,,BOLT,S,,3,FOK\n\
+             40,9,2,disconnect,,,,,,,\n",
+        )
+        .unwrap();
+
+        let (order_id, new_order_id, side) = (OrderId(1), OrderId(2), Side::Buy);
+        let create_new = |side, price, quantity, time_in_force| Action::New {
+            order_id,
+            side,
+            price,
+            quantity: Quantity(quantity),
+            time_in_force,
+        };
+        let send = |symbol_index, action| Operation::Send { symbol_index, action };
+        let (price, quantity) = (Price(1100), Quantity(7));
+        let expected = [
+            send(0, create_new(side, Some(Price(1000)), 5, TimeInForce::Day)),
+            Operation::Connect,
+            send(0, Action::Replace { order_id, new_order_id, side, price, quantity }),
+            send(0, Action::Cancel { order_id: new_order_id, side }),
+            send(1, create_new(Side::Sell, None, 3, TimeInForce::FillOrKill)),
+            Operation::Disconnect,
+        ];
+        assert_eq!(script.steps.iter().map(|step| step.operation).collect::<Vec<_>>(), expected);
+        assert!(script.sessions[&SessionId(4)].is_connected_at_start);
+        assert!(!script.sessions[&SessionId(9)].is_connected_at_start);
+    }
+
+    #[test]
+    fn names_the_line_and_cause_of_a_bad_row() {
+        for (row, expected) in [
+            ("4,0,0,new,2,,A,B,1,1,day", "time_ns 4 is not between"),
+            ("5,0,1,new,2,,A,B,1,1,day", "session 0 belongs to firm 0, not 1"),
+            ("5,0,0,amend,2,,A,B,1,1,day", "action \"amend\" is not one of"),
+            ("5,0,0,new,2,,A,X,1,1,day", "side \"X\" is not one of"),
+            ("5,0,0,new,2,,A,B,1,1,", "time_in_force"),
+            ("5,0,0,new,2,,A,B,1.5,1,day", "price"),
+            ("5,0,0,replace,1,,A,B,1,1,", "new_order_id"),
+            ("5,0,0,new,2,,_A,B,1,1,day", "is reserved"),
+        ] {
+            let error = read_rows(&format!("5,0,0,new,1,,A,B,1,1,day\n{row}\n")).unwrap_err();
+            let actual = error.to_string();
+            assert!(actual.contains(":3: ") && actual.contains(expected), "{row}: {actual}");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The result of a run. `docs/benchmarking.md` defines every key.
+
+use crate::statistics::{Counts, RequestReport, Summary};
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt};
+
+/// Serializes as the JSON report, and displays as a short summary.
+#[derive(Clone, Debug, Serialize)]
+pub struct BenchReport {
+    #[serde(flatten)]
+    pub(crate) requests: RequestReport,
+    pub(crate) longest_outage_ms: Option<f64>,
+    pub(crate) longest_probe_gap_ms: f64,
+    pub(crate) leader_changes: u64,
+    pub(crate) catch_up_seconds: Option<f64>,
+    pub(crate) max_rss_mb: f64,
+    pub(crate) faults: Vec<FaultReport>,
+    pub(crate) counters: BTreeMap<String, u64>,
+    pub(crate) journaled_requests: u64,
+    pub(crate) seconds: Vec<SecondReport>,
+    /// Empty if the history is correct.
+    pub violations: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct SecondReport {
+    #[serde(flatten)]
+    pub requests: Summary,
+    pub max_rss_mb: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct FaultReport {
+    pub spec: String,
+    pub nodes: Vec<u16>,
+    pub start_seconds: f64,
+    pub outage_ms: Option<f64>,
+}
+
+fn format_number(value: Option<f64>) -> String {
+    value.map_or("-".to_owned(), |value| format!("{value:.3}"))
+}
+
+fn write_summary(formatter: &mut fmt::Formatter<'_>, name: &str, summary: &Summary) -> fmt::Result {
+    let Counts { offered, accepted, rejected, refused, unanswered } = summary.counts;
+    let [p50, p99, p999] = [summary.p50_ms, summary.p99_ms, summary.p999_ms].map(format_number);
+    writeln!(
+        formatter,
+        "{name}: {offered} offered, {accepted} accepted, {rejected} rejected, {refused} refused, \
+         {unanswered} unanswered; p50 {p50}, p99 {p99}, p99.9 {p999} ms"
+    )
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let requests = &self.requests;
+        write_summary(formatter, "All requests", &requests.all)?;
+        for (subset, summary) in &requests.subsets {
+            write_summary(formatter, &format!("  {subset:?}"), summary)?;
+        }
+        if !requests.refusals.is_empty() {
+            writeln!(formatter, "Refusals: {:?}", requests.refusals)?;
+        }
+        let [cancel, feed, accepted, response, lag, max_lag] = [
+            requests.cancel_p99_ms,
+            requests.feed_p99_ms,
+            requests.accepted_p99_ms,
+            requests.response_p99_ms,
+            requests.generator_lag_p99_ms,
+            requests.generator_lag_max_ms,
+        ]
+        .map(format_number);
+        writeln!(
+            formatter,
+            "p99: cancels {cancel}, feed {feed}, accepted orders {accepted}, first response {response} ms\n\
+             Generators behind schedule: p99 {lag}, maximum {max_lag} ms\n\
+             Cluster: {} leader changes, catch-up {} s, largest node {:.0} MB",
+            self.leader_changes,
+            format_number(self.catch_up_seconds),
+            self.max_rss_mb,
+        )?;
+        for FaultReport { spec, nodes, outage_ms, .. } in &self.faults {
+            writeln!(
+                formatter,
+                "Fault {spec} on nodes {nodes:?}: outage {} ms",
+                format_number(*outage_ms)
+            )?;
+        }
+        let (request_count, violation_count) = (self.journaled_requests, self.violations.len());
+        write!(
+            formatter,
+            "History: {request_count} journaled requests, {violation_count} violations"
+        )?;
+        self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}

@@ -1,0 +1,147 @@
+//! Reads the workers' results into the report and the recordings for the history check.
+
+use crate::{
+    BenchReport, Interrupt,
+    load::{LoadOutcome, Workers},
+    map_concurrently,
+    report::{FaultReport, SecondReport},
+    sample::FeedArrivals,
+    statistics::{Classification, Statistics},
+    worker::{Notice, WorkerProcess, WorkerSummary},
+};
+use anyhow::Result;
+use lotus_check::PartitionRecording;
+use lotus_types::Symbol;
+use std::{sync::Mutex, time::Duration};
+
+/// The recordings of all workers, by partition.
+struct Collector<'a> {
+    recordings: Vec<Mutex<Vec<u8>>>,
+    interrupt: &'a Interrupt,
+}
+
+impl Collector<'_> {
+    /// Reads a worker's results to the end, passing its measurements to `consume`.
+    fn read_worker(
+        &self,
+        mut worker: WorkerProcess,
+        mut consume: impl FnMut(Notice),
+    ) -> Result<WorkerSummary> {
+        loop {
+            self.interrupt.check()?;
+            match worker.receive()? {
+                Notice::Recording(partition, bytes) => {
+                    let recording = &self.recordings[usize::from(partition.0)];
+                    recording.lock().expect("no reader panics").extend_from_slice(&bytes);
+                }
+                Notice::Summary(summary) => return Ok(summary),
+                notice => consume(notice),
+            }
+        }
+    }
+}
+
+fn convert_to_ms(duration_ns: u64) -> f64 {
+    (duration_ns / 1_000) as f64 / 1e3
+}
+
+fn convert_to_mb(byte_count: u64) -> f64 {
+    (byte_count / 100_000) as f64 / 10.0
+}
+
+/// Returns the report without the history check's part, and each partition's recording.
+pub(crate) fn collect_results(
+    workers: Workers,
+    outcome: &LoadOutcome,
+    symbols: &[Symbol],
+    partition_count: u16,
+    duration: Duration,
+    interrupt: &Interrupt,
+) -> Result<(BenchReport, Vec<PartitionRecording>)> {
+    let collector = Collector {
+        recordings: (0..partition_count).map(|_| Mutex::default()).collect(),
+        interrupt,
+    };
+    let mut summary = WorkerSummary::default();
+    // Samples are classified by the feed's arrival times and the outages, so those come first.
+    let feed = Mutex::new(FeedArrivals::new(symbols.len()));
+    let read_observer = |worker| {
+        collector.read_worker(worker, |notice| {
+            if let Notice::FeedArrivals(arrivals) = notice {
+                let mut feed = feed.lock().expect("no reader panics");
+                arrivals.into_iter().for_each(|arrival| feed.push(arrival));
+            }
+        })
+    };
+    for result in
+        map_concurrently(workers.subscribers.into_iter().chain(workers.auxiliaries), read_observer)
+    {
+        summary.merge(result?);
+    }
+    let outages: Vec<_> = (outcome.faults.iter().zip(&summary.recovery_times))
+        .map(|(fault, time)| {
+            (fault.time.as_nanos() as u64, time.map(|time| time - outcome.start_time))
+        })
+        .collect();
+    let is_faulted = |symbol: &Symbol| {
+        let partition = symbol.get_partition(partition_count);
+        outcome.faults.iter().any(|fault| fault.partitions.contains(&partition))
+    };
+    let classification = Classification {
+        feed: &feed.into_inner().expect("no reader panics"),
+        has_flood: workers.generators.iter().any(|worker| worker.is_flooder),
+        faulted_symbols: symbols.iter().filter(|_| !outages.is_empty()).map(is_faulted).collect(),
+        outages: outages.iter().map(|&(start, end)| start..end.unwrap_or(u64::MAX)).collect(),
+    };
+
+    let second_count = duration.as_nanos().div_ceil(1_000_000_000) as usize;
+    let read_generator = |worker: WorkerProcess| {
+        let (mut statistics, is_flooder) = (Statistics::new(second_count), worker.is_flooder);
+        let summary = collector.read_worker(worker, |notice| {
+            if let Notice::Samples(samples) = notice {
+                samples
+                    .iter()
+                    .for_each(|sample| statistics.record(sample, is_flooder, &classification));
+            }
+        });
+        summary.map(|summary| (summary, statistics))
+    };
+    let mut statistics = Statistics::new(second_count);
+    for result in map_concurrently(workers.generators, read_generator) {
+        let (worker_summary, worker_statistics) = result?;
+        summary.merge(worker_summary);
+        statistics.merge(&worker_statistics);
+    }
+
+    let faults: Vec<_> = (outcome.faults.iter().zip(outages))
+        .map(|(fault, (start, end))| FaultReport {
+            spec: fault.spec.to_string(),
+            nodes: fault.nodes.clone(),
+            start_seconds: convert_to_ms(start).round() / 1e3,
+            outage_ms: end.map(|end| convert_to_ms(end.saturating_sub(start))),
+        })
+        .collect();
+    let observations = &outcome.observations;
+    let create_second = |(requests, second)| SecondReport {
+        requests,
+        max_rss_mb: observations.rss_bytes.get(&second).copied().map(convert_to_mb),
+    };
+    let report = BenchReport {
+        requests: statistics.summarize(),
+        longest_outage_ms: faults
+            .iter()
+            .try_fold(0.0, |longest, fault| Some(fault.outage_ms?.max(longest))),
+        longest_probe_gap_ms: convert_to_ms(summary.longest_probe_gap_ns),
+        leader_changes: observations.leader_change_count,
+        catch_up_seconds: observations.catch_up.map(|duration| duration.as_millis() as f64 / 1e3),
+        max_rss_mb: convert_to_mb(observations.rss_bytes.values().copied().max().unwrap_or(0)),
+        faults,
+        counters: summary.counters,
+        journaled_requests: 0,
+        seconds: statistics.summarize_seconds().zip(0..).map(create_second).collect(),
+        violations: summary.violations,
+    };
+    let recordings =
+        collector.recordings.into_iter().map(|bytes| bytes.into_inner().expect("no reader panics"));
+    Ok((report, recordings.map(PartitionRecording::from_bytes).collect()))
+}

@@ -1,0 +1,217 @@
+//! The phases of a run, from the options to the report.
+
+use crate::{
+    BenchOptions, BenchReport, Interrupt,
+    fault::validate_faults,
+    history::check_history,
+    load::{Workers, apply_load},
+    plan::{Plan, count_cores},
+    results::collect_results,
+    status::wait_until_replicated,
+    worker::{self, Environment, Role, SessionPlan, SubscriberPlan, WorkerProcess},
+};
+use anyhow::{Context, Result, ensure};
+use lotus_config::Settings;
+use lotus_control::{LocalCluster, LocalClusterOptions};
+use lotus_types::PartitionId;
+use std::{path::PathBuf, time::Duration};
+
+const MAX_NODE_COUNT: u16 = 256;
+const PARTITIONS_PER_NODE: u16 = 4;
+const ZONE_COUNT: u16 = 3;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const RATE_PER_SUBSCRIBER: f64 = 750_000.0;
+/// Below this rate, spinning generators would take cores for little gain.
+const MIN_SPINNING_RATE: f64 = 20_000.0;
+/// No instrument accepts more, so the feed of a flood needs no more memory than this rate does.
+const MAX_ACCEPTED_FLOOD_RATE: f64 = 2_000_000.0;
+/// Each of these orders has two reports.
+const REPLAY_ORDER_COUNT: usize = 50_000;
+
+/// A validated plan for one run.
+pub struct Benchmark {
+    options: BenchOptions,
+    plan: Plan,
+    settings: Settings,
+    running_cluster: Option<LocalCluster>,
+}
+
+impl Benchmark {
+    /// Reads the script and validates the options. It starts nothing, so any error is a usage error.
+    pub fn new(options: BenchOptions) -> Result<Self> {
+        let running_cluster = options.cluster.as_deref().map(LocalCluster::open).transpose()?;
+        let (settings, zones, partition_count, existing): (_, Vec<_>, _, _) = match &running_cluster
+        {
+            Some(cluster) => {
+                let config = cluster.get_config();
+                let zones = config.nodes.iter().map(|node| node.zone).collect();
+                let existing = Some(config.load_reference_data()?);
+                (config.settings.clone(), zones, config.partition_count, existing)
+            }
+            None => {
+                let node_count = options.nodes;
+                ensure!(
+                    (1..=MAX_NODE_COUNT).contains(&node_count),
+                    "--nodes {node_count} is not between 1 and {MAX_NODE_COUNT}"
+                );
+                let mut settings = Settings {
+                    fault_injection: !options.faults.is_empty(),
+                    development: node_count < ZONE_COUNT,
+                    ..Settings::default()
+                };
+                settings.apply_overrides(&options.settings)?;
+                let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
+                (settings, zones, node_count * PARTITIONS_PER_NODE, None)
+            }
+        };
+        ensure!(
+            options.faults.is_empty() || settings.fault_injection,
+            "--fault needs a cluster with the setting fault_injection=true"
+        );
+        let plan = Plan::new(&options, zones.len(), partition_count, existing)?;
+        validate_faults(&options.faults, &zones, &plan.reference_data.instruments)?;
+        check_memory(&plan)?;
+        Ok(Self { options, plan, settings, running_cluster })
+    }
+
+    /// Runs the load and checks its history. Progress goes to standard error. However this ends, it
+    /// leaves no process that it started, and no file outside `--dir`.
+    pub fn run(self, interrupt: &Interrupt) -> Result<BenchReport> {
+        let Self { options, mut plan, settings, running_cluster } = self;
+        let is_fresh = running_cluster.is_none();
+        // Declared before the cluster, so that it is removed after the nodes have exited.
+        let mut temporary_directory = None;
+        let cluster = match running_cluster {
+            Some(cluster) => cluster,
+            None => {
+                let directory = match &options.directory {
+                    Some(directory) => directory,
+                    None => temporary_directory.insert(create_temporary_directory()?).path(),
+                };
+                eprintln!("Starting {} nodes in {}", options.nodes, directory.display());
+                let cluster_options = LocalClusterOptions {
+                    node_count: options.nodes,
+                    partition_count: Some(options.nodes * PARTITIONS_PER_NODE),
+                    settings,
+                    reference_data: std::mem::take(&mut plan.reference_data),
+                };
+                let cluster = LocalCluster::create(directory, &cluster_options)?;
+                cluster.start()?;
+                cluster
+            }
+        };
+        let check_cluster = || {
+            interrupt.check()?;
+            cluster.get_node_ids().try_for_each(|node| cluster.check_running(node))
+        };
+        wait_until_replicated(&cluster, START_TIMEOUT, check_cluster)?;
+
+        let (duration, symbols) = (plan.load.duration, plan.load.symbols.clone());
+        let mut workers = start_workers(&options, plan, &cluster)?;
+        workers.wait_until_ready(check_cluster)?;
+        eprintln!("Applying the load for {duration:.1?}");
+        let mut outcome = apply_load(&cluster, &mut workers, &options.faults, duration, interrupt)?;
+        if is_fresh {
+            cluster.stop()?;
+        } else {
+            cluster.detach()?;
+        }
+
+        eprintln!("Checking the history");
+        let partition_count = cluster.get_config().partition_count;
+        let results =
+            collect_results(workers, &outcome, &symbols, partition_count, duration, interrupt)?;
+        let (mut report, recordings) = results;
+        let history = check_history(cluster.get_config(), recordings, is_fresh, interrupt)?;
+        report.journaled_requests = history.request_count;
+        report.violations.append(&mut outcome.violations);
+        report.violations.extend(history.violations);
+        Ok(report)
+    }
+}
+
+/// `/tmp` is often in memory, where a sync costs nothing. `/var/tmp` survives a reboot, so it is not.
+fn create_temporary_directory() -> Result<tempfile::TempDir> {
+    let parent = std::env::var_os("TMPDIR").map_or_else(|| "/var/tmp".into(), PathBuf::from);
+    let directory = tempfile::Builder::new().prefix("lotus-bench-").tempdir_in(&parent);
+    directory.with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+fn estimate_accepted_count(plan: &Plan) -> u64 {
+    let count_requests = |is_flooder: bool| -> u64 {
+        let generators = plan.load.generators.iter().filter(|plan| plan.is_flooder == is_flooder);
+        generators.map(|plan| plan.estimate_request_count() + plan.count_preload_orders()).sum()
+    };
+    let flood_limit = (MAX_ACCEPTED_FLOOD_RATE * plan.load.duration.as_secs_f64()) as u64;
+    count_requests(false) + count_requests(true).min(flood_limit)
+}
+
+/// Refuses a run whose recordings cannot fit. Systems without `/proc` are not checked.
+fn check_memory(plan: &Plan) -> Result<()> {
+    let request_count = plan.load.generators.iter().map(|plan| plan.estimate_request_count()).sum();
+    let required_mb = worker::estimate_memory_bytes(request_count) / 1_000_000;
+    let text = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let field =
+        text.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.strip_suffix("kB"));
+    let available_mb =
+        field.and_then(|field| field.trim().parse().ok()).unwrap_or(u64::MAX) / 1_000;
+    ensure!(
+        required_mb <= available_mb,
+        "recording {request_count} requests takes {required_mb} MB of memory, but {available_mb} MB \
+         are available: lower --seconds, --rate or --scale"
+    );
+    Ok(())
+}
+
+fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> Result<Workers> {
+    let config = cluster.get_config();
+    let subscriber_count = ((plan.load.peak_rate / RATE_PER_SUBSCRIBER).ceil() as usize)
+        .clamp(1, (count_cores() / 8).clamp(1, config.partition_count.into()));
+    let message_count = worker::estimate_feed_message_count(estimate_accepted_count(&plan));
+    let Plan { load, reserved_symbols, probe_logins, feed_login, replay_login, .. } = plan;
+    let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
+    let environment = Environment {
+        order_addresses: config.list_order_addresses(),
+        feed_addresses: config.list_feed_addresses(),
+        partition_count: config.partition_count,
+        symbols: load.symbols,
+        reserved_symbols,
+        is_spinning: process_count < count_cores() && load.peak_rate >= MIN_SPINNING_RATE,
+    };
+    let session_count: usize = load.generators.iter().map(|plan| plan.sessions.len()).sum();
+    eprintln!("Preparing {session_count} sessions in {} generators", load.generators.len());
+
+    let feed_login = SessionPlan::new(&feed_login, true);
+    let subscribers = (0..subscriber_count as u16).map(|index| {
+        Role::Subscriber(SubscriberPlan {
+            login: feed_login.clone(),
+            partitions: (index..config.partition_count)
+                .step_by(subscriber_count)
+                .map(PartitionId)
+                .collect(),
+            estimated_message_count: message_count / subscriber_count as u64,
+            is_from_start: options.cluster.is_none(),
+        })
+    });
+    let probe_logins: Vec<_> =
+        probe_logins.iter().map(|login| SessionPlan::new(login, true)).collect();
+    let auxiliaries = [
+        (!probe_logins.is_empty()).then_some(Role::Prober(probe_logins)),
+        replay_login.map(|login| Role::ReplayLoop {
+            login: SessionPlan::new(&login, true),
+            order_count: options.scale_count(REPLAY_ORDER_COUNT),
+        }),
+        options.stalled_subscriber.then(|| Role::StalledSubscriber(feed_login.clone())),
+    ];
+    let spawn = |role| WorkerProcess::spawn(&environment, role);
+    Ok(Workers {
+        subscribers: subscribers.map(spawn).collect::<Result<_>>()?,
+        generators: load
+            .generators
+            .into_iter()
+            .map(Role::Generator)
+            .map(spawn)
+            .collect::<Result<_>>()?,
+        auxiliaries: auxiliaries.into_iter().flatten().map(spawn).collect::<Result<_>>()?,
+    })
+}

@@ -1,0 +1,227 @@
+//! Sends a workload on its schedule and measures every request.
+
+use super::{
+    DRAIN_TIMEOUT, Environment, GeneratorPlan, IDLE_TIMEOUT, LastSequences, Notice, Output,
+    RECORDING_BYTES_PER_REQUEST, Worker, WorkerSummary, WorkloadPlan,
+    sessions::{Observation, Sessions},
+    storage::{ChunkedLog, Recorder},
+};
+use crate::{
+    sample::{Outcome, Refusal, RequestKind, Sample},
+    workload::{Operation, Step, SyntheticWorkload, Workload},
+};
+use anyhow::Result;
+use lotus_client::SessionEvent;
+use lotus_types::{Action, OrderId, RefuseReason, ReportKind, Sequence, SessionId};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// Most steps between two polls. A generator that is behind its schedule must still read.
+const MAX_STEPS_PER_ITERATION: usize = 1024;
+/// Most unanswered preload orders.
+const PRELOAD_WINDOW: usize = 256;
+/// The poller's timeouts are whole milliseconds. A shorter wait is spent spinning or in sleeps of
+/// this length, which then bounds the error that the generator adds to a latency.
+const SLEEP_DURATION: Duration = Duration::from_micros(20);
+
+#[derive(Clone, Copy)]
+struct Tag {
+    /// `None` for a preload order.
+    sample_index: Option<usize>,
+    order_id: OrderId,
+    symbol_index: u32,
+}
+
+pub(super) struct Generator {
+    environment: Environment,
+    sessions: Sessions<Tag>,
+    session_indexes: FxHashMap<SessionId, usize>,
+    workload: Box<dyn Workload>,
+    samples: ChunkedLog<Sample>,
+    last_sequences: LastSequences,
+    start_time: Option<u64>,
+    /// A response after this time is recorded for the checker but not measured.
+    drain_deadline: u64,
+}
+
+impl Generator {
+    pub fn new(environment: Environment, plan: GeneratorPlan) -> Result<Self> {
+        let request_count = plan.estimate_request_count();
+        let samples = ChunkedLog::new((request_count + request_count / 50) as usize);
+        let recorded_count = request_count + plan.count_preload_orders();
+        let recorder = Recorder::new(
+            environment.partition_count,
+            recorded_count * RECORDING_BYTES_PER_REQUEST,
+        );
+        let choose_gateway = |index: usize| plan.sessions[index].session.0 as usize;
+        Ok(Self {
+            sessions: Sessions::new(&environment, &plan.sessions, recorder, choose_gateway)?,
+            session_indexes: plan.sessions.iter().map(|plan| plan.session).zip(0..).collect(),
+            workload: match plan.workload {
+                WorkloadPlan::Synthetic(plan) => Box::new(SyntheticWorkload::new(plan)),
+                WorkloadPlan::Steps(steps) => Box::new(steps.into_iter()),
+            },
+            samples,
+            last_sequences: vec![0; environment.symbols.len()],
+            start_time: None,
+            drain_deadline: u64::MAX,
+            environment,
+        })
+    }
+
+    fn get_next_time(&self) -> Option<u64> {
+        Some(self.start_time? + self.workload.get_next_time()?)
+    }
+
+    fn execute_step(&mut self, step: Step, now: u64) {
+        let index = self.session_indexes[&step.session];
+        let (symbol_index, action) = match step.operation {
+            Operation::Connect => return self.sessions.connect(index),
+            Operation::Disconnect => return self.sessions.disconnect(index),
+            Operation::Send { symbol_index, action } => (symbol_index, action),
+        };
+        let sample_index = self.start_time.map(|start_time| {
+            let kind = match action {
+                Action::New { .. } => RequestKind::New,
+                Action::Cancel { .. } => RequestKind::Cancel,
+                Action::Replace { .. } => RequestKind::Replace,
+            };
+            let sample = Sample { time_ns: step.time_ns, symbol_index, kind, ..Sample::default() };
+            self.samples
+                .push(Sample { lag_us: sample.compute_delay_us(now - start_time), ..sample })
+        });
+        let tag = Tag { sample_index, order_id: action.get_order_id(), symbol_index };
+        let symbol = self.environment.symbols[symbol_index as usize];
+        if !self.sessions.send(index, now, symbol, action, tag) {
+            self.workload.handle_completion(tag.order_id);
+            if let Some(sample_index) = sample_index {
+                self.samples.get_mut(sample_index).outcome =
+                    Outcome::Refused(Refusal::Disconnected);
+            }
+        }
+    }
+
+    /// Passes responses to the workload and into their samples. Returns whether there was any.
+    fn poll_sessions(&mut self, timeout: Duration) -> Result<bool> {
+        let mut has_event = false;
+        self.sessions.poll(timeout, |Observation { session, time, event, tag }| {
+            has_event = true;
+            if let SessionEvent::Report { report, .. } = event {
+                self.workload.handle_report(session, report);
+            }
+            let Some(tag) = tag else { return };
+            let (outcome, Sequence(sequence)) = classify_response(event);
+            if outcome != Outcome::Unanswered {
+                self.workload.handle_completion(tag.order_id);
+            }
+            let last_sequence = &mut self.last_sequences[tag.symbol_index as usize];
+            *last_sequence = sequence.max(*last_sequence);
+            if let Some((sample_index, start_time)) = tag.sample_index.zip(self.start_time)
+                && time <= self.drain_deadline
+            {
+                let sample = self.samples.get_mut(sample_index);
+                let outcome_us = sample.compute_delay_us(time - start_time);
+                let response_us =
+                    if sample.response_us == 0 { outcome_us } else { sample.response_us };
+                *sample = Sample {
+                    response_us,
+                    outcome_us,
+                    sequence: sequence as u32,
+                    outcome,
+                    ..*sample
+                };
+            }
+        })?;
+        Ok(has_event)
+    }
+}
+
+/// Returns the outcome that a response gives its request, and an acknowledgement's sequence number.
+fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
+    let outcome = match event {
+        SessionEvent::Report { report, .. } => match report.kind {
+            ReportKind::Accepted { sequence, .. }
+            | ReportKind::Replaced { sequence, .. }
+            | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
+            ReportKind::Rejected { .. } | ReportKind::Executed { .. } => Outcome::Rejected,
+        },
+        SessionEvent::Invalid { .. } => Outcome::Rejected,
+        SessionEvent::Refused { reason, .. } => Outcome::Refused(match reason {
+            RefuseReason::DeadlineExpired => Refusal::DeadlineExpired,
+            RefuseReason::Overloaded => Refusal::Overloaded,
+            RefuseReason::Unavailable => Refusal::Unavailable,
+        }),
+        SessionEvent::Voided { .. } => Outcome::Refused(Refusal::Voided),
+        _ => Outcome::Unanswered,
+    };
+    (outcome, Sequence(0))
+}
+
+impl Worker for Generator {
+    fn run_iteration(&mut self) -> Result<()> {
+        let now = self.sessions.get_time();
+        let mut step_count = 0;
+        while step_count < MAX_STEPS_PER_ITERATION
+            && self.get_next_time().is_some_and(|time| time <= now)
+        {
+            let step = self.workload.take_step();
+            self.execute_step(step, now);
+            step_count += 1;
+        }
+        let wait = self.get_next_time().map_or(IDLE_TIMEOUT, |time| {
+            Duration::from_nanos(time.saturating_sub(now)).min(IDLE_TIMEOUT)
+        });
+        // The writes of new requests take time, so their iteration does not wait at all.
+        let timeout_ms =
+            if step_count > 0 { 0 } else { wait.saturating_sub(SLEEP_DURATION * 10).as_millis() };
+        let has_event = self.poll_sessions(Duration::from_millis(timeout_ms as u64))?;
+        if step_count == 0 && timeout_ms == 0 && !has_event && !self.environment.is_spinning {
+            std::thread::sleep(wait.min(SLEEP_DURATION));
+        }
+        Ok(())
+    }
+
+    fn prepare_load(&mut self) -> Result<bool> {
+        if !self.sessions.advance_logins()? {
+            return Ok(false);
+        }
+        let now = self.sessions.get_time();
+        for _ in self.sessions.get_outstanding_count()..PRELOAD_WINDOW {
+            match self.workload.take_preload_step() {
+                Some(step) => self.execute_step(step, now),
+                None => return Ok(self.sessions.get_outstanding_count() == 0),
+            }
+        }
+        Ok(false)
+    }
+
+    fn start_load(&mut self, start_time: u64) {
+        self.start_time = Some(start_time);
+        self.sessions.reset_counters();
+    }
+
+    fn poll_drain(&mut self) -> Option<LastSequences> {
+        // A generator that fell behind still offers its whole schedule.
+        if self.workload.get_next_time().is_some() {
+            return None;
+        }
+        let now = self.sessions.get_time();
+        if self.drain_deadline == u64::MAX {
+            self.drain_deadline = now + DRAIN_TIMEOUT.as_nanos() as u64;
+            // Only a new login resolves what a script's `disconnect` left in doubt.
+            for index in 0..self.sessions.get_count() {
+                if self.sessions.get_state(index).get_outstanding_count() > 0 {
+                    self.sessions.connect(index);
+                }
+            }
+        }
+        (self.sessions.get_outstanding_count() == 0 || now > self.drain_deadline)
+            .then(|| self.last_sequences.clone())
+    }
+
+    fn send_results(self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+        let summary = self.sessions.send_results(is_settled, output)?;
+        self.samples.drain(|samples| output.send(&Notice::Samples(samples.to_vec())))?;
+        Ok(summary)
+    }
+}

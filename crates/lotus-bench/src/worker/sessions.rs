@@ -1,0 +1,270 @@
+//! Order sessions whose requests and responses are all recorded for the history checker.
+
+use super::{Environment, Output, SessionPlan, WorkerSummary, storage::Recorder};
+use anyhow::{Result, bail};
+use lotus_check::{SentRequest, SessionEvent as RecordedEvent};
+use lotus_client::{Poller, SessionEvent, SessionOptions, SessionState};
+use lotus_types::{Action, PartitionId, Request, RequestId, SessionId, Symbol, Timestamp};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+/// Most unfinished logins before the load. More would overflow the gateways' listen queues.
+const LOGIN_WINDOW: usize = 128;
+const LOGIN_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Session<Tag> {
+    id: SessionId,
+    login_count: u32,
+    has_sent: bool,
+    /// Requests in id order. A resolved one stays, with no tag, until it reaches the front.
+    requests: VecDeque<(RequestId, Option<Tag>)>,
+}
+
+impl<Tag: Copy> Session<Tag> {
+    fn find_tag(&mut self, request_id: RequestId, is_outcome: bool) -> Option<Tag> {
+        // Ids are consecutive, except where a login raised them.
+        let distance = request_id.0.checked_sub(self.requests.front()?.0.0)? as usize;
+        let index = match self.requests.get(distance) {
+            Some(entry) if entry.0 == request_id => distance,
+            _ => self.requests.binary_search_by_key(&request_id, |entry| entry.0).ok()?,
+        };
+        let tag = self.requests[index].1;
+        if is_outcome {
+            self.requests[index].1 = None;
+            while self.requests.pop_front_if(|entry| entry.1.is_none()).is_some() {}
+        }
+        tag
+    }
+}
+
+/// One event of one session.
+pub(super) struct Observation<'a, Tag> {
+    pub session: SessionId,
+    pub time: u64,
+    pub event: &'a SessionEvent,
+    /// The tag of the request whose outcome or `Pending` the event is.
+    pub tag: Option<Tag>,
+}
+
+/// Sessions by index. The caller tags each request and gets the tag back with its responses.
+pub(super) struct Sessions<Tag> {
+    poller: Poller<SessionState>,
+    sessions: Vec<Session<Tag>>,
+    recorder: Recorder,
+    partition_count: u16,
+    summary: WorkerSummary,
+    outstanding_count: usize,
+    /// Counts since the start of the load.
+    login_count: u64,
+    disconnect_count: u64,
+    /// Sessions to log in before the load, and how many have started, logged in and replayed.
+    initial_indexes: Vec<usize>,
+    progress: [usize; 3],
+    progress_time: u64,
+    last_disconnect: Option<SessionEvent>,
+}
+
+impl<Tag: Copy> Sessions<Tag> {
+    /// Creates stopped sessions. `choose_gateway` maps an index to the first gateway to try.
+    pub fn new(
+        environment: &Environment,
+        plans: &[SessionPlan],
+        recorder: Recorder,
+        choose_gateway: impl Fn(usize) -> usize,
+    ) -> Result<Self> {
+        let mut poller = Poller::new()?;
+        let now = poller.get_time();
+        let gateways: Arc<[SocketAddr]> = environment.order_addresses.as_slice().into();
+        let mut sessions = Vec::new();
+        for (index, plan) in plans.iter().enumerate() {
+            let mut options = SessionOptions::new(gateways.clone(), plan.get_credentials());
+            options.first_gateway_index = choose_gateway(index);
+            // An open loop sends whatever is outstanding.
+            options.max_outstanding_count = usize::MAX;
+            poller.add(SessionState::new(options, None, now, Timestamp(now)));
+            let requests = VecDeque::with_capacity(4);
+            sessions.push(Session { id: plan.session, login_count: 0, has_sent: false, requests });
+        }
+        Ok(Self {
+            poller,
+            sessions,
+            recorder,
+            partition_count: environment.partition_count,
+            summary: WorkerSummary::default(),
+            outstanding_count: 0,
+            login_count: 0,
+            disconnect_count: 0,
+            initial_indexes: (0..plans.len()).filter(|&i| plans[i].is_connected_at_start).collect(),
+            progress: [0; 3],
+            progress_time: now,
+            last_disconnect: None,
+        })
+    }
+
+    pub fn get_time(&self) -> u64 {
+        self.poller.get_time()
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn get_state(&self, index: usize) -> &SessionState {
+        self.poller.get(index)
+    }
+
+    pub fn get_outstanding_count(&self) -> usize {
+        self.outstanding_count
+    }
+
+    pub fn connect(&mut self, index: usize) {
+        let now = self.get_time();
+        self.poller.get_mut(index).connect(now);
+    }
+
+    pub fn disconnect(&mut self, index: usize) {
+        self.poller.get_mut(index).disconnect();
+    }
+
+    /// Starts more of the initial logins, and returns whether all have every `ReplayComplete`.
+    pub fn advance_logins(&mut self) -> Result<bool> {
+        let [started, logged_in, replayed] = self.progress;
+        let count_ready = |from: usize, is_ready: fn(&SessionState) -> bool| {
+            let indexes = self.initial_indexes[from..].iter();
+            from + indexes.take_while(|&&index| is_ready(self.poller.get(index))).count()
+        };
+        let logged_in = count_ready(logged_in, SessionState::is_logged_in);
+        let replayed = count_ready(replayed, SessionState::is_replay_complete);
+        let total = self.initial_indexes.len();
+        let progress = [total.min(logged_in + LOGIN_WINDOW), logged_in, replayed];
+        for position in started..progress[0] {
+            self.connect(self.initial_indexes[position]);
+        }
+        let now = self.get_time();
+        if std::mem::replace(&mut self.progress, progress) != progress || replayed == total {
+            self.progress_time = now;
+        }
+        if Duration::from_nanos(now - self.progress_time) > LOGIN_STALL_TIMEOUT {
+            bail!(
+                "of {total} sessions, {logged_in} logged in and {replayed} completed their replay, \
+                 with no progress for {LOGIN_STALL_TIMEOUT:?}; last disconnect: {:?}; last socket \
+                 error: {:?}",
+                self.last_disconnect,
+                self.poller.get_last_error()
+            );
+        }
+        if let Some(violation) = self.summary.violations.first() {
+            bail!("before the load, {violation}");
+        }
+        Ok(replayed == total)
+    }
+
+    pub fn reset_counters(&mut self) {
+        (self.login_count, self.disconnect_count) = (0, 0);
+    }
+
+    /// Queues a request for the next flush or poll. Returns `false` if the session is not logged in.
+    pub fn send(
+        &mut self,
+        index: usize,
+        now: u64,
+        symbol: Symbol,
+        action: Action,
+        tag: Tag,
+    ) -> bool {
+        let Ok(sent) = self.poller.get_mut(index).send(now, symbol, action) else { return false };
+        let session = &mut self.sessions[index];
+        session.has_sent = true;
+        session.requests.push_back((sent.request_id, Some(tag)));
+        self.outstanding_count += 1;
+        let event = RecordedEvent::Sent(SentRequest {
+            request: Request { request_id: sent.request_id, symbol, action },
+            connection: session.login_count,
+            sent_at: Timestamp(now),
+            expiry: sent.latest_expiry.map(Timestamp),
+        });
+        self.recorder.get_partition(sent.partition).record_session_event(session.id, event);
+        true
+    }
+
+    /// Writes the queued requests, then waits up to `timeout` and passes on what arrived.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut observe: impl FnMut(Observation<Tag>),
+    ) -> Result<()> {
+        self.poller.poll(timeout, |index, time, event| {
+            let session = &mut self.sessions[index];
+            let id = session.id;
+            if let Some((partition, recorded)) = convert_event(&event) {
+                self.recorder.get_partition(partition).record_session_event(id, recorded);
+            }
+            let mut tag = None;
+            match &event {
+                SessionEvent::LoggedIn { .. } => {
+                    session.login_count += 1;
+                    self.login_count += 1;
+                }
+                SessionEvent::Disconnected { .. } => {
+                    self.disconnect_count += 1;
+                    self.last_disconnect = Some(event.clone());
+                }
+                SessionEvent::Stopped(reason) => {
+                    self.summary.add_violation(format!("session {id} was logged out: {reason}"));
+                }
+                SessionEvent::Anomaly(anomaly) => {
+                    self.summary.add_violation(format!("session {id}: {anomaly}"));
+                }
+                SessionEvent::Pending { request_id, .. } => {
+                    tag = session.find_tag(*request_id, false)
+                }
+                _ => {
+                    tag = event.get_resolved_request_id().and_then(|id| session.find_tag(id, true));
+                    self.outstanding_count -= usize::from(tag.is_some());
+                }
+            }
+            observe(Observation { session: id, time, event: &event, tag });
+        })?;
+        Ok(())
+    }
+
+    /// Sends the recording. If `is_settled`, each session that is connected and has every outcome
+    /// claims to have every report, which the checker then verifies.
+    pub fn send_results(mut self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+        for (index, session) in self.sessions.iter().enumerate() {
+            let is_complete =
+                self.poller.get(index).is_replay_complete() && session.requests.is_empty();
+            if is_settled && session.has_sent && is_complete {
+                for partition in (0..self.partition_count).map(PartitionId) {
+                    let recording = self.recorder.get_partition(partition);
+                    recording.record_session_event(session.id, RecordedEvent::CaughtUp);
+                }
+            }
+        }
+        drop(self.poller);
+        self.recorder.send(output)?;
+        self.summary.add_count("session_logins", self.login_count);
+        self.summary.add_count("session_disconnects", self.disconnect_count);
+        Ok(self.summary)
+    }
+}
+
+fn convert_event(event: &SessionEvent) -> Option<(PartitionId, RecordedEvent)> {
+    Some(match *event {
+        SessionEvent::Report { partition, report, .. } => {
+            (partition, RecordedEvent::Report(report))
+        }
+        SessionEvent::Invalid { partition, request_id, .. } => {
+            (partition, RecordedEvent::Invalid(request_id))
+        }
+        SessionEvent::Refused { partition, request_id, .. } => {
+            (partition, RecordedEvent::Refused(request_id))
+        }
+        SessionEvent::Voided { partition, request_id } => {
+            (partition, RecordedEvent::Voided(request_id))
+        }
+        SessionEvent::Pending { partition, request_id } => {
+            (partition, RecordedEvent::Pending(request_id))
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,156 @@
+//! Reads feed channels, recording every message and its arrival time.
+
+use super::{
+    DRAIN_TIMEOUT, Environment, IDLE_TIMEOUT, LastSequences, Notice, Output,
+    RECORDING_BYTES_PER_FEED_MESSAGE, SubscriberPlan, Worker, WorkerSummary,
+    storage::{ChunkedLog, Recorder},
+};
+use crate::sample::FeedArrival;
+use anyhow::{Result, bail};
+use lotus_check::{SubscriberEvent as RecordedEvent, SubscriberId};
+use lotus_client::{Poller, Start, SubscriberEvent, SubscriberOptions, SubscriberState};
+use lotus_types::{PartitionId, Symbol};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+/// Each channel has one subscriber.
+const SUBSCRIBER_ID: SubscriberId = SubscriberId(0);
+
+pub(super) struct Subscriber {
+    environment: Environment,
+    plan: SubscriberPlan,
+    poller: Poller<SubscriberState>,
+    recorder: Recorder,
+    arrivals: ChunkedLog<FeedArrival>,
+    symbol_indexes: FxHashMap<Symbol, u32>,
+    /// `None` until the subscriptions are sent, then the channels that have not started.
+    waiting_partitions: Option<BTreeSet<PartitionId>>,
+    start_time: u64,
+    last_sequences: LastSequences,
+    /// Symbol indexes with an acknowledged sequence number that has not arrived.
+    awaited_sequences: Vec<(usize, u64)>,
+    /// When a message of a measured symbol last arrived, or the drain began.
+    progress_time: u64,
+    disconnect_count: u64,
+    summary: WorkerSummary,
+}
+
+impl Subscriber {
+    pub fn new(environment: Environment, plan: SubscriberPlan) -> Result<Self> {
+        let recorded_bytes = plan.estimated_message_count * RECORDING_BYTES_PER_FEED_MESSAGE;
+        let recorder = Recorder::new(environment.partition_count, recorded_bytes);
+        let arrivals = ChunkedLog::new(plan.estimated_message_count as usize);
+        let mut poller = Poller::new()?;
+        let options = SubscriberOptions::new(
+            environment.feed_addresses.clone(),
+            plan.login.get_credentials(),
+        );
+        poller.add(SubscriberState::new(options, poller.get_time()));
+        Ok(Self {
+            poller,
+            recorder,
+            arrivals,
+            symbol_indexes: environment.symbols.iter().copied().zip(0..).collect(),
+            waiting_partitions: None,
+            start_time: u64::MAX,
+            last_sequences: vec![0; environment.symbols.len()],
+            awaited_sequences: Vec::new(),
+            progress_time: 0,
+            disconnect_count: 0,
+            summary: WorkerSummary::default(),
+            environment,
+            plan,
+        })
+    }
+}
+
+impl Worker for Subscriber {
+    fn run_iteration(&mut self) -> Result<()> {
+        self.poller.poll(IDLE_TIMEOUT, |_, time, event| match event {
+            SubscriberEvent::Subscribed { partition, next_number, .. } => {
+                if self.waiting_partitions.as_mut().is_some_and(|set| set.remove(&partition)) {
+                    let event = RecordedEvent::Started(next_number);
+                    self.recorder
+                        .get_partition(partition)
+                        .record_subscriber_event(SUBSCRIBER_ID, event);
+                }
+            }
+            SubscriberEvent::Message { partition, message } => {
+                let event = RecordedEvent::Message(message);
+                self.recorder
+                    .get_partition(partition)
+                    .record_subscriber_event(SUBSCRIBER_ID, event);
+                if let Some(&symbol_index) = self.symbol_indexes.get(&message.symbol) {
+                    self.last_sequences[symbol_index as usize] = message.sequence.0;
+                    self.progress_time = time;
+                    if let Some(time_ns) = time.checked_sub(self.start_time) {
+                        let sequence = message.sequence.0 as u32;
+                        self.arrivals.push(FeedArrival { time_ns, symbol_index, sequence });
+                    }
+                }
+            }
+            SubscriberEvent::Disconnected { .. } => self.disconnect_count += 1,
+            SubscriberEvent::Stopped(reason) => {
+                self.summary.add_violation(format!("the subscriber was logged out: {reason}"));
+            }
+            SubscriberEvent::Anomaly(anomaly) => {
+                self.summary.add_violation(format!("subscriber: {anomaly}"));
+            }
+            SubscriberEvent::Ready { .. }
+            | SubscriberEvent::Snapshot(_)
+            | SubscriberEvent::Completed(_) => {}
+        })?;
+        Ok(())
+    }
+
+    fn prepare_load(&mut self) -> Result<bool> {
+        if let Some(violation) = self.summary.violations.first() {
+            bail!("before the load, {violation}");
+        }
+        if self.waiting_partitions.is_none() && self.poller.get(0).get_partition_count().is_some() {
+            let now = self.poller.get_time();
+            let start = if self.plan.is_from_start { Start::Number(1) } else { Start::Live };
+            for &partition in &self.plan.partitions {
+                self.poller.get_mut(0).subscribe(now, partition, start)?;
+            }
+            self.waiting_partitions = Some(self.plan.partitions.iter().copied().collect());
+        }
+        Ok(self.waiting_partitions.as_ref().is_some_and(BTreeSet::is_empty))
+    }
+
+    fn start_load(&mut self, start_time: u64) {
+        self.start_time = start_time;
+        self.disconnect_count = 0;
+    }
+
+    fn begin_drain(&mut self, last_sequences: LastSequences) {
+        let Environment { symbols, partition_count, .. } = &self.environment;
+        let is_subscribed = |&(index, _): &(usize, u64)| {
+            self.plan.partitions.contains(&symbols[index].get_partition(*partition_count))
+        };
+        self.awaited_sequences =
+            last_sequences.into_iter().enumerate().filter(is_subscribed).collect();
+        self.progress_time = self.poller.get_time();
+    }
+
+    fn poll_drain(&mut self) -> Option<LastSequences> {
+        self.awaited_sequences.retain(|&(index, sequence)| self.last_sequences[index] < sequence);
+        let is_stalled =
+            self.poller.get_time() > self.progress_time + DRAIN_TIMEOUT.as_nanos() as u64;
+        (self.awaited_sequences.is_empty() || is_stalled).then(Vec::new)
+    }
+
+    fn send_results(mut self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+        drop(self.poller);
+        if is_settled {
+            for &partition in &self.plan.partitions {
+                let recording = self.recorder.get_partition(partition);
+                recording.record_subscriber_event(SUBSCRIBER_ID, RecordedEvent::CaughtUp);
+            }
+        }
+        self.recorder.send(output)?;
+        self.arrivals.drain(|arrivals| output.send(&Notice::FeedArrivals(arrivals.to_vec())))?;
+        self.summary.add_count("subscriber_disconnects", self.disconnect_count);
+        Ok(self.summary)
+    }
+}

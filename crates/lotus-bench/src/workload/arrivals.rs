@@ -1,0 +1,127 @@
+//! Arrival times: a Poisson process with one microburst in every second.
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
+
+const SECOND_NS: u64 = 1_000_000_000;
+const BURST_NS: u64 = 1_000_000;
+
+/// The request rate over time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RatePlan {
+    pub duration_ns: u64,
+    /// Mean requests per second, bursts included.
+    pub rate: f64,
+    /// The index of one second and the rate that replaces `rate` in it.
+    pub peak: Option<(u64, f64)>,
+    /// Mean number of extra requests in one millisecond of each second.
+    pub burst_size: f64,
+    /// Chooses the burst times. Generators share it, so their bursts coincide.
+    pub burst_seed: u64,
+}
+
+impl RatePlan {
+    /// Returns the same schedule with every rate multiplied by `factor`.
+    pub fn multiply(self, factor: f64) -> Self {
+        Self {
+            rate: self.rate * factor,
+            peak: self.peak.map(|(second, rate)| (second, rate * factor)),
+            burst_size: self.burst_size * factor,
+            ..self
+        }
+    }
+
+    /// Returns the highest rate of any second.
+    pub fn get_peak_rate(&self) -> f64 {
+        self.peak.map_or(self.rate, |(_, rate)| rate.max(self.rate))
+    }
+
+    /// Returns the mean number of requests of the whole schedule.
+    pub fn estimate_request_count(&self) -> u64 {
+        (self.rate * self.duration_ns as f64 / 1e9 + self.get_peak_rate() - self.rate) as u64
+    }
+
+    /// Returns the end of the constant-rate segment that contains `time_ns`, and its rate per ns.
+    fn find_segment(&self, time_ns: u64) -> (u64, f64) {
+        let second = time_ns / SECOND_NS;
+        let rate = self.peak.filter(|peak| peak.0 == second).map_or(self.rate, |peak| peak.1);
+        let base_rate = (rate - self.burst_size) / SECOND_NS as f64;
+        let mut random = Pcg64Mcg::seed_from_u64(self.burst_seed.rotate_left(32) ^ second);
+        let burst_start = second * SECOND_NS + random.random_range(0..SECOND_NS - BURST_NS);
+        if time_ns < burst_start {
+            (burst_start, base_rate)
+        } else if time_ns < burst_start + BURST_NS {
+            (burst_start + BURST_NS, base_rate + self.burst_size / BURST_NS as f64)
+        } else {
+            ((second + 1) * SECOND_NS, base_rate)
+        }
+    }
+}
+
+/// Iterator over arrival times in nanoseconds.
+pub(super) struct Arrivals {
+    plan: RatePlan,
+    random: Pcg64Mcg,
+    time_ns: f64,
+    segment_end_ns: u64,
+    segment_rate: f64,
+}
+
+impl Arrivals {
+    pub fn new(plan: RatePlan, seed: u64) -> Self {
+        let (segment_end_ns, segment_rate) = plan.find_segment(0);
+        let random = Pcg64Mcg::seed_from_u64(seed);
+        Self { plan, random, time_ns: 0.0, segment_end_ns, segment_rate }
+    }
+}
+
+impl Iterator for Arrivals {
+    type Item = u64;
+
+    fn next(&mut self) -> Option<u64> {
+        while (self.time_ns as u64) < self.plan.duration_ns {
+            self.time_ns -= (1.0 - self.random.random::<f64>()).ln() / self.segment_rate;
+            if self.time_ns < self.segment_end_ns as f64 {
+                return Some(self.time_ns as u64).filter(|&time| time < self.plan.duration_ns);
+            }
+            // The process is memoryless, so it can start again at the segment boundary.
+            self.time_ns = self.segment_end_ns as f64;
+            (self.segment_end_ns, self.segment_rate) = self.plan.find_segment(self.segment_end_ns);
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAN: RatePlan = RatePlan {
+        duration_ns: 3 * SECOND_NS,
+        rate: 120_000.0,
+        peak: Some((1, 600_000.0)),
+        burst_size: 2_000.0,
+        burst_seed: 7,
+    };
+
+    #[test]
+    fn offers_the_planned_rate_in_each_second() {
+        let mut counts = [0.0; 3];
+        for time_ns in Arrivals::new(PLAN, 1) {
+            counts[(time_ns / SECOND_NS) as usize] += 1.0;
+        }
+        for (actual, expected) in counts.into_iter().zip([120_000.0_f64, 600_000.0, 120_000.0]) {
+            assert!((actual / expected - 1.0).abs() < 0.01, "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn bursts_of_separate_generators_share_one_millisecond() {
+        let plan = RatePlan { duration_ns: SECOND_NS, ..PLAN }.multiply(0.25);
+        let mut times: Vec<u64> = (0..4).flat_map(|seed| Arrivals::new(plan, seed)).collect();
+        times.sort_unstable();
+        let shortest_ns = times.windows(1_900).map(|window| window[1_899] - window[0]).min();
+        assert!(shortest_ns < Some(BURST_NS), "1,900 arrivals took {shortest_ns:?} ns");
+    }
+}

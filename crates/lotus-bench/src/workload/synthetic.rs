@@ -1,0 +1,239 @@
+//! Scenario traffic with the shape measured on real venues.
+//!
+//! Of all requests, about 44% add a resting order, 43% cancel one, 8% replace one and 5% take
+//! liquidity. Each symbol has a target depth, and the choice between an add and a cancel leans
+//! towards it, so depth is steady whatever the venue refuses or fills.
+
+use super::{
+    Operation, Step, Workload,
+    arrivals::{Arrivals, RatePlan},
+    orders::{Order, OrderTable},
+};
+use lotus_types::{Action, OrderId, Price, Quantity, Report, SessionId, Side, TimeInForce};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_distr::{Distribution, weighted::WeightedAliasIndex};
+use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+/// Share of all requests that cancel an order within 5 ms of its entry: 13% of the cancels.
+const FAST_CANCEL_SHARE: f64 = 0.13 * 0.43;
+const FAST_CANCEL_DELAY_NS: std::ops::Range<u64> = 20_000..5_000_000;
+/// Shares of the arrivals. Fast cancels have their own schedule and are not arrivals.
+const TAKER_SHARE: f64 = 0.05 / (1.0 - FAST_CANCEL_SHARE);
+const REPLACE_SHARE: f64 = 0.08 / (1.0 - FAST_CANCEL_SHARE);
+const SHORT_LIVED_SHARE: f64 = FAST_CANCEL_SHARE / (1.0 - FAST_CANCEL_SHARE);
+const BUSY_SESSION_SHARE: f64 = 0.8;
+const STUB_QUOTE_SHARE: f64 = 0.01;
+const ROUND_LOT: u64 = 100;
+/// Distance of the middle of every book from zero, in ticks, plus the symbol's index.
+const MIDDLE_TICKS: u64 = 2_000;
+
+/// One symbol's part of a generator's traffic.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SymbolPlan {
+    /// Relative request rate.
+    pub weight: f64,
+    /// Number of resting orders that this generator maintains.
+    pub depth: u32,
+    pub tick_size: Price,
+    pub lot_size: Quantity,
+}
+
+/// One generator's part of a scenario.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SyntheticPlan {
+    pub seed: u64,
+    pub rates: RatePlan,
+    /// The first symbols of the run, in the run's order.
+    pub symbols: Vec<SymbolPlan>,
+    /// Sessions that send 80% of the orders, or all if there is no other. Never empty.
+    pub busy_sessions: Vec<SessionId>,
+    pub other_sessions: Vec<SessionId>,
+    /// Whether the books are filled to their depth before the load.
+    pub is_preloaded: bool,
+    /// Below 2^39. Differs between runs on one cluster, so that their order ids do.
+    pub first_order_serial: u64,
+}
+
+pub(crate) struct SyntheticWorkload {
+    plan: SyntheticPlan,
+    random: Pcg64Mcg,
+    symbol_distribution: WeightedAliasIndex<f64>,
+    arrivals: Arrivals,
+    next_arrival_ns: Option<u64>,
+    /// Time, order and symbol index of each scheduled fast cancel.
+    fast_cancels: BinaryHeap<Reverse<(u64, OrderId, u32)>>,
+    orders: OrderTable,
+    /// Symbol indexes of the orders that the current preload pass has yet to send.
+    preload_queue: Vec<u32>,
+    in_flight_count: usize,
+}
+
+impl SyntheticWorkload {
+    pub fn new(plan: SyntheticPlan) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(plan.seed);
+        let mut arrivals =
+            Arrivals::new(plan.rates.multiply(1.0 - FAST_CANCEL_SHARE), random.random());
+        let weights = plan.symbols.iter().map(|symbol| symbol.weight).collect();
+        let depths = plan.symbols.iter().map(|symbol| symbol.depth);
+        Self {
+            random,
+            symbol_distribution: WeightedAliasIndex::new(weights).expect("weights are positive"),
+            next_arrival_ns: arrivals.next(),
+            arrivals,
+            fast_cancels: BinaryHeap::with_capacity(1 << 12),
+            orders: OrderTable::new(depths, plan.first_order_serial),
+            preload_queue: Vec::new(),
+            in_flight_count: 0,
+            plan,
+        }
+    }
+
+    fn choose_session(&mut self) -> SessionId {
+        let is_busy =
+            self.plan.other_sessions.is_empty() || self.random.random_bool(BUSY_SESSION_SHARE);
+        let sessions = if is_busy { &self.plan.busy_sessions } else { &self.plan.other_sessions };
+        *sessions.choose(&mut self.random).expect("busy_sessions is not empty")
+    }
+
+    /// Returns the price `distance` ticks from the middle on the passive side of `side`.
+    fn compute_price(&self, symbol_index: u32, side: Side, distance: i64) -> Price {
+        let middle = (MIDDLE_TICKS + u64::from(symbol_index)) as i64;
+        let ticks = if side == Side::Buy { middle - distance } else { middle + distance };
+        Price(ticks.max(1) as u64 * self.plan.symbols[symbol_index as usize].tick_size.0)
+    }
+
+    /// Half of the prices are within 4 ticks of the middle and a tenth beyond 36 (a Pareto tail).
+    fn choose_passive_price(&mut self, symbol_index: u32, side: Side) -> Price {
+        let quantile: f64 = self.random.random();
+        let distance = if quantile < STUB_QUOTE_SHARE { 1e7 } else { 4.0 / quantile - 3.0 };
+        self.compute_price(symbol_index, side, distance as i64)
+    }
+
+    fn create_order(&mut self, symbol_index: u32, is_taker: bool) -> (Order, Action) {
+        let side = if self.random.random() { Side::Buy } else { Side::Sell };
+        let (price, lot_count) = if is_taker {
+            (self.compute_price(symbol_index, side, -50), 1)
+        } else {
+            (self.choose_passive_price(symbol_index, side), self.random.random_range(1..=9))
+        };
+        let lot_size = self.plan.symbols[symbol_index as usize].lot_size;
+        let quantity = Quantity(lot_count * ROUND_LOT.next_multiple_of(lot_size.0));
+        let (limit, time_in_force) = match is_taker.then(|| self.random.random_range(0..10)) {
+            None => (Some(price), TimeInForce::Day),
+            Some(0) => (None, TimeInForce::ImmediateOrCancel),
+            Some(1) => (Some(price), TimeInForce::FillOrKill),
+            Some(_) => (Some(price), TimeInForce::ImmediateOrCancel),
+        };
+        let (order_id, session) = (self.orders.create_order_id(), self.choose_session());
+        let order = Order { order_id, session, symbol_index, side, price, quantity };
+        self.orders.insert(order);
+        (order, Action::New { order_id, side, price: limit, quantity, time_in_force })
+    }
+
+    /// Cancels or replaces a random resting order. Adds one if the symbol has none.
+    fn change_order(&mut self, symbol_index: u32, is_replace: bool) -> (Order, Action) {
+        let idle_count = self.orders.count_idle(symbol_index);
+        if idle_count == 0 {
+            return self.create_order(symbol_index, false);
+        }
+        let order = self.orders.claim_idle(symbol_index, self.random.random_range(0..idle_count));
+        let Order { order_id, side, quantity, .. } = order;
+        if !is_replace {
+            return (order, Action::Cancel { order_id, side });
+        }
+        // A replace at the same price keeps its priority.
+        let price = match self.random.random_bool(0.25) {
+            true => order.price,
+            false => self.choose_passive_price(symbol_index, side),
+        };
+        let new_order_id = self.orders.create_replacement_id(order_id);
+        (order, Action::Replace { order_id, new_order_id, side, price, quantity })
+    }
+
+    fn add_or_cancel_order(&mut self, symbol_index: u32) -> (Order, Action) {
+        let depth = self.plan.symbols[symbol_index as usize].depth as usize;
+        let is_shallow = self.orders.count_idle(symbol_index) < depth;
+        if self.random.random_bool(if is_shallow { 0.6 } else { 0.25 }) {
+            self.create_order(symbol_index, false)
+        } else {
+            self.change_order(symbol_index, false)
+        }
+    }
+
+    fn choose_request(&mut self, time_ns: u64) -> (Order, Action) {
+        let symbol_index = self.symbol_distribution.sample(&mut self.random) as u32;
+        let quantile: f64 = self.random.random();
+        if quantile < TAKER_SHARE {
+            self.create_order(symbol_index, true)
+        } else if quantile < TAKER_SHARE + REPLACE_SHARE {
+            self.change_order(symbol_index, true)
+        } else if quantile < TAKER_SHARE + REPLACE_SHARE + SHORT_LIVED_SHARE {
+            let (order, action) = self.create_order(symbol_index, false);
+            let cancel_ns = time_ns + self.random.random_range(FAST_CANCEL_DELAY_NS);
+            if cancel_ns < self.plan.rates.duration_ns {
+                self.fast_cancels.push(Reverse((cancel_ns, order.order_id, symbol_index)));
+            }
+            (order, action)
+        } else {
+            self.add_or_cancel_order(symbol_index)
+        }
+    }
+
+    fn create_step(&mut self, time_ns: u64, (order, action): (Order, Action)) -> Step {
+        self.in_flight_count += 1;
+        let operation = Operation::Send { symbol_index: order.symbol_index, action };
+        Step { time_ns, session: order.session, operation }
+    }
+}
+
+impl Workload for SyntheticWorkload {
+    fn get_next_time(&self) -> Option<u64> {
+        let cancel_ns = self.fast_cancels.peek().map(|Reverse(cancel)| cancel.0);
+        cancel_ns.into_iter().chain(self.next_arrival_ns).min()
+    }
+
+    fn take_step(&mut self) -> Step {
+        let time_ns = self.get_next_time().expect("get_next_time announced a step");
+        let request = if self.next_arrival_ns == Some(time_ns) {
+            self.next_arrival_ns = self.arrivals.next();
+            self.choose_request(time_ns)
+        } else {
+            let Reverse((_, order_id, symbol_index)) = self.fast_cancels.pop().expect("it is due");
+            match self.orders.claim(order_id) {
+                Some(order) => (order, Action::Cancel { order_id, side: order.side }),
+                None => self.add_or_cancel_order(symbol_index),
+            }
+        };
+        self.create_step(time_ns, request)
+    }
+
+    /// Sends the missing orders in passes. A pass starts when the previous one is fully answered.
+    fn take_preload_step(&mut self) -> Option<Step> {
+        if self.plan.is_preloaded && self.preload_queue.is_empty() && self.in_flight_count == 0 {
+            for (symbol, symbol_index) in self.plan.symbols.iter().zip(0..) {
+                let idle_count = self.orders.count_idle(symbol_index);
+                let missing_count = (symbol.depth as usize).saturating_sub(idle_count);
+                self.preload_queue.extend(std::iter::repeat_n(symbol_index, missing_count));
+            }
+        }
+        let queue_length = Some(self.preload_queue.len()).filter(|&length| length > 0)?;
+        let symbol_index =
+            self.preload_queue.swap_remove(self.random.random_range(0..queue_length));
+        let request = self.create_order(symbol_index, false);
+        Some(self.create_step(0, request))
+    }
+
+    fn handle_report(&mut self, session: SessionId, report: &Report) {
+        self.orders.handle_report(session, report);
+    }
+
+    fn handle_completion(&mut self, order_id: OrderId) {
+        self.in_flight_count -= 1;
+        self.orders.handle_completion(order_id);
+    }
+}
+
+#[cfg(test)]
+mod tests;
