@@ -60,6 +60,7 @@ pub fn check_permissions(path: &Path) -> Result<(), ConfigError> {
     Ok(())
 }
 
+/// Reads a file that holds one secret and that only its owner can access.
 pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
     check_permissions(path)?;
     read_text(path)?.trim().parse().map_err(|error| ConfigError::new(path, error).with_line(1))

@@ -3,7 +3,8 @@
 use crate::{NodeConfig, Role, Settings};
 use std::collections::{BTreeMap, BTreeSet};
 
-const MAX_PARTITION_COUNT: u16 = 4096;
+/// The member protocol fits one entry per partition into a login.
+const MAX_PARTITION_COUNT: u16 = 1024;
 const MAX_NODE_COUNT: usize = 128;
 const REQUIRED_ZONE_COUNT: usize = 3;
 /// Direct I/O needs whole blocks.

@@ -89,7 +89,7 @@ fn selects_a_node_by_node_file_or_by_id() {
 fn names_the_line_and_cause_of_each_cluster_file_error() {
     for (old, new, expected) in [
         ("partition_count", "partitions", "2: unknown field `partitions`"),
-        ("count = 12", "count = 0", "2: partition_count 0 is not in 1..=4096"),
+        ("count = 12", "count = 0", "2: partition_count 0 is not in 1..=1024"),
         ("cluster_id = \"", "cluster_id = \"x", "1: cluster_id must be 32 hexadecimal digits"),
         ("[settings]", "[settings]\ndeadline = 1", "10: unknown field `deadline`"),
         ("[settings]", "[settings]\norder_deadline = 5", "10: 5 is not a duration"),
