@@ -19,6 +19,8 @@ mod field;
 mod frame;
 mod layout;
 mod message;
+#[cfg(test)]
+mod schema_tests;
 mod tail;
 
 pub use error::ProtocolError;

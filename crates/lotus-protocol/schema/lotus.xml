@@ -1,0 +1,362 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!--
+  The native order and market-data protocol of Lotus Exchange; docs/protocol.md specifies its
+  behaviour. On the wire, a little-endian uint16 precedes each message header. It holds the length
+  of the frame, its own two bytes included, and is at most 16384.
+  Clients send template ids below 100, and the venue sends the others.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="1"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16" maxValue="1024"/>
+    </composite>
+    <composite name="Text">
+      <type name="length" primitiveType="uint16" maxValue="512"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <type name="Symbol" primitiveType="char" length="8" description="ASCII, padded with NUL"/>
+    <type name="OptionalSymbol" primitiveType="char" length="8" description="Eight NULs mean all symbols"/>
+    <type name="Secret" primitiveType="uint8" length="32"/>
+    <type name="IpAddress" primitiveType="uint8" length="16" description="IPv6, or IPv4 as ::ffff:a.b.c.d"/>
+    <type name="Timestamp" primitiveType="uint64" description="Nanoseconds since the Unix epoch"/>
+    <type name="Price" primitiveType="uint64" description="Units of 0.0001"/>
+    <type name="OptionalPrice" primitiveType="uint64" presence="optional" description="Null (2^64 - 1) is a market order"/>
+    <type name="OptionalRequestId" primitiveType="uint64" presence="optional" minValue="1" nullValue="0"/>
+    <enum name="Boolean" encodingType="uint8">
+      <validValue name="False">0</validValue>
+      <validValue name="True">1</validValue>
+    </enum>
+    <enum name="Side" encodingType="uint8">
+      <validValue name="Buy">1</validValue>
+      <validValue name="Sell">2</validValue>
+    </enum>
+    <enum name="TimeInForce" encodingType="uint8">
+      <validValue name="Day">1</validValue>
+      <validValue name="ImmediateOrCancel">2</validValue>
+      <validValue name="FillOrKill">3</validValue>
+    </enum>
+    <enum name="Liquidity" encodingType="uint8">
+      <validValue name="Maker">1</validValue>
+      <validValue name="Taker">2</validValue>
+    </enum>
+    <enum name="CancelReason" encodingType="uint8">
+      <validValue name="Requested">1</validValue>
+      <validValue name="Unfilled">2</validValue>
+    </enum>
+    <enum name="RejectReason" encodingType="uint8">
+      <validValue name="InvalidPrice">1</validValue>
+      <validValue name="InvalidQuantity">2</validValue>
+      <validValue name="UnknownOrder">3</validValue>
+      <validValue name="DuplicateOrderId">4</validValue>
+      <validValue name="SideMismatch">5</validValue>
+      <validValue name="Halted">6</validValue>
+      <validValue name="InternalError">7</validValue>
+      <validValue name="UnknownSymbol">8</validValue>
+      <validValue name="DuplicateRequestId">9</validValue>
+    </enum>
+    <enum name="RefuseReason" encodingType="uint8">
+      <validValue name="DeadlineExpired">1</validValue>
+      <validValue name="Overloaded">2</validValue>
+      <validValue name="Unavailable">3</validValue>
+    </enum>
+    <enum name="LogoutReason" encodingType="uint8">
+      <validValue name="Requested">1</validValue>
+      <validValue name="BadCredentials">2</validValue>
+      <validValue name="UnsupportedVersion">3</validValue>
+      <validValue name="ProtocolError">4</validValue>
+      <validValue name="Superseded">5</validValue>
+      <validValue name="InvalidEpoch">6</validValue>
+      <validValue name="InvalidReportNumber">7</validValue>
+      <validValue name="IdleTimeout">8</validValue>
+      <validValue name="SlowConsumer">9</validValue>
+      <validValue name="Move">10</validValue>
+    </enum>
+    <enum name="SubscribeRejectReason" encodingType="uint8">
+      <validValue name="NotHosted">1</validValue>
+      <validValue name="Unavailable">2</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="Login" id="1" blockLength="46" description="First message on the order port">
+    <field name="protocol_version" id="1" type="uint16" offset="0"/>
+    <field name="session" id="2" type="uint32" offset="2"/>
+    <field name="secret" id="3" type="Secret" offset="6"/>
+    <field name="login_epoch" id="4" type="uint64" offset="38"/>
+    <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="11">
+      <field name="partition" id="6" type="uint16" offset="0"/>
+      <field name="last_report_number" id="7" type="uint64" offset="2"/>
+      <field name="is_urgent" id="8" type="Boolean" offset="10"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="NewOrder" id="2" blockLength="50" description="Enters a limit or market order">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="order_id" id="12" type="uint64" offset="24"/>
+    <field name="price" id="13" type="OptionalPrice" offset="32"/>
+    <field name="quantity" id="14" type="uint64" offset="40"/>
+    <field name="side" id="15" type="Side" offset="48"/>
+    <field name="time_in_force" id="16" type="TimeInForce" offset="49"/>
+  </sbe:message>
+
+  <sbe:message name="Cancel" id="3" blockLength="33" description="Removes the open quantity of an order">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="order_id" id="12" type="uint64" offset="24"/>
+    <field name="side" id="15" type="Side" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="Replace" id="4" blockLength="57" description="Renames an order and changes its price and total quantity">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="order_id" id="12" type="uint64" offset="24"/>
+    <field name="new_order_id" id="17" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="quantity" id="14" type="uint64" offset="48"/>
+    <field name="side" id="15" type="Side" offset="56"/>
+  </sbe:message>
+
+  <sbe:message name="HeartbeatRequest" id="5" blockLength="8" description="Keeps the connection alive and asks for the clock">
+    <field name="client_time" id="19" type="uint64" offset="0"/>
+  </sbe:message>
+
+  <sbe:message name="LogoutRequest" id="6" blockLength="0" description="Asks for a Logout">
+  </sbe:message>
+
+  <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
+    <field name="protocol_version" id="1" type="uint16" offset="0"/>
+    <field name="session" id="2" type="uint32" offset="2"/>
+    <field name="secret" id="3" type="Secret" offset="6"/>
+  </sbe:message>
+
+  <sbe:message name="Subscribe" id="22" blockLength="18" description="Starts or replaces the stream of a channel">
+    <field name="from_number" id="20" type="uint64" offset="0"/>
+    <field name="count" id="21" type="uint64" offset="8"/>
+    <field name="partition" id="6" type="uint16" offset="16"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotRequest" id="23" blockLength="10" description="Asks for the resting orders of a channel">
+    <field name="symbol" id="22" type="OptionalSymbol" offset="0"/>
+    <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="LoginAccepted" id="101" blockLength="26" description="Requests may follow">
+    <field name="gateway_time" id="23" type="uint64" offset="0"/>
+    <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
+    <field name="heartbeat_interval_ms" id="25" type="uint32" offset="16"/>
+    <field name="firm" id="26" type="uint32" offset="20"/>
+    <field name="partition_count" id="27" type="uint16" offset="24"/>
+  </sbe:message>
+
+  <sbe:message name="ReplayComplete" id="102" blockLength="18" description="Unanswered requests of earlier connections to the partition had no effect">
+    <field name="last_report_number" id="7" type="uint64" offset="0"/>
+    <field name="highest_request_id" id="28" type="uint64" offset="8"/>
+    <field name="partition" id="6" type="uint16" offset="16"/>
+  </sbe:message>
+
+  <sbe:message name="Refused" id="103" blockLength="13" description="The request has had no effect and never will">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="retry_after_us" id="29" type="uint32" offset="8"/>
+    <field name="reason" id="30" type="RefuseReason" offset="12"/>
+  </sbe:message>
+
+  <sbe:message name="Pending" id="104" blockLength="8" description="The outcome of the request will be late">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+  </sbe:message>
+
+  <sbe:message name="Invalid" id="105" blockLength="9" description="A rejection that is not journaled">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="reason" id="31" type="RejectReason" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="Heartbeat" id="106" blockLength="16" description="Reply to HeartbeatRequest">
+    <field name="client_time" id="19" type="uint64" offset="0"/>
+    <field name="gateway_time" id="23" type="uint64" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="Logout" id="107" blockLength="9" description="Last message of a connection">
+    <field name="value" id="32" type="uint64" offset="0"/>
+    <field name="reason" id="33" type="LogoutReason" offset="8"/>
+    <data name="text" id="34" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="Accepted" id="111" blockLength="66" description="Report: a new order was sequenced">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="request_id" id="9" type="uint64" offset="32"/>
+    <field name="order_id" id="12" type="uint64" offset="40"/>
+    <field name="price" id="13" type="OptionalPrice" offset="48"/>
+    <field name="quantity" id="14" type="uint64" offset="56"/>
+    <field name="side" id="15" type="Side" offset="64"/>
+    <field name="time_in_force" id="16" type="TimeInForce" offset="65"/>
+  </sbe:message>
+
+  <sbe:message name="Replaced" id="112" blockLength="72" description="Report: an order was replaced">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="request_id" id="9" type="uint64" offset="32"/>
+    <field name="order_id" id="12" type="uint64" offset="40"/>
+    <field name="new_order_id" id="17" type="uint64" offset="48"/>
+    <field name="price" id="18" type="Price" offset="56"/>
+    <field name="open_quantity" id="38" type="uint64" offset="64"/>
+  </sbe:message>
+
+  <sbe:message name="Canceled" id="113" blockLength="57" description="Report: the open quantity of an order was removed">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="request_id" id="39" type="OptionalRequestId" offset="32"/>
+    <field name="order_id" id="12" type="uint64" offset="40"/>
+    <field name="canceled_quantity" id="40" type="uint64" offset="48"/>
+    <field name="reason" id="41" type="CancelReason" offset="56"/>
+  </sbe:message>
+
+  <sbe:message name="Executed" id="114" blockLength="66" description="Report: an order traded">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="order_id" id="12" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="quantity" id="14" type="uint64" offset="48"/>
+    <field name="open_quantity" id="38" type="uint64" offset="56"/>
+    <field name="side" id="15" type="Side" offset="64"/>
+    <field name="liquidity" id="42" type="Liquidity" offset="65"/>
+  </sbe:message>
+
+  <sbe:message name="Rejected" id="115" blockLength="41" description="Report: a request was journaled and found invalid">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="order_id" id="12" type="uint64" offset="32"/>
+    <field name="reason" id="31" type="RejectReason" offset="40"/>
+  </sbe:message>
+
+  <sbe:message name="FeedLoginAccepted" id="121" blockLength="6" description="One ChannelInfo per partition follows">
+    <field name="heartbeat_interval_ms" id="25" type="uint32" offset="0"/>
+    <field name="partition_count" id="27" type="uint16" offset="4"/>
+  </sbe:message>
+
+  <sbe:message name="ChannelInfo" id="122" blockLength="2" description="Feed addresses of the replicas of a channel, the leader first">
+    <field name="partition" id="6" type="uint16" offset="0"/>
+    <group name="addresses" id="43" dimensionType="groupSizeEncoding" blockLength="18">
+      <field name="ip_address" id="44" type="IpAddress" offset="0"/>
+      <field name="port" id="45" type="uint16" offset="16"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="Subscribed" id="123" blockLength="10" description="A stream starts">
+    <field name="next_number" id="46" type="uint64" offset="0"/>
+    <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeRejected" id="124" blockLength="3" description="A stream or snapshot cannot be served">
+    <field name="partition" id="6" type="uint16" offset="0"/>
+    <field name="reason" id="47" type="SubscribeRejectReason" offset="2"/>
+  </sbe:message>
+
+  <sbe:message name="ChannelHeartbeat" id="125" blockLength="11" description="State of an idle channel">
+    <field name="next_number" id="46" type="uint64" offset="0"/>
+    <field name="partition" id="6" type="uint16" offset="8"/>
+    <field name="is_current" id="48" type="Boolean" offset="10"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotInstrument" id="126" blockLength="33" description="Starts one instrument of a snapshot">
+    <field name="symbol" id="10" type="Symbol" offset="0"/>
+    <field name="tick_size" id="49" type="Price" offset="8"/>
+    <field name="lot_size" id="50" type="uint64" offset="16"/>
+    <field name="last_sequence" id="51" type="uint64" offset="24"/>
+    <field name="is_halted" id="52" type="Boolean" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotOrder" id="127" blockLength="33" description="A resting order, in priority order">
+    <field name="symbol" id="10" type="Symbol" offset="0"/>
+    <field name="reference" id="53" type="uint64" offset="8"/>
+    <field name="price" id="18" type="Price" offset="16"/>
+    <field name="quantity" id="14" type="uint64" offset="24"/>
+    <field name="side" id="15" type="Side" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotComplete" id="128" blockLength="10" description="Ends a snapshot">
+    <field name="next_number" id="46" type="uint64" offset="0"/>
+    <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="FeedAdded" id="131" blockLength="49" description="An order joined the back of its price level">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="price" id="18" type="Price" offset="32"/>
+    <field name="quantity" id="14" type="uint64" offset="40"/>
+    <field name="side" id="15" type="Side" offset="48"/>
+  </sbe:message>
+
+  <sbe:message name="FeedExecuted" id="132" blockLength="56" description="A resting order traded">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="reference" id="53" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="quantity" id="14" type="uint64" offset="48"/>
+  </sbe:message>
+
+  <sbe:message name="FeedReduced" id="133" blockLength="48" description="A resting order kept its priority with a new open quantity">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="reference" id="53" type="uint64" offset="32"/>
+    <field name="open_quantity" id="38" type="uint64" offset="40"/>
+  </sbe:message>
+
+  <sbe:message name="FeedReplaced" id="134" blockLength="56" description="A resting order left, and a new one joined its side">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="reference" id="53" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="quantity" id="14" type="uint64" offset="48"/>
+  </sbe:message>
+
+  <sbe:message name="FeedDeleted" id="135" blockLength="40" description="A resting order left the book">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="reference" id="53" type="uint64" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="FeedUnchanged" id="136" blockLength="32" description="The event did not change the visible book">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+  </sbe:message>
+
+  <sbe:message name="FeedHalted" id="137" blockLength="32" description="The instrument accepts only cancels">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,386 @@
+//! Round trips, compatibility and malformed input.
+
+use lotus_protocol::*;
+use lotus_types::*;
+use proptest::{collection::vec, option, prelude::*, sample::select};
+use std::{fmt::Debug, net::IpAddr};
+
+/// The two directions, for tests that apply to both.
+trait Message: Sized + Debug + PartialEq {
+    fn encode_frame(&self) -> Vec<u8>;
+    fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
+}
+
+macro_rules! implement_message {
+    ($($type:ty),*) => {$(impl Message for $type {
+        fn encode_frame(&self) -> Vec<u8> {
+            let mut bytes = Vec::new();
+            self.encode(&mut bytes);
+            bytes
+        }
+
+        fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
+            Self::decode(bytes)
+        }
+    })*};
+}
+
+implement_message!(ClientMessage, ServerMessage);
+
+/// Values for the fields of any message. Fields of one type get different values, so that a swap
+/// is detected.
+#[derive(Clone, Debug)]
+struct Values {
+    numbers: [u64; 8],
+    symbol: Symbol,
+    side: Side,
+    time_in_force: TimeInForce,
+    price: Option<Price>,
+    is_set: bool,
+}
+
+fn generate_values() -> impl Strategy<Value = Values> {
+    use TimeInForce::*;
+    (
+        prop::array::uniform8(1..=u64::MAX),
+        (1..=u64::MAX).prop_map(|bits| Symbol(bits.to_le_bytes())),
+        select(&[Side::Buy, Side::Sell]),
+        select(&[Day, ImmediateOrCancel, FillOrKill]),
+        option::of((0..u64::MAX).prop_map(Price)),
+        any::<bool>(),
+    )
+        .prop_map(|(numbers, symbol, side, time_in_force, price, is_set)| Values {
+            numbers,
+            symbol,
+            side,
+            time_in_force,
+            price,
+            is_set,
+        })
+}
+
+/// Generates one message of every template.
+fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
+    let position = any::<(u16, u64, bool)>().prop_map(|(index, last_report_number, is_urgent)| {
+        PartitionPosition { partition: PartitionId(index), last_report_number, is_urgent }
+    });
+    let inputs = (generate_values(), any::<[u8; 32]>().prop_map(Secret), vec(position, 0..5));
+    inputs.prop_map(|(values, secret, partitions)| {
+        let Values { numbers, symbol, side, time_in_force, price, is_set } = values;
+        let (order_id, quantity) = (OrderId(numbers[0]), Quantity(numbers[1]));
+        let (protocol_version, session) = (numbers[0] as u16, SessionId(numbers[1] as u32));
+        let partition = PartitionId(numbers[2] as u16);
+        let create_request = |action| ClientMessage::Request {
+            request: Request { request_id: RequestId(numbers[2]), symbol, action },
+            expiry: numbers[3],
+        };
+        let (new_order_id, login_epoch) = (OrderId(numbers[4]), numbers[4]);
+        vec![
+            ClientMessage::Login { protocol_version, session, secret, login_epoch, partitions },
+            create_request(Action::New { order_id, side, price, quantity, time_in_force }),
+            create_request(Action::Cancel { order_id, side }),
+            create_request(Action::Replace {
+                order_id,
+                new_order_id,
+                side,
+                price: Price(numbers[5]),
+                quantity,
+            }),
+            ClientMessage::Heartbeat { client_time: numbers[0] },
+            ClientMessage::Logout,
+            ClientMessage::FeedLogin { protocol_version, session, secret },
+            ClientMessage::Subscribe { partition, from_number: numbers[0], count: numbers[1] },
+            ClientMessage::SnapshotRequest { partition, symbol: is_set.then_some(symbol) },
+        ]
+    })
+}
+
+fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage> + use<> {
+    let Values { numbers, symbol, side, time_in_force, price: limit, is_set } = *values;
+    let (number, timestamp, sequence) = (numbers[0], Timestamp(numbers[1]), Sequence(numbers[2]));
+    let (request_id, order_id) = (RequestId(numbers[3]), OrderId(numbers[4]));
+    let (price, quantity) = (Price(numbers[5]), Quantity(numbers[6]));
+    let (open_quantity, new_order_id) = (Quantity(numbers[7]), OrderId(numbers[6]));
+    let (reference, liquidity) = (Sequence(numbers[3]), Liquidity::Taker);
+    let reports = [
+        ReportKind::Accepted {
+            request_id,
+            sequence,
+            order_id,
+            side,
+            price: limit,
+            quantity,
+            time_in_force,
+        },
+        ReportKind::Replaced { request_id, sequence, order_id, new_order_id, price, open_quantity },
+        ReportKind::Canceled {
+            request_id: is_set.then_some(request_id),
+            sequence,
+            order_id,
+            canceled_quantity: quantity,
+            reason: CancelReason::Unfilled,
+        },
+        ReportKind::Executed {
+            sequence,
+            order_id,
+            side,
+            price,
+            quantity,
+            open_quantity,
+            liquidity,
+        },
+        ReportKind::Rejected { request_id, order_id, reason: RejectReason::SideMismatch },
+    ];
+    let events = [
+        FeedEvent::Added { side, price, quantity },
+        FeedEvent::Executed { reference, price, quantity },
+        FeedEvent::Reduced { reference, open_quantity },
+        FeedEvent::Replaced { reference, price, quantity },
+        FeedEvent::Deleted { reference },
+        FeedEvent::Unchanged,
+        FeedEvent::Halted,
+    ];
+    let reports = reports.map(|kind| Report { number, timestamp, symbol, kind });
+    let feed = events.map(|event| FeedMessage { number, timestamp, symbol, sequence, event });
+    reports.map(ServerMessage::Report).into_iter().chain(feed.map(ServerMessage::Feed))
+}
+
+/// Generates one message of every template.
+fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
+    use ServerMessage::*;
+    let address = any::<(IpAddr, u16)>().prop_map(|(ip, port)| (ip.to_canonical(), port).into());
+    (generate_values(), ".{0,40}", vec(address, 0..4)).prop_map(|(values, text, addresses)| {
+        let Values { numbers, symbol, side, is_set, .. } = values;
+        let (request_id, next_number) = (RequestId(numbers[0]), numbers[1]);
+        let (partition, partition_count) = (PartitionId(numbers[2] as u16), numbers[2] as u16);
+        let (price, quantity) = (Price(numbers[3]), Quantity(numbers[4]));
+        let (gateway_time, heartbeat_interval_ms) = (numbers[5], numbers[6] as u32);
+        let instrument = Instrument { symbol, tick_size: price, lot_size: quantity };
+        let mut messages = vec![
+            LoginAccepted {
+                firm: FirmId(numbers[0] as u32),
+                partition_count,
+                gateway_time,
+                order_deadline_ns: numbers[1],
+                heartbeat_interval_ms,
+            },
+            ReplayComplete {
+                partition,
+                last_report_number: numbers[1],
+                highest_request_id: request_id,
+            },
+            Refused {
+                request_id,
+                reason: RefuseReason::Overloaded,
+                retry_after_us: numbers[1] as u32,
+            },
+            Pending { request_id },
+            Invalid { request_id, reason: RejectReason::UnknownSymbol },
+            Heartbeat { client_time: numbers[0], gateway_time },
+            Logout { reason: LogoutReason::Move, value: numbers[0], text },
+            FeedLoginAccepted { partition_count, heartbeat_interval_ms },
+            ChannelInfo { partition, addresses },
+            Subscribed { partition, next_number },
+            SubscribeRejected { partition, reason: SubscribeRejectReason::NotHosted },
+            ChannelHeartbeat { partition, next_number, is_current: is_set },
+            SnapshotInstrument {
+                instrument,
+                last_sequence: Sequence(numbers[0]),
+                is_halted: is_set,
+            },
+            SnapshotOrder { symbol, reference: Sequence(numbers[0]), side, price, quantity },
+            SnapshotComplete { partition, next_number },
+        ];
+        messages.extend(list_reports_and_feed(&values));
+        messages
+    })
+}
+
+fn read_u16(bytes: &[u8], offset: usize) -> usize {
+    u16::from_le_bytes([bytes[offset], bytes[offset + 1]]).into()
+}
+
+fn write_u16(bytes: &mut [u8], offset: usize, value: usize) {
+    bytes[offset..offset + 2].copy_from_slice(&(value as u16).to_le_bytes());
+}
+
+fn assert_round_trip<M: Message>(message: M) {
+    let mut bytes = message.encode_frame();
+    let length = bytes.len();
+    for prefix_length in 0..length {
+        assert_eq!(M::decode_frame(&bytes[..prefix_length]), Ok(None));
+    }
+    bytes.extend([0xff; 3]);
+    assert_eq!(M::decode_frame(&bytes), Ok(Some((message, length))));
+}
+
+/// Lengthens the root block and the frame as a later version of the schema would.
+fn assert_extension_is_skipped<M: Message>(message: M, extension: &[u8]) {
+    let mut bytes = message.encode_frame();
+    let block_length = read_u16(&bytes, 2);
+    bytes.splice(10 + block_length..10 + block_length, extension.iter().copied());
+    bytes.extend(extension);
+    let frame_length = bytes.len();
+    write_u16(&mut bytes, 0, frame_length);
+    write_u16(&mut bytes, 2, block_length + extension.len());
+    write_u16(&mut bytes, 8, 2);
+    assert_eq!(M::decode_frame(&bytes), Ok(Some((message, frame_length))));
+}
+
+/// Any bytes give an error, a request for more, or a message that survives a round trip.
+fn assert_decoding_is_total<M: Message>(bytes: &[u8]) {
+    match M::decode_frame(bytes) {
+        Ok(Some((message, length))) => {
+            assert!(length == read_u16(bytes, 0) && length <= bytes.len());
+            assert_round_trip(message);
+        }
+        Ok(None) => assert!(bytes.len() < 2 || bytes.len() < read_u16(bytes, 0)),
+        Err(error) => assert!(!error.to_string().is_empty()),
+    }
+}
+
+fn assert_corruption_is_handled<M: Message>(message: M, changes: &[(usize, u8)]) {
+    let mut bytes = message.encode_frame();
+    let length = bytes.len();
+    changes.iter().for_each(|&(index, byte)| bytes[index % length] = byte);
+    assert_decoding_is_total::<M>(&bytes);
+}
+
+proptest! {
+    #[test]
+    fn decodes_what_was_encoded_only_when_complete(
+        client_messages in generate_client_messages(),
+        server_messages in generate_server_messages(),
+    ) {
+        client_messages.into_iter().for_each(assert_round_trip);
+        server_messages.into_iter().for_each(assert_round_trip);
+    }
+
+    #[test]
+    fn skips_fields_of_later_versions(
+        client_messages in generate_client_messages(),
+        server_messages in generate_server_messages(),
+        extension in vec(any::<u8>(), 1..20),
+    ) {
+        for message in client_messages {
+            assert_extension_is_skipped(message, &extension);
+        }
+        for message in server_messages {
+            assert_extension_is_skipped(message, &extension);
+        }
+    }
+
+    #[test]
+    fn handles_corrupted_messages(
+        client_messages in generate_client_messages(),
+        server_messages in generate_server_messages(),
+        changes in vec((any::<usize>(), prop_oneof![0..4_u8, any::<u8>()]), 1..4),
+    ) {
+        for message in client_messages {
+            assert_corruption_is_handled(message, &changes);
+        }
+        for message in server_messages {
+            assert_corruption_is_handled(message, &changes);
+        }
+    }
+
+    #[test]
+    fn handles_arbitrary_bytes_behind_any_header(
+        body in vec(prop_oneof![0..3_u8, any::<u8>()], 0..160),
+        block_length in 0..80_usize,
+    ) {
+        assert_decoding_is_total::<ClientMessage>(&body);
+        assert_decoding_is_total::<ServerMessage>(&body);
+        for template_id in 0..140 {
+            let header = [10 + body.len(), block_length, template_id, SCHEMA_ID.into(), 1];
+            let mut bytes = header.map(|value| (value as u16).to_le_bytes()).concat();
+            bytes.extend(&body);
+            assert_decoding_is_total::<ClientMessage>(&bytes);
+            assert_decoding_is_total::<ServerMessage>(&bytes);
+        }
+    }
+}
+
+fn create_order(price: Option<Price>) -> ClientMessage {
+    let (order_id, side, quantity) = (OrderId(1), Side::Buy, Quantity(1));
+    let action = Action::New { order_id, side, price, quantity, time_in_force: TimeInForce::Day };
+    let request = Request { request_id: RequestId(1), symbol: "A".parse().unwrap(), action };
+    ClientMessage::Request { request, expiry: 0 }
+}
+
+fn create_login(partition_count: u16) -> ClientMessage {
+    let partitions = (0..partition_count).map(|index| PartitionPosition {
+        partition: PartitionId(index),
+        last_report_number: 5,
+        is_urgent: true,
+    });
+    ClientMessage::Login {
+        protocol_version: PROTOCOL_VERSION,
+        session: SessionId(1),
+        secret: Secret([7; 32]),
+        login_epoch: 1,
+        partitions: partitions.collect(),
+    }
+}
+
+#[test]
+fn refuses_an_oversized_frame_from_its_first_two_bytes() {
+    assert_eq!(ClientMessage::decode(&16_384_u16.to_le_bytes()), Ok(None));
+    let error = ClientMessage::decode(&16_385_u16.to_le_bytes()).unwrap_err();
+    assert_eq!(error.to_string(), "frame_length 16385 is outside 10..=16384");
+    assert_eq!(ClientMessage::decode(&[0, 0]), Err(ProtocolError::FrameLength(0)));
+}
+
+#[test]
+fn names_the_field_and_value_in_errors() {
+    let (order, login) = (create_order(None), create_login(2));
+    for (message, offset, value, expected) in [
+        (&order, 2, 49, "NewOrder: block_length 49 is outside 50..=50"),
+        (&order, 2, 51, "NewOrder: block_length 51 is outside 50..=50"),
+        (&order, 4, 101, "template_id 101 is not a message of this direction"),
+        (&order, 6, 1, "schema_id 1 is not 19544"),
+        (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
+        (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
+        (&login, 0, 56, "Login: the frame ends before partitions"),
+        (&login, 56, 10, "Login: group block_length 10 is outside 11..=22"),
+        (&login, 58, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
+    ] {
+        let mut bytes = message.encode_frame();
+        write_u16(&mut bytes, offset, value);
+        assert_eq!(ClientMessage::decode(&bytes).unwrap_err().to_string(), expected);
+    }
+}
+
+#[test]
+fn skips_group_fields_of_later_versions() {
+    let mut bytes = create_login(2).encode_frame();
+    bytes.push(0xff);
+    bytes.insert(60 + 11, 0xff);
+    write_u16(&mut bytes, 0, 84);
+    write_u16(&mut bytes, 56, 12);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 84))));
+}
+
+#[test]
+fn fits_a_login_with_every_partition_in_one_frame() {
+    assert_round_trip(create_login(MAX_PARTITION_COUNT));
+}
+
+#[test]
+fn never_turns_a_limit_order_into_a_market_order() {
+    let bytes = create_order(Some(Price(u64::MAX))).encode_frame();
+    let expected = create_order(Some(Price(u64::MAX - 1)));
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((expected, bytes.len()))));
+}
+
+#[test]
+fn truncates_long_text_at_a_character_boundary() {
+    let create_logout = |count| ServerMessage::Logout {
+        reason: LogoutReason::ProtocolError,
+        value: 0,
+        text: "€".repeat(count),
+    };
+    let bytes = create_logout(1000).encode_frame();
+    let expected = create_logout(MAX_TEXT_LENGTH / 3);
+    assert_eq!(ServerMessage::decode(&bytes), Ok(Some((expected, bytes.len()))));
+}
