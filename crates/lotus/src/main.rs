@@ -34,6 +34,9 @@ define_commands! {
     BenchWorker => bench_worker,
     Check => check,
     Fault => fault,
+    Order => order,
+    Feed => feed,
+    Book => book,
 }
 
 fn main() -> ExitCode {

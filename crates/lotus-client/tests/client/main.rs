@@ -1,0 +1,9 @@
+//! Tests of the state machines in virtual time, and of the drivers on loopback sockets.
+
+mod book;
+mod expiry;
+mod failover;
+mod harness;
+mod outcomes;
+mod sockets;
+mod subscriber;

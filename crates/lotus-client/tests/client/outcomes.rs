@@ -1,0 +1,259 @@
+//! Each request has one outcome, and each report is passed on once.
+
+use crate::harness::*;
+use lotus_client::*;
+use lotus_protocol::{ClientMessage, PartitionPosition, ServerMessage};
+use lotus_types::*;
+use proptest::prelude::*;
+
+#[test]
+fn resolves_in_doubt_requests_by_replay_or_voids_them() {
+    let mut harness = Harness::log_in();
+    let [journaled, lost, other] = [0, 0, 1].map(|index| harness.send_order(index).request_id);
+    harness.close();
+    let ClientMessage::Login { partitions, .. } = harness.wait_for_login() else { panic!() };
+    assert!(partitions.len() == 2 && partitions.iter().all(|position| position.is_urgent));
+    harness.deliver(create_login_accepted(0));
+    harness.send_order(0);
+    harness.take_events();
+
+    let (partition, report) = (PartitionId(0), create_report(0, 1, journaled));
+    harness.deliver(ServerMessage::Report(report));
+    harness.deliver(create_replay_complete(0, 1, journaled.0));
+
+    let expected = [
+        SessionEvent::Report { partition, report, is_outcome: true },
+        SessionEvent::Voided { partition, request_id: lost },
+        SessionEvent::ReplayComplete(partition),
+    ];
+    assert_eq!(harness.take_events(), expected);
+    harness.deliver(create_replay_complete(1, 0, 0));
+    assert_eq!(harness.take_events()[0].get_resolved_request_id(), Some(other));
+    assert_eq!(harness.machine.get_outstanding_count(), 1);
+}
+
+#[test]
+fn voids_nothing_when_replay_complete_reveals_a_gap() {
+    let mut harness = Harness::log_in();
+    harness.send_order(0);
+    harness.close();
+    harness.wait_for_login();
+    harness.deliver(create_login_accepted(0));
+    harness.take_events();
+
+    harness.deliver(create_replay_complete(0, 1, 1));
+
+    assert!(matches!(
+        harness.take_events()[..],
+        [
+            SessionEvent::Anomaly(SessionAnomaly::ReportGap { expected_number: 1, .. }),
+            SessionEvent::Disconnected { reason: DisconnectReason::ReportGap, .. },
+        ]
+    ));
+    assert_eq!(harness.machine.get_outstanding_count(), 1);
+}
+
+#[test]
+fn surfaces_duplicate_and_skipped_reports_without_passing_them_on() {
+    let mut harness = Harness::log_in();
+    let [first, second] = [0, 0].map(|index| harness.send_order(index).request_id);
+    let (partition, report) = (PartitionId(0), create_report(0, 1, first));
+    harness.deliver(ServerMessage::Report(report));
+    harness.take_events();
+
+    harness.deliver(ServerMessage::Report(report));
+    harness.deliver(ServerMessage::Report(create_report(0, 3, second)));
+
+    let gap = SessionAnomaly::ReportGap { partition, expected_number: 2, actual_number: 3 };
+    let expected = [
+        SessionEvent::Anomaly(SessionAnomaly::DuplicateReport { partition, report }),
+        SessionEvent::Anomaly(gap),
+        SessionEvent::Disconnected { gateway: get_address(0), reason: DisconnectReason::ReportGap },
+    ];
+    assert_eq!(harness.take_events(), expected);
+    let ClientMessage::Login { partitions, .. } = harness.wait_for_login() else { panic!() };
+    assert_eq!(
+        partitions,
+        [PartitionPosition { partition, last_report_number: 1, is_urgent: true }]
+    );
+}
+
+#[test]
+fn surfaces_a_second_outcome_as_an_anomaly() {
+    let mut harness = Harness::log_in();
+    let request_id = harness.send_order(0).request_id;
+    harness.deliver(create_refused(request_id));
+    assert_eq!(harness.take_events()[0].get_resolved_request_id(), Some(request_id));
+
+    let report = create_report(0, 1, request_id);
+    harness.deliver(create_refused(request_id));
+    harness.deliver(ServerMessage::Report(report));
+
+    let create_anomaly =
+        |message| SessionEvent::Anomaly(SessionAnomaly::UnexpectedResponse { message, request_id });
+    let passed = SessionEvent::Report { partition: PartitionId(0), report, is_outcome: false };
+    assert_eq!(
+        harness.take_events(),
+        [create_anomaly("Refused"), create_anomaly("Rejected"), passed]
+    );
+}
+
+#[test]
+fn does_not_take_an_earlier_clients_report_as_an_outcome() {
+    let position = Some(SessionPosition::default());
+    let mut harness = Harness::start_session(create_session_options(), position);
+    harness.deliver(create_login_accepted(0));
+    let request_id = harness.send_order(0).request_id;
+
+    harness.deliver(ServerMessage::Report(create_report(0, 1, request_id)));
+    harness.deliver(create_replay_complete(0, 1, request_id.0));
+
+    assert!(harness.events.iter().all(|event| event.get_resolved_request_id().is_none()));
+    assert_eq!(harness.machine.get_outstanding_count(), 1);
+}
+
+#[test]
+fn picks_request_ids_above_the_clock_and_the_venues_highest_without_saved_state() {
+    let mut harness = Harness::start_session(create_session_options(), None);
+    harness.deliver(create_login_accepted(0));
+    assert!(harness.send_order(0).request_id.0 > WALL_TIME.0 / 1000);
+
+    harness.deliver(create_replay_complete(1, 0, u64::MAX - 1));
+
+    assert_eq!(harness.send_order(0).request_id, RequestId(u64::MAX));
+    assert_eq!(harness.machine.send(0, get_symbol(0), ORDER), Err(SendError::RequestIdsExhausted));
+}
+
+#[test]
+fn continues_from_a_saved_position() {
+    let mut first = Harness::log_in();
+    let request_id = first.send_order(1).request_id;
+    first.deliver(ServerMessage::Report(create_report(1, 1, request_id)));
+    let position = first.machine.get_position().clone();
+
+    let mut second = Harness::start_session(create_session_options(), Some(position.clone()));
+
+    let ClientMessage::Login { login_epoch, partitions, .. } = second.wait_for_login() else {
+        panic!()
+    };
+    assert!(login_epoch > position.login_epoch);
+    let partition = PartitionId(1);
+    let expected = PartitionPosition { partition, last_report_number: 1, is_urgent: false };
+    assert_eq!(partitions, [expected]);
+    second.deliver(create_login_accepted(0));
+    assert_eq!(second.send_order(0).request_id.0, request_id.0 + 1);
+}
+
+#[test]
+fn fails_to_send_when_disconnected_or_at_the_outstanding_limit() {
+    let options = SessionOptions { max_outstanding_count: 1, ..create_session_options() };
+    let mut harness = Harness::start_session(options, None);
+    assert_eq!(harness.machine.send(0, get_symbol(0), ORDER), Err(SendError::Disconnected));
+    harness.deliver(create_login_accepted(0));
+    harness.send_order(0);
+    assert_eq!(
+        harness.machine.send(0, get_symbol(0), ORDER),
+        Err(SendError::TooManyOutstanding(1))
+    );
+    harness.close();
+    assert_eq!(harness.machine.send(0, get_symbol(0), ORDER), Err(SendError::Disconnected));
+}
+
+/// A correct venue whose connections end at any point.
+#[derive(Default)]
+struct Venue {
+    journals: [Vec<Report>; 2],
+    /// Requests of the current connection that have no response yet.
+    queued: Vec<(u16, RequestId)>,
+    /// The login's report number for each partition that it has not attached to yet.
+    unattached: [Option<u64>; 2],
+}
+
+impl Venue {
+    fn attach(&mut self, harness: &mut Harness<SessionState>, partition: u16) {
+        let Some(last_number) = self.unattached[usize::from(partition)].take() else { return };
+        let journal = &self.journals[usize::from(partition)];
+        for &report in &journal[last_number as usize..] {
+            harness.deliver(ServerMessage::Report(report));
+        }
+        harness.deliver(create_replay_complete(partition, journal.len() as u64, 0));
+    }
+
+    fn record_request(&mut self, partition: u16, request_id: RequestId) -> Report {
+        let journal = &mut self.journals[usize::from(partition)];
+        journal.push(create_report(partition, journal.len() as u64 + 1, request_id));
+        *journal.last().unwrap()
+    }
+
+    /// Ends the connection. The queued requests selected by the bits of `mask` were journaled.
+    fn reconnect(&mut self, harness: &mut Harness<SessionState>, mask: usize) {
+        for (index, (partition, request_id)) in std::mem::take(&mut self.queued).iter().enumerate()
+        {
+            if mask.rotate_right(index as u32) & 1 == 1 {
+                self.record_request(*partition, *request_id);
+            }
+        }
+        harness.close();
+        let ClientMessage::Login { partitions, .. } = harness.wait_for_login() else { panic!() };
+        self.unattached = [Some(0); 2];
+        for position in partitions {
+            self.unattached[usize::from(position.partition.0)] = Some(position.last_report_number);
+        }
+        harness.deliver(create_login_accepted(0));
+    }
+}
+
+proptest! {
+    #[test]
+    fn gives_each_request_one_true_outcome_through_any_reconnections(
+        steps in prop::collection::vec((0..10, any::<usize>()), 0..200),
+    ) {
+        let (mut harness, mut venue, mut sent_ids) = (Harness::log_in(), Venue::default(), vec![]);
+        for (kind, choice) in steps {
+            let partition = (choice % 2) as u16;
+            match kind {
+                0 => venue.reconnect(&mut harness, choice),
+                1 => venue.attach(&mut harness, partition),
+                2..=5 if !venue.queued.is_empty() => {
+                    let index = choice % venue.queued.len();
+                    let (partition, request_id) = venue.queued[index];
+                    let message = match kind {
+                        2 => ServerMessage::Pending { request_id },
+                        3 => create_refused(request_id),
+                        _ => {
+                            venue.attach(&mut harness, partition);
+                            ServerMessage::Report(venue.record_request(partition, request_id))
+                        }
+                    };
+                    harness.deliver(message);
+                    if kind != 2 {
+                        venue.queued.remove(index);
+                    }
+                }
+                _ => {
+                    let request_id = harness.send_order(partition).request_id;
+                    sent_ids.push(request_id);
+                    venue.queued.push((partition, request_id));
+                }
+            }
+        }
+        venue.reconnect(&mut harness, 0b0101);
+        (0..2).for_each(|partition| venue.attach(&mut harness, partition));
+
+        let (mut resolved_ids, mut reports) = (vec![], [vec![], vec![]]);
+        for event in harness.take_events() {
+            resolved_ids.extend(event.get_resolved_request_id());
+            match event {
+                SessionEvent::Report { partition, report, is_outcome } => {
+                    prop_assert!(is_outcome);
+                    reports[usize::from(partition.0)].push(report);
+                }
+                SessionEvent::Anomaly(anomaly) => prop_assert!(false, "{anomaly}"),
+                _ => {}
+            }
+        }
+        resolved_ids.sort();
+        prop_assert_eq!(resolved_ids, sent_ids);
+        prop_assert_eq!(reports, venue.journals);
+    }
+}

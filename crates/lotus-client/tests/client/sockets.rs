@@ -1,0 +1,168 @@
+//! The poller and the blocking client against mock gateways on loopback.
+
+use crate::harness::*;
+use lotus_client::*;
+use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
+use lotus_types::*;
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpListener},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Serves `connection_count` connections. `respond` gives the replies to each message after the
+/// login; a connection closes after a `Logout` reply.
+fn start_gateway(
+    connection_count: usize,
+    respond: impl FnMut(ClientMessage) -> Vec<ServerMessage> + Clone + Send + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for stream in listener.incoming().take(connection_count) {
+            let respond = respond.clone();
+            thread::spawn(move || serve_connection(stream?, respond));
+        }
+    });
+    address
+}
+
+fn serve_connection(
+    mut stream: std::net::TcpStream,
+    mut respond: impl FnMut(ClientMessage) -> Vec<ServerMessage>,
+) -> std::io::Result<()> {
+    let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+    loop {
+        let length = stream.read(&mut chunk)?;
+        input.extend(&chunk[..length]);
+        let (mut output, mut is_closing) = (Vec::new(), length == 0);
+        while let Some((message, length)) = ClientMessage::decode(&input).unwrap() {
+            input.drain(..length);
+            let replies = match message {
+                ClientMessage::Login { .. } => vec![create_login_accepted(0)],
+                ClientMessage::Heartbeat { client_time } => {
+                    vec![ServerMessage::Heartbeat { client_time, gateway_time: 0 }]
+                }
+                ClientMessage::Logout => vec![create_logout(LogoutReason::Requested, 0)],
+                _ => respond(message),
+            };
+            is_closing |= matches!(replies.last(), Some(ServerMessage::Logout { .. }));
+            replies.iter().for_each(|reply| reply.encode(&mut output));
+        }
+        stream.write_all(&output)?;
+        if is_closing {
+            return Ok(());
+        }
+    }
+}
+
+fn get_request_id(message: &ClientMessage) -> RequestId {
+    let ClientMessage::Request { request, .. } = message else { panic!("{message:?}") };
+    request.request_id
+}
+
+fn create_options(gateways: &[SocketAddr]) -> SessionOptions {
+    let options = SessionOptions::new(gateways, CREDENTIALS);
+    SessionOptions { login_timeout: TIMEOUT, response_timeout: TIMEOUT, ..options }
+}
+
+/// Returns the address of a socket that refuses connections for as long as it is kept.
+fn bind_without_listening() -> (socket2::Socket, SocketAddr) {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+#[test]
+fn resolves_the_requests_of_many_sessions_beyond_the_socket_buffers() {
+    const SESSION_COUNT: usize = 50;
+    let gateway =
+        start_gateway(SESSION_COUNT, |message| vec![create_refused(get_request_id(&message))]);
+    let (_socket, closed_gateway) = bind_without_listening();
+    let mut poller = Poller::new().unwrap();
+    for first_gateway_index in 0..SESSION_COUNT {
+        let options =
+            SessionOptions { first_gateway_index, ..create_options(&[gateway, closed_gateway]) };
+        let now = poller.get_time();
+        let index = poller.add(SessionState::new(options, None, now, Timestamp(now)));
+        poller.get_mut(index).connect(now);
+    }
+    let (start, symbol) = (Instant::now(), get_symbol(0));
+    while (0..SESSION_COUNT).any(|index| !poller.get(index).is_logged_in()) {
+        assert!(start.elapsed() < TIMEOUT);
+        poller.poll(TIMEOUT, |_, _, _| {}).unwrap();
+    }
+
+    // The first session's 12 MB do not fit into one write.
+    let mut remaining_counts = [100; SESSION_COUNT];
+    remaining_counts[0] = 200_000;
+    for (index, &count) in remaining_counts.iter().enumerate() {
+        let now = poller.get_time();
+        (0..count).for_each(|_| assert!(poller.get_mut(index).send(now, symbol, ORDER).is_ok()));
+    }
+
+    while remaining_counts != [0; SESSION_COUNT] {
+        assert!(start.elapsed() < TIMEOUT, "{remaining_counts:?}");
+        let handle_event = |index: usize, _, event| {
+            assert!(matches!(event, SessionEvent::Refused { .. }), "{event:?}");
+            remaining_counts[index] -= 1;
+        };
+        poller.poll(TIMEOUT, handle_event).unwrap();
+    }
+}
+
+#[test]
+fn names_the_address_and_cause_when_no_gateway_accepts() {
+    let (_socket, address) = bind_without_listening();
+    let result = Client::connect(create_options(&[address]), None, Duration::from_millis(200));
+    let text = result.err().unwrap().to_string();
+    let expected = format!("no login within 200ms; last failure at {address}: Connection refused");
+    assert!(text.starts_with(&expected), "{text}");
+}
+
+#[test]
+fn submits_again_above_the_request_ids_of_an_earlier_client() {
+    const HIGHEST_ID: u64 = 1 << 62;
+    let gateway = start_gateway(1, |message| match get_request_id(&message) {
+        request_id if request_id.0 <= HIGHEST_ID => vec![
+            create_replay_complete(0, 0, HIGHEST_ID),
+            ServerMessage::Invalid { request_id, reason: RejectReason::DuplicateRequestId },
+        ],
+        request_id => vec![ServerMessage::Report(create_report(0, 1, request_id))],
+    });
+    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+
+    let outcome = client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
+
+    assert_eq!(outcome, Outcome::Report(create_report(0, 1, RequestId(HIGHEST_ID + 1))));
+    let (events, position) = client.log_out().unwrap();
+    assert!(matches!(events[..], [SessionEvent::LoggedIn { .. }, SessionEvent::ReplayComplete(_)]));
+    assert_eq!(position.last_report_numbers, [1, 0]);
+}
+
+#[test]
+fn reports_a_request_as_in_doubt_after_a_timeout_or_a_stop() {
+    let (sender, receiver) = mpsc::channel();
+    let mut request_count = 0;
+    let gateway = start_gateway(1, move |message| {
+        sender.send(get_request_id(&message)).unwrap();
+        request_count += 1;
+        if request_count == 1 {
+            vec![]
+        } else {
+            vec![create_logout(LogoutReason::ProtocolError, 0)]
+        }
+    });
+    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+
+    for (timeout, is_stopped) in [(Duration::from_millis(10), false), (TIMEOUT, true)] {
+        let result = client.submit(get_symbol(0), ORDER, timeout);
+        let Err(ClientError::InDoubt { request_id, cause }) = result else { panic!("{result:?}") };
+        assert_eq!((request_id, cause.is_some()), (receiver.recv().unwrap(), is_stopped));
+    }
+}

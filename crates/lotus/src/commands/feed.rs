@@ -1,0 +1,157 @@
+//! `lotus feed`.
+
+use super::UsageError;
+use super::member::{ConnectionArguments, format_side, parse_seconds};
+use lotus_client::{Start, Subscriber, SubscriberEvent};
+use lotus_types::{FeedEvent, FeedMessage, PartitionId, Symbol};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::io::{self, BufWriter, Write};
+use std::time::{Duration, Instant};
+
+/// Print market data, one event per line, until interrupted
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Instruments to print [default: all]
+    #[arg(value_name = "SYMBOL")]
+    symbols: Vec<Symbol>,
+    /// Print only this channel
+    #[arg(long, value_name = "PARTITION", conflicts_with = "symbols")]
+    channel: Option<u16>,
+    /// Start each channel at this message number, 1 being its first [default: live]
+    #[arg(long = "from", value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
+    from_number: Option<u64>,
+    /// Stop after printing this many events
+    #[arg(long)]
+    count: Option<u64>,
+    /// Stop after this long
+    #[arg(long = "seconds", value_name = "SECONDS", value_parser = parse_seconds)]
+    duration: Option<Duration>,
+    /// Print one JSON object per line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let mut subscriber = arguments.connection.connect_subscriber()?;
+    let symbols: BTreeSet<_> = arguments.symbols.iter().copied().collect();
+    for partition in select_channels(&mut subscriber, &arguments)? {
+        subscriber
+            .subscribe(partition, arguments.from_number.map_or(Start::Live, Start::Number))?;
+    }
+
+    let mut output = BufWriter::new(io::stdout().lock());
+    let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
+    let start = Instant::now();
+    while remaining_count > 0
+        && let Some(timeout) =
+            arguments.duration.unwrap_or(Duration::MAX).checked_sub(start.elapsed())
+    {
+        let mut event = subscriber.receive(Duration::ZERO)?;
+        if event.is_none() {
+            output.flush()?;
+            event = subscriber.receive(timeout)?;
+        }
+        match event {
+            Some(SubscriberEvent::Message { partition, message })
+                if symbols.is_empty() || symbols.contains(&message.symbol) =>
+            {
+                write_message(&mut output, partition, &message, arguments.json)?;
+                remaining_count -= 1;
+            }
+            Some(SubscriberEvent::Disconnected { address, reason }) => {
+                eprintln!("warning: {address}: {reason}");
+            }
+            Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
+            _ => {}
+        }
+    }
+    Ok(output.flush()?)
+}
+
+fn select_channels(
+    subscriber: &mut Subscriber,
+    arguments: &Arguments,
+) -> anyhow::Result<BTreeSet<PartitionId>> {
+    let partition_count = subscriber.get_partition_count();
+    match arguments.channel {
+        Some(channel) if channel >= partition_count => {
+            let text = format!("--channel {channel} is not in 0..{partition_count}");
+            Err(UsageError(text).into())
+        }
+        Some(channel) => Ok([PartitionId(channel)].into()),
+        None if arguments.symbols.is_empty() => Ok((0..partition_count).map(PartitionId).collect()),
+        // A mistyped symbol would otherwise look like a quiet one.
+        None => (arguments.symbols.iter())
+            .map(|&symbol| {
+                arguments.connection.fetch_instrument(subscriber, symbol)?;
+                Ok(symbol.get_partition(partition_count))
+            })
+            .collect(),
+    }
+}
+
+fn write_message(
+    output: &mut impl Write,
+    partition: PartitionId,
+    message: &FeedMessage,
+    is_json: bool,
+) -> io::Result<()> {
+    let FeedMessage { number, timestamp, symbol, sequence, event } = *message;
+    if !is_json {
+        let text = format_event(event);
+        return writeln!(output, "{partition}:{number} {symbol} sequence {sequence} {text}");
+    }
+    let mut value = convert_event(event);
+    value["channel"] = partition.0.into();
+    value["number"] = number.into();
+    value["timestamp_ns"] = timestamp.0.into();
+    value["symbol"] = symbol.to_string().into();
+    value["sequence"] = sequence.0.into();
+    writeln!(output, "{value}")
+}
+
+fn format_event(event: FeedEvent) -> String {
+    match event {
+        FeedEvent::Added { side, price, quantity } => {
+            format!("added: {} {quantity} at {}", format_side(side), price.format_decimal())
+        }
+        FeedEvent::Executed { reference, price, quantity } => {
+            format!("executed: reference {reference}, {quantity} at {}", price.format_decimal())
+        }
+        FeedEvent::Reduced { reference, open_quantity } => {
+            format!("reduced: reference {reference}, {open_quantity} open")
+        }
+        FeedEvent::Replaced { reference, price, quantity } => {
+            format!("replaced: reference {reference}, now {quantity} at {}", price.format_decimal())
+        }
+        FeedEvent::Deleted { reference } => format!("deleted: reference {reference}"),
+        FeedEvent::Unchanged => "unchanged".to_owned(),
+        FeedEvent::Halted => "halted".to_owned(),
+    }
+}
+
+fn convert_event(event: FeedEvent) -> Value {
+    match event {
+        FeedEvent::Added { side, price, quantity } => {
+            json!({ "type": "added", "side": format_side(side), "price": price.format_decimal(),
+                    "quantity": quantity })
+        }
+        FeedEvent::Executed { reference, price, quantity } => {
+            json!({ "type": "executed", "reference": reference, "price": price.format_decimal(),
+                    "quantity": quantity })
+        }
+        FeedEvent::Reduced { reference, open_quantity } => {
+            json!({ "type": "reduced", "reference": reference, "open_quantity": open_quantity })
+        }
+        FeedEvent::Replaced { reference, price, quantity } => {
+            json!({ "type": "replaced", "reference": reference, "price": price.format_decimal(),
+                    "quantity": quantity })
+        }
+        FeedEvent::Deleted { reference } => json!({ "type": "deleted", "reference": reference }),
+        FeedEvent::Unchanged => json!({ "type": "unchanged" }),
+        FeedEvent::Halted => json!({ "type": "halted" }),
+    }
+}

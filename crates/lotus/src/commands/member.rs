@@ -1,0 +1,114 @@
+//! What the member commands share: how they find the venue, log in and print.
+
+use super::UsageError;
+use anyhow::Context;
+use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions};
+use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use lotus_types::{SessionId, Side, Symbol};
+use std::env;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const SECRET_VARIABLE: &str = "LOTUS_SECRET";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// Directory of a local cluster, whose files give the addresses and the login
+    #[arg(long = "dir", value_name = "DIR", global = true)]
+    directory: Option<PathBuf>,
+    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`
+    #[arg(long = "address", value_name = "HOST:PORT", value_delimiter = ',', global = true)]
+    addresses: Vec<String>,
+    /// Session to log in as [default with --dir: the first login]
+    #[arg(long, value_name = "ID", global = true)]
+    session: Option<u32>,
+    /// File with the session's secret [default: the logins of --dir, or else $LOTUS_SECRET]
+    #[arg(long, value_name = "FILE", global = true)]
+    secret_file: Option<PathBuf>,
+    /// How long to wait for the login, and for each answer
+    #[arg(long, value_name = "SECONDS", default_value = "10", global = true)]
+    #[arg(value_parser = parse_seconds)]
+    pub timeout: Duration,
+}
+
+impl ConnectionArguments {
+    /// Returns the addresses and the login. `list_addresses` selects the port in a cluster file.
+    pub fn resolve(
+        &self,
+        list_addresses: fn(&ClusterConfig) -> Vec<SocketAddr>,
+    ) -> anyhow::Result<(Vec<SocketAddr>, Credentials)> {
+        let load_config =
+            |directory: &Path| ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME));
+        let config = self.directory.as_deref().map(load_config).transpose()?;
+        let mut addresses = Vec::new();
+        for text in &self.addresses {
+            let resolved = text.to_socket_addrs();
+            addresses
+                .extend(resolved.with_context(|| format!("cannot resolve --address {text:?}"))?);
+        }
+        if addresses.is_empty() {
+            addresses.extend(config.iter().flat_map(list_addresses));
+        }
+        if addresses.is_empty() {
+            return Err(UsageError("pass --dir, or --address and --session".into()).into());
+        }
+        let credentials = match &config {
+            Some(config) if self.secret_file.is_none() => self.find_login(config)?,
+            _ => self.read_credentials()?,
+        };
+        Ok((addresses, credentials))
+    }
+
+    pub fn connect_subscriber(&self) -> anyhow::Result<Subscriber> {
+        let (addresses, credentials) = self.resolve(ClusterConfig::list_feed_addresses)?;
+        Ok(Subscriber::connect(SubscriberOptions::new(addresses, credentials), self.timeout)?)
+    }
+
+    /// Returns a snapshot of `symbol`, which must be listed.
+    pub fn fetch_instrument(
+        &self,
+        subscriber: &mut Subscriber,
+        symbol: Symbol,
+    ) -> anyhow::Result<InstrumentSnapshot> {
+        let mut snapshot = subscriber.fetch_snapshot(symbol, self.timeout)?;
+        snapshot.instruments.pop().with_context(|| format!("the symbol {symbol} is not listed"))
+    }
+
+    fn find_login(&self, config: &ClusterConfig) -> anyhow::Result<Credentials> {
+        let logins = config.load_reference_data()?.logins;
+        let login = logins.iter().find(|login| self.session.is_none_or(|id| login.session.0 == id));
+        let login = login.with_context(|| {
+            let suffix = self.session.map(|id| format!(" for session {id}")).unwrap_or_default();
+            format!("{} has no login{suffix}", config.logins_file.display())
+        })?;
+        Ok(Credentials { session: login.session, secret: login.secret })
+    }
+
+    fn read_credentials(&self) -> anyhow::Result<Credentials> {
+        let session = self.session.ok_or_else(|| {
+            UsageError("--session is required unless the login comes from --dir".into())
+        })?;
+        let secret = match &self.secret_file {
+            Some(path) => lotus_config::read_secret(path)?,
+            None => env::var(SECRET_VARIABLE)
+                .map_err(|_| UsageError(format!("pass --secret-file or set {SECRET_VARIABLE}")))?
+                .trim()
+                .parse()
+                .with_context(|| format!("{SECRET_VARIABLE} is invalid"))?,
+        };
+        Ok(Credentials { session: SessionId(session), secret })
+    }
+}
+
+pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+pub fn format_side(side: Side) -> &'static str {
+    match side {
+        Side::Buy => "buy",
+        Side::Sell => "sell",
+    }
+}

@@ -1,0 +1,353 @@
+//! `lotus order`.
+
+use super::member::{ConnectionArguments, format_side, parse_seconds};
+use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
+use lotus_config::ClusterConfig;
+use lotus_types::{
+    Action, CancelReason, Liquidity, OrderId, Price, Quantity, RejectReason, Report, ReportKind,
+    Side, Symbol, TimeInForce,
+};
+use serde_json::{Value, json};
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+const EXIT_REJECTED: u8 = 3;
+const EXIT_REFUSED: u8 = 4;
+const EXIT_UNKNOWN: u8 = 5;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Send an order, a cancel or a replace, and print its acknowledgement and fills
+///
+/// The login takes the session over from any other client that is using it.
+#[derive(clap::Args)]
+#[command(after_help = "Exit status: 0 acknowledged, 1 not sent, 2 usage error, 3 rejected, \
+                        4 refused (safe to retry), 5 sent with an unknown outcome")]
+pub struct Arguments {
+    #[command(subcommand)]
+    request: RequestArguments,
+    /// Print one JSON object per line
+    #[arg(long, global = true)]
+    json: bool,
+    /// How long to listen for fills while the order is open
+    #[arg(long, value_name = "SECONDS", default_value = "0.1", global = true)]
+    #[arg(value_parser = parse_seconds)]
+    wait: Duration,
+    /// How often to retry a refused request, which has had no effect
+    #[arg(long = "retries", value_name = "COUNT", default_value_t = 5, global = true)]
+    retry_count: u32,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum RequestArguments {
+    /// Enter a limit order
+    New {
+        #[command(flatten)]
+        target: Target,
+        /// Number of shares or contracts
+        quantity: u64,
+        /// Limit price, such as 101.25
+        #[arg(value_parser = Price::parse_decimal)]
+        price: Price,
+        #[command(flatten)]
+        options: NewOrderOptions,
+    },
+    /// Enter a market order, which never rests
+    Market {
+        #[command(flatten)]
+        target: Target,
+        /// Number of shares or contracts
+        quantity: u64,
+        #[command(flatten)]
+        options: NewOrderOptions,
+    },
+    /// Cancel an order
+    Cancel {
+        #[command(flatten)]
+        target: Target,
+        /// The live order
+        order_id: u64,
+    },
+    /// Change the quantity and price of an order, which gets a new id
+    Replace {
+        #[command(flatten)]
+        target: Target,
+        /// The live order
+        order_id: u64,
+        /// New total quantity, including what has executed
+        quantity: u64,
+        /// New limit price
+        #[arg(value_parser = Price::parse_decimal)]
+        price: Price,
+        /// Id of the order afterwards [default: the Unix time in microseconds]
+        #[arg(long, value_name = "ID")]
+        new_order_id: Option<u64>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// Side of the order
+    #[arg(ignore_case = true)]
+    side: SideArgument,
+    /// The instrument
+    symbol: Symbol,
+}
+
+#[derive(clap::Args)]
+struct NewOrderOptions {
+    /// What happens to the quantity that does not trade at once
+    #[arg(long, visible_alias = "tif", default_value = "day", ignore_case = true)]
+    time_in_force: TimeInForceArgument,
+    /// Id of the order [default: the Unix time in microseconds]
+    #[arg(long, value_name = "ID")]
+    order_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SideArgument {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TimeInForceArgument {
+    /// It rests in the book
+    Day,
+    /// It is canceled
+    Ioc,
+    /// The order fills completely or not at all
+    Fok,
+}
+
+impl RequestArguments {
+    fn create_action(&self, default_order_id: u64) -> (Symbol, Action) {
+        let (Self::New { target, .. }
+        | Self::Market { target, .. }
+        | Self::Cancel { target, .. }
+        | Self::Replace { target, .. }) = self;
+        let side = match target.side {
+            SideArgument::Buy => Side::Buy,
+            SideArgument::Sell => Side::Sell,
+        };
+        let create_order = |quantity, price, options: &NewOrderOptions| Action::New {
+            order_id: OrderId(options.order_id.unwrap_or(default_order_id)),
+            side,
+            price,
+            quantity: Quantity(quantity),
+            time_in_force: match options.time_in_force {
+                TimeInForceArgument::Day => TimeInForce::Day,
+                TimeInForceArgument::Ioc => TimeInForce::ImmediateOrCancel,
+                TimeInForceArgument::Fok => TimeInForce::FillOrKill,
+            },
+        };
+        let action = match *self {
+            Self::New { quantity, price, ref options, .. } => {
+                create_order(quantity, Some(price), options)
+            }
+            Self::Market { quantity, ref options, .. } => create_order(quantity, None, options),
+            Self::Cancel { order_id, .. } => Action::Cancel { order_id: OrderId(order_id), side },
+            Self::Replace { order_id, quantity, price, new_order_id, .. } => Action::Replace {
+                order_id: OrderId(order_id),
+                new_order_id: OrderId(new_order_id.unwrap_or(default_order_id)),
+                side,
+                price,
+                quantity: Quantity(quantity),
+            },
+        };
+        (target.symbol, action)
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let default_order_id = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    let (symbol, action) = arguments.request.create_action(default_order_id);
+    let (gateways, credentials) =
+        arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
+    let options = SessionOptions::new(gateways, credentials);
+    let mut client = Client::connect(options, None, arguments.connection.timeout)?;
+
+    let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
+    // The request has been sent, so the exit status must give its outcome even if output fails.
+    let print = |(text, mut value): (String, Value)| {
+        value["symbol"] = symbol.to_string().into();
+        let line = if arguments.json { value.to_string() } else { format!("{symbol} {text}") };
+        if let Err(error) = writeln!(io::stdout(), "{line}")
+            && error.kind() != io::ErrorKind::BrokenPipe
+        {
+            eprintln!("warning: cannot print {line:?}: {error}");
+        }
+    };
+    let (description, status) = match submit_with_retries(&mut client, symbol, action, &arguments) {
+        Ok(Outcome::Report(report)) if !matches!(report.kind, ReportKind::Rejected { .. }) => {
+            print(describe_report(&report));
+            if let Err(error) = print_fills(&mut client, &report, action, &arguments, print) {
+                eprintln!("warning: later fills may be missing: {error}");
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
+        Ok(Outcome::Report(report)) => (describe_report(&report), EXIT_REJECTED),
+        Ok(Outcome::Invalid(reason)) => {
+            (describe_rejection(action.get_order_id(), reason), EXIT_REJECTED)
+        }
+        Ok(Outcome::Refused { reason, .. }) => {
+            (describe_failure("refused", order_id, &format!("{reason:?}"), &reason), EXIT_REFUSED)
+        }
+        Ok(Outcome::Voided) => {
+            let cause = "the connection ended and the request had no effect";
+            (describe_failure("refused", order_id, "Voided", &cause), EXIT_REFUSED)
+        }
+        Err(error @ ClientError::InDoubt { .. }) => {
+            let cause = format!("{:#}", anyhow::Error::from(error));
+            (describe_failure("unknown", order_id, "InDoubt", &cause), EXIT_UNKNOWN)
+        }
+        Err(error) => return Err(error.into()),
+    };
+    print(description);
+    Ok(ExitCode::from(status))
+}
+
+fn submit_with_retries(
+    client: &mut Client,
+    symbol: Symbol,
+    action: Action,
+    arguments: &Arguments,
+) -> Result<Outcome, ClientError> {
+    let timeout = arguments.connection.timeout;
+    for attempt_index in 0..arguments.retry_count {
+        let retry_after = match client.submit(symbol, action, timeout)? {
+            Outcome::Refused { reason, retry_after } => {
+                eprintln!("refused, retrying: {reason}");
+                retry_after
+            }
+            Outcome::Voided => Duration::ZERO,
+            outcome => return Ok(outcome),
+        };
+        std::thread::sleep(retry_after.max(FIRST_RETRY_DELAY * (1 << attempt_index.min(5))));
+    }
+    client.submit(symbol, action, timeout)
+}
+
+/// Prints the reports of the acknowledged order until it is finished or the wait ends.
+fn print_fills(
+    client: &mut Client,
+    acknowledgement: &Report,
+    action: Action,
+    arguments: &Arguments,
+    print: impl Fn((String, Value)),
+) -> anyhow::Result<()> {
+    // No report says that a remainder rests, but an order that cannot rest has a last report.
+    let (order_id, can_rest) = match acknowledgement.kind {
+        ReportKind::Accepted { price, time_in_force, .. } => {
+            (action.get_order_id(), price.is_some() && time_in_force == TimeInForce::Day)
+        }
+        ReportKind::Replaced { new_order_id, .. } => (new_order_id, true),
+        _ => return Ok(()),
+    };
+    let wait = if can_rest { arguments.wait } else { arguments.connection.timeout };
+    let start = Instant::now();
+    while let Some(event) = client.receive(wait.saturating_sub(start.elapsed()))? {
+        let SessionEvent::Report { report, .. } = event else { continue };
+        if report.symbol != acknowledgement.symbol || report.number < acknowledgement.number {
+            continue;
+        }
+        let is_finished = match report.kind {
+            ReportKind::Executed { order_id: id, open_quantity, .. } if id == order_id => {
+                open_quantity.0 == 0
+            }
+            ReportKind::Canceled { order_id: id, .. } if id == order_id => true,
+            _ => continue,
+        };
+        print(describe_report(&report));
+        if is_finished {
+            return Ok(());
+        }
+    }
+    anyhow::ensure!(can_rest, "order {order_id} had no last report within {wait:?}");
+    Ok(())
+}
+
+/// Returns the text form and the JSON form.
+fn describe_report(report: &Report) -> (String, Value) {
+    let (sequence, text, mut value) = match report.kind {
+        ReportKind::Accepted { sequence, order_id, side, price, quantity, .. } => {
+            let (side, price) = (format_side(side), price.map(Price::format_decimal));
+            let price_text = price.as_deref().unwrap_or("market");
+            (
+                sequence,
+                format!("accepted: order {order_id}, {side} {quantity} at {price_text}"),
+                json!({ "type": "accepted", "order_id": order_id, "side": side, "price": price,
+                        "quantity": quantity }),
+            )
+        }
+        ReportKind::Replaced { sequence, order_id, new_order_id, price, open_quantity, .. } => {
+            let price = price.format_decimal();
+            (
+                sequence,
+                format!(
+                    "replaced: order {order_id} is now {new_order_id}, {open_quantity} open at {price}"
+                ),
+                json!({ "type": "replaced", "order_id": order_id, "new_order_id": new_order_id,
+                        "price": price, "open_quantity": open_quantity }),
+            )
+        }
+        ReportKind::Canceled { sequence, order_id, canceled_quantity, reason, .. } => {
+            let reason = match reason {
+                CancelReason::Requested => "requested",
+                CancelReason::Unfilled => "unfilled",
+            };
+            (
+                sequence,
+                format!("canceled: order {order_id}, {canceled_quantity} removed ({reason})"),
+                json!({ "type": "canceled", "order_id": order_id,
+                        "canceled_quantity": canceled_quantity, "reason": reason }),
+            )
+        }
+        ReportKind::Executed {
+            sequence,
+            order_id,
+            price,
+            quantity,
+            open_quantity,
+            liquidity,
+            ..
+        } => {
+            let price = price.format_decimal();
+            let liquidity = if liquidity == Liquidity::Maker { "maker" } else { "taker" };
+            (
+                sequence,
+                format!(
+                    "executed: order {order_id}, {quantity} at {price} as {liquidity}, \
+                     {open_quantity} open"
+                ),
+                json!({ "type": "executed", "order_id": order_id, "price": price,
+                        "quantity": quantity, "open_quantity": open_quantity,
+                        "liquidity": liquidity }),
+            )
+        }
+        ReportKind::Rejected { order_id, reason, .. } => {
+            return describe_rejection(order_id, reason);
+        }
+    };
+    value["sequence"] = sequence.0.into();
+    value["timestamp_ns"] = report.timestamp.0.into();
+    (format!("sequence {sequence} {text}"), value)
+}
+
+fn describe_rejection(order_id: OrderId, reason: RejectReason) -> (String, Value) {
+    describe_failure("rejected", order_id, &format!("{reason:?}"), &reason)
+}
+
+fn describe_failure(
+    kind: &str,
+    order_id: OrderId,
+    reason: &str,
+    cause: &dyn std::fmt::Display,
+) -> (String, Value) {
+    (
+        format!("{kind}: order {order_id}: {cause}"),
+        json!({ "type": kind, "order_id": order_id, "reason": reason, "text": cause.to_string() }),
+    )
+}
