@@ -29,13 +29,13 @@ macro_rules! define_fields {
             #[cfg(test)]
             const SCHEMA_TYPE: &str = $name;
 
-            #[inline]
+            #[inline(always)]
             fn write(&self, bytes: &mut [u8]) {
                 let encode: fn(Self) -> [u8; $length] = $encode;
                 bytes.copy_from_slice(&encode(*self));
             }
 
-            #[inline]
+            #[inline(always)]
             fn read(bytes: &[u8]) -> Result<Self, u8> {
                 let decode: fn([u8; $length]) -> Self = $decode;
                 Ok(decode(bytes.try_into().expect("the caller passes LENGTH bytes")))
@@ -97,12 +97,12 @@ macro_rules! define_enumerations {
             #[cfg(test)]
             const SCHEMA_TYPE: &str = $name;
 
-            #[inline]
+            #[inline(always)]
             fn write(&self, bytes: &mut [u8]) {
                 bytes[0] = match self { $($($member)+ => $value,)* };
             }
 
-            #[inline]
+            #[inline(always)]
             fn read(bytes: &[u8]) -> Result<Self, u8> {
                 match bytes[0] {
                     $($value => Ok($($member)+),)*

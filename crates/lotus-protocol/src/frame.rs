@@ -4,6 +4,8 @@
 //! length, template id, schema id, version), the root block, and any repeating group or text.
 //! A block may be longer than the fields that this version knows, and a frame may continue after
 //! them; the rest is skipped.
+//!
+//! The accessors are always inlined so that every offset and length check becomes a constant.
 
 use crate::{MAX_MESSAGE_LENGTH, PROTOCOL_VERSION, ProtocolError, SCHEMA_ID, field::Field};
 use std::ops::RangeInclusive;
@@ -16,7 +18,7 @@ pub(crate) struct Writer<'a>(pub &'a mut [u8]);
 
 impl Writer<'_> {
     /// Writes the header of a frame that has `tail_length` bytes after its root block.
-    #[inline]
+    #[inline(always)]
     pub fn write_header(&mut self, template_id: u16, block_length: usize, tail_length: usize) {
         let frame_length = HEADER_LENGTH + block_length + tail_length;
         assert!(
@@ -30,7 +32,7 @@ impl Writer<'_> {
         self.write(&PROTOCOL_VERSION);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write<F: Field>(&mut self, value: &F) {
         let (bytes, rest) = std::mem::take(&mut self.0).split_at_mut(F::LENGTH);
         value.write(bytes);
@@ -47,7 +49,7 @@ pub(crate) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read<F: Field>(&mut self, field: &'static str) -> Result<F, ProtocolError> {
         let message = self.message;
         let (bytes, rest) = self
@@ -60,7 +62,7 @@ impl<'a> Reader<'a> {
 
     /// Splits off the next `length` bytes, of which the caller needs `minimum`. `field` is where
     /// `length` came from.
-    #[inline]
+    #[inline(always)]
     pub fn take_block(
         &mut self,
         field: &'static str,
@@ -73,7 +75,7 @@ impl<'a> Reader<'a> {
         Ok(Reader { message: self.message, bytes })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn check_length(
         &self,
         field: &'static str,
@@ -99,7 +101,7 @@ pub(crate) struct Frame<'a> {
 impl<'a> Frame<'a> {
     /// Returns the first frame of `bytes`, or `None` if it is incomplete. The frame length and the
     /// schema id are checked as soon as they have arrived.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Option<Self>, ProtocolError> {
         let Some(&prefix) = bytes.first_chunk() else { return Ok(None) };
         let frame_length = u16::from_le_bytes(prefix);
@@ -107,8 +109,8 @@ impl<'a> Frame<'a> {
             return Err(ProtocolError::FrameLength(frame_length));
         }
         let Some(header) = bytes.first_chunk::<HEADER_LENGTH>() else { return Ok(None) };
-        let [block_length, template_id, schema_id] =
-            [2, 4, 6].map(|offset| u16::from_le_bytes([header[offset], header[offset + 1]]));
+        let read_u16 = |offset: usize| u16::from_le_bytes([header[offset], header[offset + 1]]);
+        let (block_length, template_id, schema_id) = (read_u16(2), read_u16(4), read_u16(6));
         if schema_id != SCHEMA_ID {
             return Err(ProtocolError::SchemaId(schema_id));
         }

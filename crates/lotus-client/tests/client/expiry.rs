@@ -54,12 +54,17 @@ fn stamps_no_expiry_on_cancels() {
     assert!(matches!(harness.take_messages()[..], [ClientMessage::Request { expiry: 0, .. }]));
 }
 
+/// Short delays leave no margin that could hide a missing drift allowance.
+fn generate_delay() -> impl Strategy<Value = u64> {
+    prop_oneof![0..100_000_u64, 0..50 * MILLISECOND]
+}
+
 proptest! {
     #[test]
     fn expiry_falls_between_the_lifetime_and_the_reported_bound(
         offset in 0..1_u64 << 62,
         drift_ppm in -199..=199_i64,
-        exchanges in prop::collection::vec((0..50_000_000_u64, 0..50_000_000_u64), 1..8),
+        exchanges in prop::collection::vec((generate_delay(), generate_delay()), 1..8),
     ) {
         let convert_time = |time: u64| {
             (offset + time).checked_add_signed(time as i64 * drift_ppm / 1_000_000).unwrap()

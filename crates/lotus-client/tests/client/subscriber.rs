@@ -201,13 +201,29 @@ fn discards_a_partial_snapshot_and_continues_live_after_a_complete_one() {
 }
 
 #[test]
-fn ignores_the_stream_of_a_replaced_subscription() {
-    let mut harness = Harness::start_subscription(Start::Number(50), None);
+fn passes_each_number_on_once_whatever_a_replaced_subscription_delivers() {
+    for replaced_number in [1, 3, 50] {
+        let mut harness = Harness::start_subscription(Start::Number(replaced_number), None);
+        harness.serve_node(1);
+        harness.machine.subscribe(0, CHANNEL, Start::Number(3)).unwrap();
+        harness.deliver_stream(1, replaced_number..replaced_number + 3);
+        harness.deliver_stream(1, 3..7);
+        assert_eq!(harness.list_numbers(), [3, 4, 5, 6]);
+    }
+}
+
+#[test]
+fn leaves_a_replica_whose_stream_starts_too_late() {
+    let mut harness = Harness::start_subscription(Start::Number(3), None);
     harness.serve_node(1);
-    harness.machine.subscribe(0, CHANNEL, Start::Number(3)).unwrap();
-    harness.deliver_stream(1, 50..52);
-    harness.deliver_stream(1, 3..5);
-    assert_eq!(harness.list_numbers(), [3, 4]);
+    harness.deliver_stream(1, 4..6);
+    while !harness.connections.contains_key(&get_address(2)) {
+        assert!(harness.now < 3000 * MILLISECOND);
+        harness.advance_time(10 * MILLISECOND);
+        harness.serve_node(1);
+    }
+    assert_eq!(harness.serve_node(2), [create_subscribe(3, 0)]);
+    assert_eq!(harness.list_numbers(), [0_u64; 0]);
 }
 
 #[test]

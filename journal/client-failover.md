@@ -1,0 +1,40 @@
+# Client timeouts, expiries and request ids
+
+## Problem
+
+A client must leave a paused gateway within about 200 ms, but a process with 15,000 sessions is itself descheduled at times, and each needless move voids requests and adds logins. The options below were compared by counterexample, and each counterexample is now a test.
+
+## Response timeout
+
+- A deadline of send time plus 200 ms expires after a client stall, before the client has read the answers.
+- Restarting it when the timer fires late misses a stall that ends just at the deadline, with the request still unwritten.
+- Kept: four steps of 50 ms, each measured from when the previous one was observed. Any stall uses one step.
+
+The steps restart when the oldest unanswered request changes, so a gateway that is working through a backlog keeps its sessions. `Pending` counts as a response, which would leave a gateway that pauses afterwards unnoticed until the 10 s heartbeat, so the session sends heartbeats while any outcome is awaited.
+
+Each session walks the gateway list with its own stride. With a stride of 1, all the sessions of a failed gateway would land on its neighbour.
+
+## Expiry
+
+The midpoint estimate of the clock offset is too low when the login reply is slow, and then every order expires on arrival until the next sample. The session keeps an interval instead: it stamps with the upper bound, and the lower bound gives the latest local time of the expiry.
+
+## Request ids without saved state
+
+Waiting for every partition's `highest_request_id` would let one unavailable partition block the session. Ids start at the Unix time in microseconds, which JSON readers still hold exactly, and rise with each `ReplayComplete`. An id can then collide with an earlier client's, so a report that precedes `ReplayComplete` never resolves a request of the current connection.
+
+## Measurements
+
+On a shared AMD EPYC host, with 64 partitions:
+
+| Case | Result |
+|---|---|
+| Send, drain and handle the report, 48 sessions (includes encoding the report) | 122 to 159 ns, no allocation |
+| The same over 15,000 sessions in random order | 568 to 884 ns |
+| Heap per logged-in session, with the poller | 1.75 KB |
+| 60,000 connections to one loopback port from 4 processes, with 28,232 ephemeral ports | all logged in within 1.4 s |
+
+The last needs several source addresses with `IP_BIND_ADDRESS_NO_PORT`.
+
+## Planted faults
+
+Nine faults were planted in the session and subscriber. The first tests missed three: a missing drift allowance (random delays of up to 50 ms hid it), and two in the handling of replies to a replaced subscription. The tests were strengthened and now catch all nine.
