@@ -1,0 +1,100 @@
+//! The port for blocking or long work, which a driver runs off the scheduler thread.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::mpsc;
+
+use crate::process::get_panic_message;
+use crate::{System, Waker};
+
+/// A FIFO queue of jobs that run one at a time. Its users bound it by limiting their open jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobQueue {
+    /// File writes and syncs, at normal CPU priority.
+    Write,
+    /// Long computations, at low CPU priority.
+    Compute,
+    /// Reads on behalf of clients and peers, at low CPU priority.
+    Query,
+}
+
+impl JobQueue {
+    /// All queues, in the order of their discriminants.
+    pub const ALL: [JobQueue; 3] = [JobQueue::Write, JobQueue::Compute, JobQueue::Query];
+}
+
+/// The message of a panic inside a job.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("job panicked: {0}")]
+pub struct JobPanic(pub String);
+
+/// The future result of a job. Dropping it discards the result; the job still runs.
+pub struct Job<R> {
+    result: mpsc::Receiver<Result<R, JobPanic>>,
+    is_complete: Rc<Cell<bool>>,
+}
+
+impl<R> Job<R> {
+    /// Returns the result, once, after the job has completed.
+    pub fn try_take(&self) -> Option<Result<R, JobPanic>> {
+        if self.is_complete.get() { self.result.try_recv().ok() } else { None }
+    }
+}
+
+/// A job as the driver receives it from [`Runtime::pop_job`](crate::Runtime::pop_job).
+pub struct JobRequest {
+    /// The queue to run it in.
+    pub queue: JobQueue,
+    /// The part that can move to another thread.
+    pub task: JobTask,
+    /// The part that stays on the scheduler thread.
+    pub completion: JobCompletion,
+}
+
+/// The work of a job.
+pub struct JobTask(Box<dyn FnOnce() + Send>);
+
+impl JobTask {
+    /// Runs the job and stores its result or panic.
+    pub fn run(self) {
+        (self.0)();
+    }
+}
+
+/// Publishes the result of a job.
+pub struct JobCompletion {
+    waker: Waker,
+    is_complete: Rc<Cell<bool>>,
+}
+
+impl JobCompletion {
+    /// Makes the result available and fires the waker. Call it after [`JobTask::run`] returned.
+    pub fn complete(self) {
+        self.is_complete.set(true);
+        self.waker.wake();
+    }
+}
+
+impl System {
+    /// Runs `function` after the earlier jobs of `queue`, then fires `waker`.
+    pub fn spawn_job<R: Send + 'static>(
+        &self,
+        queue: JobQueue,
+        waker: Waker,
+        function: impl FnOnce() -> R + Send + 'static,
+    ) -> Job<R> {
+        let (sender, result) = mpsc::sync_channel(1);
+        let task = JobTask(Box::new(move || {
+            let result = catch_unwind(AssertUnwindSafe(function));
+            // The send fails only if the `Job` was dropped.
+            let _ = sender.send(result.map_err(|payload| JobPanic(get_panic_message(&*payload))));
+        }));
+        let is_complete = Rc::new(Cell::new(false));
+        if !self.is_stopped() {
+            let completion = JobCompletion { waker, is_complete: is_complete.clone() };
+            self.inner.jobs.borrow_mut().push_back(JobRequest { queue, task, completion });
+        }
+        Job { result, is_complete }
+    }
+}

@@ -1,0 +1,129 @@
+//! The state that all processes of a node share.
+
+use std::any::Any;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
+
+use rand_pcg::Pcg64Mcg;
+use rand_pcg::rand_core::{RngCore, SeedableRng};
+
+use crate::cell::ProcessCell;
+use crate::scheduler::RunQueues;
+use crate::task::Task;
+use crate::{
+    Address, Clock, ExitReason, JobRequest, Network, Process, ProcessHandle, ProcessOptions, Time,
+};
+
+/// Addresses by name and serial number.
+type Registry = BTreeMap<(Rc<str>, u64), Weak<dyn Task>>;
+
+pub(crate) struct SystemState {
+    clock: Box<dyn Clock>,
+    /// The last reading of `clock`.
+    now: Cell<Time>,
+    pub is_in_turn: Cell<bool>,
+    pub run_queues: RunQueues,
+    /// The timer queue, keyed by time and serial number, with at most one entry per address.
+    pub alarms: RefCell<BTreeMap<(Time, u64), Rc<dyn Task>>>,
+    pub registry: RefCell<Registry>,
+    pub jobs: RefCell<VecDeque<JobRequest>>,
+    pub exit_reason: OnceCell<ExitReason>,
+    network: Network,
+    random: RefCell<Pcg64Mcg>,
+    last_serial: Cell<u64>,
+}
+
+/// A cheap handle to the services of a node, usable inside and outside callbacks.
+#[derive(Clone)]
+pub struct System {
+    pub(crate) inner: Rc<SystemState>,
+}
+
+impl System {
+    pub(crate) fn new(clock: Box<dyn Clock>, seed: u64) -> System {
+        let inner = Rc::new(SystemState {
+            now: Cell::new(clock.get_time()),
+            clock,
+            is_in_turn: Cell::new(false),
+            run_queues: RunQueues::default(),
+            alarms: RefCell::default(),
+            registry: RefCell::default(),
+            jobs: RefCell::default(),
+            exit_reason: OnceCell::new(),
+            network: Network::new(),
+            random: RefCell::new(Pcg64Mcg::seed_from_u64(seed)),
+            last_serial: Cell::new(0),
+        });
+        System { inner }
+    }
+
+    /// Returns the time at which the running activation began or, between turns, the current time.
+    #[inline]
+    pub fn get_time(&self) -> Time {
+        if self.inner.is_in_turn.get() { self.inner.now.get() } else { self.refresh_time() }
+    }
+
+    /// Reads the clock, so that [`get_time`](Self::get_time) advances within an activation.
+    #[inline]
+    pub fn refresh_time(&self) -> Time {
+        let now = self.inner.clock.get_time();
+        self.inner.now.set(now);
+        now
+    }
+
+    /// Returns [`get_time`](Self::get_time) as Unix nanoseconds. It can step backwards.
+    pub fn get_wall_time(&self) -> u64 {
+        self.inner.clock.convert_to_wall_time(self.get_time())
+    }
+
+    /// Returns the next number of the seeded generator. It is not suitable for secrets.
+    pub fn generate_random(&self) -> u64 {
+        self.inner.random.borrow_mut().next_u64()
+    }
+
+    /// Returns the node's sockets.
+    pub fn get_network(&self) -> &Network {
+        &self.inner.network
+    }
+
+    /// Creates an address, registered under `name` for as long as a handle to it exists.
+    /// Names need not be unique. A [`Supervisor`](crate::Supervisor) starts the process.
+    pub fn create_address<P: Process>(
+        &self,
+        name: impl AsRef<str>,
+        options: ProcessOptions,
+    ) -> Address<P> {
+        Address { cell: ProcessCell::new(self, name.as_ref(), options) }
+    }
+
+    /// Returns the newest address registered under `name`.
+    pub fn find_process(&self, name: &str) -> Option<ProcessHandle> {
+        let name = Rc::<str>::from(name);
+        let registry = self.inner.registry.borrow();
+        let mut matches = registry.range((name.clone(), 0)..=(name, u64::MAX)).rev();
+        matches.find_map(|(_, task)| task.upgrade()).map(ProcessHandle)
+    }
+
+    /// Returns the newest address registered under `name`, if its process type is `P`.
+    pub fn find_address<P: Process>(&self, name: &str) -> Option<Address<P>> {
+        let task: Rc<dyn Any> = self.find_process(name)?.0;
+        task.downcast().ok().map(|cell| Address { cell })
+    }
+
+    /// Stops the node: once the running callback returns, the scheduler runs nothing more.
+    /// [`Runtime::get_exit_reason`](crate::Runtime::get_exit_reason) keeps the first `reason`.
+    pub fn stop_node(&self, reason: ExitReason) {
+        self.inner.exit_reason.get_or_init(|| reason);
+    }
+
+    #[inline]
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.inner.exit_reason.get().is_some()
+    }
+
+    pub(crate) fn generate_serial(&self) -> u64 {
+        self.inner.last_serial.update(|serial| serial + 1);
+        self.inner.last_serial.get()
+    }
+}
