@@ -1,1 +1,34 @@
-//! Shared write-ahead log, segment files and snapshots.
+//! A node's storage: one write-ahead log shared by all its replica groups, and for each group an
+//! archive of committed entries and snapshots. It knows nothing of consensus or trading.
+//!
+//! 1. [`open_store`] recovers every group's state, before the scheduler starts.
+//! 2. The driver connects [`Store::get_log_device`] to an [`OsLogBackend`] or, in simulation, a
+//!    [`SimulatedLogBackend`].
+//! 3. [`Journal::start`] starts the process that batches appends into one write per turn.
+//! 4. Each replica appends to the [`Journal`] and, when a checkpoint is due, copies its committed
+//!    entries to its [`Archive`], which lets the log recycle its segments.
+//!
+//! `docs/storage.md` describes the files and the handling of damage.
+
+mod archive;
+mod device;
+mod directory;
+mod error;
+mod file_system;
+pub mod format;
+mod journal;
+mod log;
+mod options;
+mod store;
+mod types;
+
+pub use archive::Archive;
+pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
+pub use error::{Error, Result};
+pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
+pub use journal::Journal;
+pub use options::StoreOptions;
+pub use store::{Store, StoreContents, create_store, open_store, read_store};
+pub use types::{
+    ClusterId, Durability, Entry, GroupId, HardState, Identity, LogPosition, StoredGroup, Ticket,
+};

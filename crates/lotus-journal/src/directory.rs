@@ -1,0 +1,215 @@
+//! One directory of a store: durable file operations whose errors name the path.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::error::IoContext;
+use crate::file_system::DirectoryLock;
+use crate::format::{FILE_HEADER_SIZE, FileLabel, decode_file, encode_file_header};
+use crate::{Error, File, FileSystem, Identity, OpenMode, Result};
+
+/// The most that background work has in the disk's queue, and so the most that a live log write
+/// waits behind for each node on the disk.
+pub(crate) const PACED_WRITE_SIZE: usize = 128 << 10;
+
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    file_system: Arc<dyn FileSystem>,
+    pub path: PathBuf,
+    pub identity: Identity,
+}
+
+impl Directory {
+    pub fn new(file_system: Arc<dyn FileSystem>, path: &Path, identity: Identity) -> Self {
+        Self { file_system, path: path.to_owned(), identity }
+    }
+
+    pub fn get_child(&self, name: &str) -> Self {
+        Self::new(self.file_system.clone(), &self.path.join(name), self.identity)
+    }
+
+    /// Creates the directory and its missing ancestors, and makes its name durable.
+    pub fn create(&self) -> Result<()> {
+        if self.path.file_name().is_none() {
+            return Ok(());
+        }
+        let parent = self.path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        let parent = Self { path: parent.unwrap_or(Path::new(".")).to_owned(), ..self.clone() };
+        let mut result = self.file_system.create_directory(&self.path);
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            parent.create()?;
+            result = self.file_system.create_directory(&self.path);
+        }
+        if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::AlreadyExists) {
+            return result.add_context("create", &self.path);
+        }
+        // Also if it existed: the process that created it may have ended before this sync.
+        parent.sync()
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file_system.sync_directory(&self.path).add_context("sync", &self.path)
+    }
+
+    pub fn lock(&self) -> Result<DirectoryLock> {
+        match self.file_system.lock_directory(&self.path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                Err(Error::Locked { path: self.path.clone() })
+            }
+            result => result.add_context("lock", &self.path),
+        }
+    }
+
+    /// Returns the sorted names. A missing directory is empty.
+    pub fn list_names(&self) -> Result<Vec<String>> {
+        match self.file_system.list_directory(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.add_context("list", &self.path),
+        }
+    }
+
+    /// Returns the sorted numbers of all names that consist of `prefix` and a number.
+    pub fn list_numbers<T: std::str::FromStr + Ord>(&self, prefix: &str) -> Result<Vec<T>> {
+        let names = self.list_names()?;
+        let mut numbers: Vec<T> =
+            names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect();
+        numbers.sort();
+        Ok(numbers)
+    }
+
+    pub fn open_file(&self, name: &str, mode: OpenMode) -> Result<OpenFile> {
+        let path = self.path.join(name);
+        let file = match self.file_system.open_file(&path, mode) {
+            Err(error) if error.kind() == ErrorKind::NotFound && mode == OpenMode::Read => {
+                return Err(Error::new_damage(&path, "the file is missing"));
+            }
+            result => result.add_context("open", &path)?,
+        };
+        Ok(OpenFile { file, path })
+    }
+
+    /// Reads a file that is expected to exist.
+    pub fn read_file(&self, name: &str) -> Result<Vec<u8>> {
+        self.open_file(name, OpenMode::Read)?.read_range(0, u64::MAX)
+    }
+
+    /// Reads and verifies a file that [`write_body`](Self::write_body) wrote.
+    pub fn read_body(&self, name: &str, label: FileLabel) -> Result<Vec<u8>> {
+        let mut bytes = self.read_file(name)?;
+        let length = decode_file(&bytes, label, &self.path.join(name))?.len();
+        bytes.drain(..FILE_HEADER_SIZE);
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    /// Atomically and durably writes a file with a checksummed body.
+    pub fn write_body(&self, name: &str, label: FileLabel, body: &[u8]) -> Result<()> {
+        self.write_file(name, [&encode_file_header(label, body), body])
+    }
+
+    /// Atomically and durably writes a file that consists of `parts`.
+    pub fn write_file<'a>(
+        &self,
+        name: &str,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let file = self.open_file(&temporary_name, OpenMode::Create)?;
+        let mut offset = 0;
+        for part in parts {
+            file.write_paced(part, offset)?;
+            offset += part.len() as u64;
+        }
+        file.sync()?;
+        self.rename_file(&temporary_name, name)
+    }
+
+    /// Durably renames a file within the directory.
+    pub fn rename_file(&self, from: &str, to: &str) -> Result<()> {
+        let from = self.path.join(from);
+        self.file_system.rename_file(&from, &self.path.join(to)).add_context("rename", &from)?;
+        self.sync()
+    }
+
+    /// Durably removes a file, if it exists.
+    pub fn remove_file(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        match self.file_system.remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.add_context("remove", &path).and_then(|()| self.sync()),
+        }
+    }
+
+    pub fn is_temporary(name: &str) -> bool {
+        name.ends_with(TEMPORARY_SUFFIX)
+    }
+
+    /// Removes what interrupted calls of [`write_file`](Self::write_file) left.
+    pub fn remove_temporary_files(&self) -> Result<()> {
+        let names = self.list_names()?;
+        let mut temporary_names = names.iter().filter(|name| Self::is_temporary(name));
+        temporary_names.try_for_each(|name| self.remove_file(name))
+    }
+
+    /// Renames a file to `damaged-N-NAME`. Nothing reads or removes it again.
+    pub fn quarantine_file(&self, name: &str) -> Result<()> {
+        self.rename_file(name, &self.find_quarantine_name(name)?)
+    }
+
+    /// Like [`quarantine_file`](Self::quarantine_file), but also keeps the original.
+    pub fn quarantine_copy(&self, name: &str) -> Result<()> {
+        self.write_file(&self.find_quarantine_name(name)?, [&self.read_file(name)?[..]])
+    }
+
+    fn find_quarantine_name(&self, name: &str) -> Result<String> {
+        let names = self.list_names()?;
+        let new_name = (1..)
+            .map(|number| format!("damaged-{number}-{name}"))
+            .find(|candidate| !names.contains(candidate))
+            .expect("the range is unbounded");
+        tracing::warn!(directory = %self.path.display(), "keeping {name} as {new_name}");
+        Ok(new_name)
+    }
+}
+
+/// An open file and its path.
+#[derive(Clone)]
+pub(crate) struct OpenFile {
+    pub file: Arc<dyn File>,
+    pub path: PathBuf,
+}
+
+impl OpenFile {
+    pub fn get_length(&self) -> Result<u64> {
+        self.file.get_length().add_context("read the length of", &self.path)
+    }
+
+    /// Reads from `start` to `end` or to the end of the file, whichever comes first.
+    pub fn read_range(&self, start: u64, end: u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; end.min(self.get_length()?).saturating_sub(start) as usize];
+        if !bytes.is_empty() {
+            self.file.read_at(&mut bytes, start).add_context("read", &self.path)?;
+        }
+        Ok(bytes)
+    }
+
+    /// Writes `bytes`, leaving at most [`PACED_WRITE_SIZE`] of them dirty or queued at a time.
+    pub fn write_paced(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        let write_piece = |(piece, offset): (&[u8], u64)| -> io::Result<()> {
+            self.file.write_at(piece, offset)?;
+            if piece.len() == PACED_WRITE_SIZE {
+                self.file.write_back(offset, piece.len() as u64)?;
+            }
+            Ok(())
+        };
+        let mut pieces = bytes.chunks(PACED_WRITE_SIZE).zip((offset..).step_by(PACED_WRITE_SIZE));
+        pieces.try_for_each(write_piece).add_context("write", &self.path)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().add_context("sync", &self.path)
+    }
+}

@@ -1,0 +1,391 @@
+//! A deterministic in-memory file system that loses what POSIX allows a power loss to lose.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::memory_inode::Inode;
+use super::{DirectoryLock, File, FileSystem, OpenMode};
+
+/// One simulated disk. Clones share it; [`MemoryFileSystem::copy_disk`] does not.
+#[derive(Clone, Default)]
+pub struct MemoryFileSystem(Arc<Mutex<Disk>>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Node {
+    Directory,
+    File(u64),
+}
+
+/// An atomic change of names: a creation, a removal, or both in a rename.
+#[derive(Clone)]
+struct NameChange {
+    node: Node,
+    removed: Option<PathBuf>,
+    added: Option<PathBuf>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<PathBuf, Node>) {
+        if self.removed.is_some() {
+            // By node rather than by path, because an earlier rename may have been lost.
+            names.retain(|_, node| *node != self.node);
+        }
+        if let Some(path) = &self.added {
+            names.insert(path.clone(), self.node);
+        }
+    }
+
+    fn affects_directory(&self, directory: &Path) -> bool {
+        self.removed.iter().chain(&self.added).any(|path| {
+            path.parent().is_some_and(|parent| {
+                parent == directory || (is_root(parent) && is_root(directory))
+            })
+        })
+    }
+}
+
+fn is_root(path: &Path) -> bool {
+    path.file_name().is_none()
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    names: BTreeMap<PathBuf, Node>,
+    durable_names: BTreeMap<PathBuf, Node>,
+    unsynced_changes: Vec<NameChange>,
+    inodes: BTreeMap<u64, Inode>,
+    next_inode: u64,
+    locks: BTreeSet<PathBuf>,
+    /// Handles and locks of earlier incarnations have no effect.
+    incarnation: u64,
+    capacity: Option<u64>,
+    operations_until_failure: Option<u64>,
+    has_failed: bool,
+}
+
+impl Disk {
+    /// Counts one operation that changes the disk.
+    fn count_operation(&mut self) -> io::Result<()> {
+        match &mut self.operations_until_failure {
+            Some(0) => {
+                self.has_failed = true;
+                return Err(io::Error::other("injected disk failure"));
+            }
+            Some(count) => *count -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn require_directory(&self, path: &Path) -> io::Result<()> {
+        let exists = is_root(path) || self.names.get(path) == Some(&Node::Directory);
+        if exists { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+    }
+
+    fn find_file(&self, path: &Path) -> io::Result<u64> {
+        match self.names.get(path) {
+            Some(Node::File(inode)) => Ok(*inode),
+            Some(Node::Directory) => Err(ErrorKind::IsADirectory.into()),
+            None => Err(ErrorKind::NotFound.into()),
+        }
+    }
+
+    fn get_inode(&mut self, inode: u64) -> &mut Inode {
+        self.inodes.get_mut(&inode).expect("a referenced inode exists")
+    }
+
+    fn change_name(
+        &mut self,
+        node: Node,
+        from: Option<&Path>,
+        to: Option<&Path>,
+    ) -> io::Result<()> {
+        if let Some(parent) = to.and_then(Path::parent) {
+            self.require_directory(parent)?;
+        }
+        self.count_operation()?;
+        let change = NameChange { node, removed: from.map(Into::into), added: to.map(Into::into) };
+        change.apply(&mut self.names);
+        self.unsynced_changes.push(change);
+        Ok(())
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.inodes.values().map(|inode| inode.bytes.len() as u64).sum()
+    }
+
+    fn reserve_length(&mut self, inode: u64, length: u64) -> io::Result<()> {
+        let growth = length.saturating_sub(self.get_inode(inode).bytes.len() as u64);
+        match self.capacity {
+            Some(capacity) if growth > 0 && self.get_used_bytes() + growth > capacity => {
+                Err(ErrorKind::StorageFull.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn free_unreferenced_inodes(&mut self) {
+        let nodes = (self.names.values().chain(self.durable_names.values()))
+            .chain(self.unsynced_changes.iter().map(|change| &change.node));
+        let referenced: BTreeSet<u64> = nodes
+            .filter_map(|node| if let Node::File(inode) = node { Some(*inode) } else { None })
+            .collect();
+        self.inodes.retain(|number, inode| inode.handle_count > 0 || referenced.contains(number));
+    }
+}
+
+impl MemoryFileSystem {
+    /// Returns an empty disk.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Simulates the end of the process: releases locks, invalidates open files and clears
+    /// [`fail_after`](Self::fail_after). Unsynced changes stay visible, and stay unsynced.
+    pub fn crash_process(&self) {
+        let mut disk = self.lock_disk();
+        disk.incarnation += 1;
+        disk.locks.clear();
+        disk.operations_until_failure = None;
+        disk.has_failed = false;
+        disk.inodes.values_mut().for_each(|inode| inode.handle_count = 0);
+        disk.free_unreferenced_inodes();
+    }
+
+    /// Simulates a power loss: ends the process, then loses or keeps each unsynced sector, file
+    /// length and directory operation, as `seed` determines.
+    pub fn lose_power(&self, seed: u64) {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        {
+            let disk = &mut *self.lock_disk();
+            let keep_probability = [0.0, 0.5, 1.0][random.random_range(0..3)];
+            for change in disk.unsynced_changes.drain(..) {
+                if random.random_bool(keep_probability) {
+                    change.apply(&mut disk.durable_names);
+                }
+            }
+            // Parents sort before their children, so one pass drops everything under a lost one.
+            disk.names.clear();
+            for (path, node) in &disk.durable_names {
+                if path.parent().is_none_or(|parent| disk.require_directory(parent).is_ok()) {
+                    disk.names.insert(path.clone(), *node);
+                }
+            }
+            disk.durable_names = disk.names.clone();
+            disk.inodes.values_mut().for_each(|inode| inode.lose_power(&mut random));
+        }
+        self.crash_process();
+    }
+
+    /// Returns an independent copy, as the disk would be if the process ended now.
+    pub fn copy_disk(&self) -> Self {
+        let copy = Self(Arc::new(Mutex::new(self.lock_disk().clone())));
+        copy.crash_process();
+        copy
+    }
+
+    /// Lets `operation_count` more changes or syncs succeed and fails all later ones, so that a
+    /// following crash takes effect in the middle of a blocking call.
+    pub fn fail_after(&self, operation_count: u64) {
+        self.lock_disk().operations_until_failure = Some(operation_count);
+    }
+
+    /// Returns whether an operation has failed because of [`fail_after`](Self::fail_after).
+    pub fn has_failed(&self) -> bool {
+        self.lock_disk().has_failed
+    }
+
+    /// Limits the total length of all files; growth beyond it fails with `StorageFull`.
+    pub fn set_capacity(&self, capacity: Option<u64>) {
+        self.lock_disk().capacity = capacity;
+    }
+
+    /// Returns the total length of all files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_disk().get_used_bytes()
+    }
+
+    /// Returns the path and length of every file, sorted by path.
+    pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
+        let disk = self.lock_disk();
+        let files = disk.names.iter().filter_map(|(path, node)| match node {
+            Node::File(inode) => Some((path.clone(), disk.inodes[inode].bytes.len() as u64)),
+            Node::Directory => None,
+        });
+        files.collect()
+    }
+
+    /// Inverts the byte at `offset` of a file.
+    pub fn corrupt_byte(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let inode = disk.find_file(path)?;
+        let byte = disk.get_inode(inode).bytes.get_mut(offset as usize);
+        *byte.ok_or(ErrorKind::UnexpectedEof)? ^= 0xff;
+        Ok(())
+    }
+}
+
+impl FileSystem for MemoryFileSystem {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        if is_root(path) || disk.names.contains_key(path) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        disk.change_name(Node::Directory, None, Some(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let disk = self.lock_disk();
+        disk.require_directory(path)?;
+        let children = disk.names.keys().filter(|child| child.parent() == Some(path));
+        Ok(children.filter_map(|child| Some(child.file_name()?.to_str()?.to_owned())).collect())
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        let disk = &mut *self.lock_disk();
+        disk.require_directory(path)?;
+        disk.count_operation()?;
+        for change in disk.unsynced_changes.extract_if(.., |change| change.affects_directory(path))
+        {
+            change.apply(&mut disk.durable_names);
+        }
+        disk.free_unreferenced_inodes();
+        Ok(())
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
+        let mut disk = self.lock_disk();
+        disk.require_directory(path)?;
+        if !disk.locks.insert(path.to_owned()) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let incarnation = disk.incarnation;
+        Ok(Box::new(MemoryLock { file_system: self.clone(), path: path.to_owned(), incarnation }))
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let mut disk = self.lock_disk();
+        if mode == OpenMode::Create && !disk.names.contains_key(path) {
+            let inode = disk.next_inode;
+            disk.change_name(Node::File(inode), None, Some(path))?;
+            disk.next_inode += 1;
+            disk.inodes.insert(inode, Inode::default());
+        }
+        let inode = disk.find_file(path)?;
+        if mode == OpenMode::Create {
+            disk.count_operation()?;
+            disk.get_inode(inode).set_length(0);
+        }
+        disk.get_inode(inode).handle_count += 1;
+        let incarnation = disk.incarnation;
+        Ok(Arc::new(MemoryFile { file_system: self.clone(), inode, incarnation, mode }))
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let inode = disk.find_file(from)?;
+        disk.change_name(Node::File(inode), Some(from), Some(to))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let inode = disk.find_file(path)?;
+        disk.change_name(Node::File(inode), Some(path), None)
+    }
+}
+
+struct MemoryLock {
+    file_system: MemoryFileSystem,
+    path: PathBuf,
+    incarnation: u64,
+}
+
+impl Drop for MemoryLock {
+    fn drop(&mut self) {
+        let mut disk = self.file_system.lock_disk();
+        if disk.incarnation == self.incarnation {
+            disk.locks.remove(&self.path);
+        }
+    }
+}
+
+struct MemoryFile {
+    file_system: MemoryFileSystem,
+    inode: u64,
+    incarnation: u64,
+    mode: OpenMode,
+}
+
+impl MemoryFile {
+    fn lock_disk(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        let disk = self.file_system.lock_disk();
+        if disk.incarnation != self.incarnation {
+            return Err(io::Error::other("the file was opened before a simulated crash"));
+        }
+        Ok(disk)
+    }
+
+    /// Applies `change`, which may extend the file to `length`.
+    fn change_inode(&self, length: u64, change: impl FnOnce(&mut Inode)) -> io::Result<()> {
+        if self.mode == OpenMode::Read {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let mut disk = self.lock_disk()?;
+        disk.count_operation()?;
+        disk.reserve_length(self.inode, length)?;
+        change(disk.get_inode(self.inode));
+        Ok(())
+    }
+}
+
+impl File for MemoryFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.lock_disk()?.get_inode(self.inode).bytes.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.change_inode(length, |inode| inode.set_length(length as usize))
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let mut disk = self.lock_disk()?;
+        let range = offset as usize..offset as usize + buffer.len();
+        let bytes = disk.get_inode(self.inode).bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?;
+        buffer.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        self.change_inode(end, |inode| inode.write_at(bytes, offset as usize))
+    }
+
+    fn write_back(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.change_inode(0, |inode| inode.sync_range(offset as usize..(offset + length) as usize))
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.change_inode(0, Inode::sync_data)
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        if let Ok(mut disk) = self.lock_disk() {
+            disk.get_inode(self.inode).handle_count -= 1;
+        }
+    }
+}

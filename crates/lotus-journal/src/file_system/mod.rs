@@ -1,0 +1,74 @@
+//! The file operations that storage needs, on the operating system or in memory.
+//!
+//! Both follow POSIX: file contents are durable only after a sync of the file, and a creation,
+//! rename or removal only after a sync of its directory. A rename is atomic.
+
+mod memory;
+mod memory_inode;
+mod os;
+
+use std::any::Any;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use memory::MemoryFileSystem;
+pub use os::OsFileSystem;
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// An existing file, for reading.
+    Read,
+    /// An existing file, for reading and writing.
+    Write,
+    /// A new or truncated file, for reading and writing.
+    Create,
+    /// An existing file, for block-aligned writes that bypass the page cache where possible.
+    Direct,
+}
+
+/// Holds an exclusive lock on a directory until it is dropped or the process ends.
+pub type DirectoryLock = Box<dyn Any + Send + Sync>;
+
+/// A hierarchy of files. Every method blocks.
+pub trait FileSystem: Send + Sync {
+    /// Creates one directory. Fails with `NotFound` without a parent, or with `AlreadyExists`.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the sorted names in a directory.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// Makes earlier creations, renames and removals in a directory durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Locks a directory. Fails with `WouldBlock` if it is locked.
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock>;
+    /// Opens a file.
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+    /// Renames a file, replacing any file at `to`.
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file. Open handles stay usable.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+}
+
+/// An open file. Every method blocks.
+pub trait File: Send + Sync {
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Truncates the file, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Fills `buffer` from `offset`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Sends a written range to the disk and waits, without making it durable. A later sync then
+    /// has little left to write, so it does not fill the disk's queue.
+    fn write_back(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Makes an overwritten range durable, and possibly more.
+    fn sync_range(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Makes the contents and the length durable.
+    fn sync_data(&self) -> io::Result<()>;
+    /// Returns the descriptor if it was opened with `O_DIRECT | O_DSYNC`.
+    fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}

@@ -1,0 +1,148 @@
+//! The operating system's files.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::{DirectoryLock, File, FileSystem, OpenMode};
+
+/// The operating system's file system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        if mode == OpenMode::Direct
+            && let Some(file) = platform::open_direct(path)?
+        {
+            return Ok(Arc::new(OsFile { file, is_direct: true }));
+        }
+        let file = OpenOptions::new()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(mode == OpenMode::Create)
+            .truncate(mode == OpenMode::Create)
+            .open(path)?;
+        Ok(Arc::new(OsFile { file, is_direct: false }))
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+struct OsFile {
+    file: fs::File,
+    is_direct: bool,
+}
+
+impl File for OsFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_back(&self, offset: u64, length: u64) -> io::Result<()> {
+        platform::write_back(&self.file, offset, length)
+    }
+
+    fn sync_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        // With O_DSYNC the write was durable when it returned.
+        if self.is_direct { Ok(()) } else { self.sync_data() }
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.is_direct.then(|| self.file.as_fd())
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+mod platform {
+    use std::os::fd::AsRawFd;
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use super::*;
+
+    /// Returns `None` if the file system does not support `O_DIRECT`.
+    pub fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
+        let flags = libc::O_DIRECT | libc::O_DSYNC;
+        let file = match OpenOptions::new().write(true).custom_flags(flags).open(path) {
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => return Ok(None),
+            result => result?,
+        };
+        // A direct write first evicts the cached pages of its range, on the submitting thread.
+        // The advice only saves that work, so its result is irrelevant.
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        Ok(Some(file))
+    }
+
+    pub fn write_back(file: &fs::File, offset: u64, length: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use super::*;
+
+    pub fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
+        Ok(None)
+    }
+
+    pub fn write_back(_file: &fs::File, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,262 @@
+//! The byte formats of every file. The parsers accept arbitrary bytes and never panic.
+//!
+//! A file is a [file header](encode_file_header) followed by either frames (log segments and
+//! archive files) or one checksummed body (the manifest and snapshots). Integers are
+//! little-endian; payloads use `postcard`.
+
+use std::borrow::Cow;
+use std::path::Path;
+
+use bytes::{Buf, BufMut};
+use crc_fast::CrcAlgorithm;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Entry, Error, GroupId, HardState, Identity, LogPosition, Result};
+
+/// The version of all formats in this module.
+pub const FORMAT_VERSION: u16 = 1;
+/// Size of a file header.
+pub const FILE_HEADER_SIZE: usize = 64;
+/// Size of a frame header.
+pub const FRAME_HEADER_SIZE: usize = 40;
+/// Frames start at multiples of this file offset.
+pub const FRAME_ALIGNMENT: usize = 64;
+
+/// The type of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    /// The state of all groups when the store was last opened.
+    Manifest,
+    /// A segment of the write-ahead log.
+    Segment,
+    /// Committed entries of one group.
+    Entries,
+    /// An application snapshot.
+    Snapshot,
+}
+
+impl FileKind {
+    fn get_magic(self) -> &'static [u8; 8] {
+        match self {
+            Self::Manifest => b"LOTUSMAN",
+            Self::Segment => b"LOTUSWAL",
+            Self::Entries => b"LOTUSARC",
+            Self::Snapshot => b"LOTUSSNP",
+        }
+    }
+}
+
+/// Everything that a file header states about its file. A reader knows what to expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileLabel {
+    /// The type of the file.
+    pub kind: FileKind,
+    /// The owner of the file.
+    pub identity: Identity,
+    /// The group of an archive file or snapshot; otherwise 0.
+    pub group: GroupId,
+    /// The first index of an archive file, or the index of a snapshot; otherwise 0.
+    pub index: u64,
+}
+
+impl FileLabel {
+    /// Returns the label of a file that belongs to no group.
+    pub fn new(kind: FileKind, identity: Identity) -> Self {
+        Self { kind, identity, group: GroupId(0), index: 0 }
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Encodes the header of a file whose body is `body`; a file of frames has an empty body.
+pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZE] {
+    let mut header = [0; FILE_HEADER_SIZE];
+    let mut output = &mut header[..];
+    output.put_slice(label.kind.get_magic());
+    output.put_u16_le(FORMAT_VERSION);
+    output.put_slice(&label.identity.cluster_id.0);
+    output.put_u16_le(label.identity.node_id);
+    output.put_u16_le(label.group.0);
+    output.put_u64_le(label.index);
+    output.put_u64_le(body.len() as u64);
+    output.put_u32_le(compute_checksum(body));
+    let (fields, checksum) = header.split_at_mut(FILE_HEADER_SIZE - 4);
+    checksum.copy_from_slice(&compute_checksum(fields).to_le_bytes());
+    header
+}
+
+/// Verifies the header at the start of `bytes` against `expected`, and returns the verified body.
+/// `path` is used in errors.
+pub fn decode_file<'a>(bytes: &'a [u8], expected: FileLabel, path: &Path) -> Result<&'a [u8]> {
+    let new_damage = |detail| Error::new_damage(path, detail);
+    let (header, rest) = (bytes.split_at_checked(FILE_HEADER_SIZE))
+        .ok_or_else(|| new_damage("the file header is truncated"))?;
+    let (mut fields, mut checksum) = header.split_at(FILE_HEADER_SIZE - 4);
+    if compute_checksum(fields) != checksum.get_u32_le() {
+        return Err(new_damage("the file header has a wrong checksum"));
+    }
+    let magic = fields.get_u64().to_be_bytes();
+    let version = fields.get_u16_le();
+    if version != FORMAT_VERSION {
+        let path = path.to_owned();
+        return Err(Error::UnsupportedVersion { path, expected: FORMAT_VERSION, actual: version });
+    }
+    let cluster_id = ClusterId(fields.get_u128().to_be_bytes());
+    let actual = Identity { cluster_id, node_id: fields.get_u16_le() };
+    if actual != expected.identity {
+        let path = path.to_owned();
+        return Err(Error::WrongIdentity { path, expected: expected.identity, actual });
+    }
+    let contents = (&magic, GroupId(fields.get_u16_le()), fields.get_u64_le());
+    if contents != (expected.kind.get_magic(), expected.group, expected.index) {
+        return Err(new_damage("the file header does not match the file name"));
+    }
+    let body = usize::try_from(fields.get_u64_le()).ok().and_then(|length| rest.get(..length));
+    body.filter(|body| compute_checksum(body) == fields.get_u32_le())
+        .ok_or_else(|| new_damage("the file body is truncated or has a wrong checksum"))
+}
+
+/// The fields of a frame. Positions are stream offsets in the log and entry indexes in an archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameHeader {
+    /// Position of the start of the payload.
+    pub position: u64,
+    /// Everything before this position was synced before the frame was written, so a gap before
+    /// it is damage and not a torn tail.
+    pub synced_position: u64,
+    /// Replay needs nothing before this position, which is the start of a record. 0 in an archive.
+    pub replay_position: u64,
+}
+
+/// A frame with a valid checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    /// File offset of the frame.
+    pub offset: u64,
+    /// The fields.
+    pub header: FrameHeader,
+    /// The payload.
+    pub payload: &'a [u8],
+}
+
+impl Frame<'_> {
+    /// Returns the file offset after the payload.
+    pub fn get_end_offset(&self) -> u64 {
+        self.offset + (FRAME_HEADER_SIZE + self.payload.len()) as u64
+    }
+}
+
+/// Encodes and finds the frames of one file. A checksum covers the file's label, its generation
+/// and the frame's offset, so stale and misdirected frames are invalid.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameCodec {
+    label_checksum: u32,
+    generation: u64,
+}
+
+impl FrameCodec {
+    /// Returns the codec for the file with this label and a positive `generation`.
+    pub fn new(label: FileLabel, generation: u64) -> Self {
+        let header = encode_file_header(label, &[]);
+        Self { label_checksum: compute_checksum(&header[..FILE_HEADER_SIZE - 4]), generation }
+    }
+
+    fn compute_frame_checksum(&self, frame: &[u8], offset: u64) -> u32 {
+        let slot = (offset / FRAME_ALIGNMENT as u64) as u32;
+        compute_checksum(&frame[4..]) ^ self.label_checksum ^ slot
+    }
+
+    /// Fills in the first [`FRAME_HEADER_SIZE`] bytes of `frame`; the rest is its payload.
+    pub fn seal_frame(&self, frame: &mut [u8], offset: u64, header: FrameHeader) {
+        assert!(
+            offset.is_multiple_of(FRAME_ALIGNMENT as u64),
+            "frame offset {offset} is unaligned"
+        );
+        let length =
+            u32::try_from(frame.len() - FRAME_HEADER_SIZE).expect("payload is under 4 GiB");
+        let mut output = &mut frame[4..];
+        output.put_u32_le(length);
+        output.put_u64_le(self.generation);
+        output.put_u64_le(header.position);
+        output.put_u64_le(header.synced_position);
+        output.put_u64_le(header.replay_position);
+        let checksum = self.compute_frame_checksum(frame, offset);
+        frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    fn decode_frame<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<Frame<'a>> {
+        let mut fields = bytes.get(..FRAME_HEADER_SIZE)?;
+        let (checksum, length) = (fields.get_u32_le(), fields.get_u32_le());
+        if fields.get_u64_le() != self.generation {
+            return None;
+        }
+        let frame = bytes.get(..FRAME_HEADER_SIZE.checked_add(length as usize)?)?;
+        let header = FrameHeader {
+            position: fields.get_u64_le(),
+            synced_position: fields.get_u64_le(),
+            replay_position: fields.get_u64_le(),
+        };
+        let payload = &frame[FRAME_HEADER_SIZE..];
+        (self.compute_frame_checksum(frame, offset) == checksum).then_some(Frame {
+            offset,
+            header,
+            payload,
+        })
+    }
+
+    /// Returns every valid frame in `bytes`, which start at the aligned file offset `offset`.
+    /// Padding, stale frames and damaged frames are skipped; callers check continuity.
+    pub fn scan_frames(self, bytes: &[u8], offset: u64) -> impl Iterator<Item = Frame<'_>> {
+        let mut cursor = 0;
+        std::iter::from_fn(move || {
+            while cursor < bytes.len() {
+                let frame = self.decode_frame(&bytes[cursor..], offset + cursor as u64);
+                let length = FRAME_HEADER_SIZE + frame.map_or(0, |frame| frame.payload.len());
+                cursor += length.next_multiple_of(FRAME_ALIGNMENT);
+                if frame.is_some() {
+                    return frame;
+                }
+            }
+            None
+        })
+    }
+}
+
+/// How a [`Record`] relates to the earlier records of its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// Continues the group's previous record.
+    Append,
+    /// Continues the group's state in the manifest.
+    FirstAppend,
+    /// Replaces everything earlier. The entries follow this position, which is archived.
+    Checkpoint(LogPosition),
+}
+
+/// The atomic unit of the log's byte stream. It may span frames and segments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record<'a> {
+    /// The group that wrote the record.
+    pub group: GroupId,
+    /// What the record continues or replaces.
+    pub kind: RecordKind,
+    /// The new hard state, if it changed.
+    pub hard_state: Option<HardState>,
+    /// Consecutive entries, which supersede those from the first one's index on.
+    pub entries: Cow<'a, [Entry]>,
+}
+
+/// Appends the encoding of `value` to `output`.
+pub fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
+}
+
+/// Decodes a value from the front of `input` and, on success, advances it.
+pub fn decode_value<T: DeserializeOwned>(input: &mut &[u8]) -> postcard::Result<T> {
+    let (value, rest) = postcard::take_from_bytes(input)?;
+    *input = rest;
+    Ok(value)
+}

@@ -1,0 +1,266 @@
+//! The write-ahead log's handle and its supervised process.
+//!
+//! All state lives in the handle, and the process only drives it. A restart therefore loses no
+//! record, ticket, write or job, and appends made while the process is down are written later.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lotus_runtime::{
+    Address, Class, Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, ProcessHandle,
+    ProcessOptions, Restart, Supervisor, System, Time, Waker,
+};
+
+use crate::error::IoContext;
+use crate::log::segments::Segment;
+use crate::log::writer::LogWriter;
+use crate::{
+    DirectoryLock, Entry, GroupId, HardState, LogDevice, LogPosition, Result, Store, Ticket,
+};
+
+/// A handle to a node's write-ahead log. No method blocks.
+///
+/// The log accepts every append; writers apply back-pressure with
+/// [`get_pending_bytes`](Self::get_pending_bytes). A failed write or sync stops the node.
+#[derive(Clone)]
+pub struct Journal {
+    state: Rc<RefCell<State>>,
+    address: Address<JournalProcess>,
+    system: System,
+}
+
+struct PendingAppend {
+    ticket: Ticket,
+    group: GroupId,
+    time: Time,
+}
+
+struct State {
+    writer: LogWriter,
+    device: LogDevice,
+    subscribers: Subscribers,
+    /// The appends that are not durable, oldest first.
+    pending_appends: VecDeque<PendingAppend>,
+    is_flush_requested: bool,
+    preparation: Option<Job<Result<Vec<Segment>>>>,
+    sync: Option<Job<Result<()>>>,
+    _lock: DirectoryLock,
+}
+
+#[derive(Default)]
+struct Subscribers(std::collections::BTreeMap<GroupId, Waker>);
+
+impl Subscribers {
+    fn wake_group(&self, group: GroupId) {
+        if let Some(waker) = self.0.get(&group) {
+            waker.wake();
+        }
+    }
+}
+
+impl Journal {
+    /// Starts the process, named `journal`, as a permanent child of `supervisor`.
+    ///
+    /// # Panics
+    /// If `store` has already started a journal.
+    pub fn start(system: &System, supervisor: &Supervisor, store: &mut Store) -> Self {
+        // Completions release acknowledgements, so they come first. Writes start last, when the
+        // turn's appends have all been made.
+        let options = ProcessOptions {
+            normal_class: Class::Flush,
+            ..ProcessOptions::with_class(Class::Control)
+        };
+        let address = system.create_address("journal", options);
+        let (writer, lock) = store.take_log();
+        let device = store.get_log_device();
+        device.set_waker(address.get_waker());
+        let state = Rc::new(RefCell::new(State {
+            writer,
+            device,
+            subscribers: Subscribers::default(),
+            pending_appends: VecDeque::with_capacity(1024),
+            is_flush_requested: false,
+            preparation: None,
+            sync: None,
+            _lock: lock,
+        }));
+        let shared_state = state.clone();
+        supervisor.start_child(&address, Restart::Permanent, move || {
+            JournalProcess(shared_state.clone())
+        });
+        Self { state, address, system: system.clone() }
+    }
+
+    /// Atomically appends a new hard state, if any, and consecutive `entries`. An entry at index
+    /// `i` supersedes the group's entries from `i` on.
+    ///
+    /// # Panics
+    /// If `entries` starts at or before the base of the group's last checkpoint, or leaves a gap.
+    /// After extending the archive from another source than this log, append a checkpoint first.
+    pub fn append(
+        &self,
+        group: GroupId,
+        hard_state: Option<HardState>,
+        entries: &[Entry],
+    ) -> Ticket {
+        self.add_record(group, |writer| writer.append(group, hard_state, entries))
+    }
+
+    /// Atomically replaces all earlier records of `group`. The archive must hold `base`, and
+    /// `entries` must be all the entries after it. May be called whether or not one is due.
+    pub fn append_checkpoint(
+        &self,
+        group: GroupId,
+        hard_state: HardState,
+        base: LogPosition,
+        entries: &[Entry],
+    ) -> Ticket {
+        self.add_record(group, |writer| writer.append_checkpoint(group, hard_state, base, entries))
+    }
+
+    fn add_record(&self, group: GroupId, encode: impl FnOnce(&mut LogWriter)) -> Ticket {
+        let mut state = self.state.borrow_mut();
+        encode(&mut state.writer);
+        let ticket = state.writer.get_last_ticket();
+        state.pending_appends.push_back(PendingAppend {
+            ticket,
+            group,
+            time: self.system.get_time(),
+        });
+        state.request_flush(&self.address);
+        ticket
+    }
+
+    /// Returns a ticket that is at least every durable ticket and below every other.
+    pub fn get_durable_ticket(&self) -> Ticket {
+        self.state.borrow().writer.get_durable_ticket()
+    }
+
+    /// Returns the ticket of the latest append of any group.
+    pub fn get_last_ticket(&self) -> Ticket {
+        self.state.borrow().writer.get_last_ticket()
+    }
+
+    /// Fires `waker` whenever a ticket of `group` becomes durable or its checkpoint becomes due.
+    /// Replaces the group's earlier subscription.
+    pub fn subscribe(&self, group: GroupId, waker: Waker) {
+        self.state.borrow_mut().subscribers.0.insert(group, waker);
+    }
+
+    /// Returns whether `group` should archive its committed entries and append a checkpoint.
+    /// Until it does, the log cannot recycle segments and grows.
+    pub fn is_checkpoint_due(&self, group: GroupId) -> bool {
+        self.state.borrow().writer.is_checkpoint_due(group)
+    }
+
+    /// Returns how long the oldest append that is not durable has waited, or zero.
+    pub fn get_oldest_unsynced_age(&self) -> Duration {
+        let oldest_time = self.state.borrow().pending_appends.front().map(|append| append.time);
+        oldest_time.map_or(Duration::ZERO, |time| self.system.get_time() - time)
+    }
+
+    /// Returns the encoded size of the appends that are not durable.
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.get_last_ticket().0 - self.get_durable_ticket().0
+    }
+
+    /// Returns the process, for monitoring and fault injection.
+    pub fn get_process(&self) -> ProcessHandle {
+        self.address.get_handle()
+    }
+}
+
+impl State {
+    fn request_flush(&mut self, address: &Address<JournalProcess>) {
+        if !self.is_flush_requested && self.writer.can_start_write() {
+            // This fails only while the process is down, and its start requests a flush.
+            self.is_flush_requested = address.send(Lane::Normal, Flush).is_ok();
+        }
+    }
+
+    fn collect_completions(&mut self, context: &mut Context<JournalProcess>) -> Outcome {
+        while let Some((write, result)) = self.device.take_completion(context.get_time()) {
+            result.add_context("write", &write.file.path).map_err(ExitReason::from_error)?;
+            self.writer.complete_write(write);
+        }
+        if let Some(time) = self.device.get_delayed_completion_time() {
+            context.set_timer(time);
+        }
+        let durable_ticket = self.writer.get_durable_ticket();
+        while let Some(append) =
+            self.pending_appends.pop_front_if(|append| append.ticket <= durable_ticket)
+        {
+            self.subscribers.wake_group(append.group);
+        }
+        if let Some(segments) = take_job_result(&mut self.preparation)? {
+            self.writer.complete_preparation(segments);
+        }
+        if let Some(()) = take_job_result(&mut self.sync)? {
+            self.writer.complete_sync();
+        }
+        Ok(())
+    }
+
+    fn start_jobs(&mut self, context: &Context<JournalProcess>) -> Outcome {
+        let system = context.get_system();
+        if let Some(task) = self.writer.start_sync() {
+            self.sync = Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
+        }
+        if let Some(task) = self.writer.start_preparation().map_err(ExitReason::from_error)? {
+            self.preparation =
+                Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
+        }
+        Ok(())
+    }
+}
+
+fn take_job_result<T: 'static>(job: &mut Option<Job<Result<T>>>) -> Result<Option<T>, ExitReason> {
+    let Some(result) = job.as_ref().and_then(Job::try_take) else { return Ok(None) };
+    *job = None;
+    result.map_err(ExitReason::from_error)?.map(Some).map_err(ExitReason::from_error)
+}
+
+/// Starts a write of everything appended so far.
+struct Flush;
+
+struct JournalProcess(Rc<RefCell<State>>);
+
+impl Process for JournalProcess {
+    type Message = Flush;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.0.borrow_mut().is_flush_requested = false;
+        context.wake();
+        Ok(())
+    }
+
+    fn handle_message(&mut self, _: Flush, _: &mut Context<Self>) -> Outcome {
+        let state = &mut *self.0.borrow_mut();
+        state.is_flush_requested = false;
+        while let Some(write) =
+            state.writer.start_write(|group| state.subscribers.wake_group(group))
+        {
+            state.device.submit_write(write);
+        }
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let mut state = self.0.borrow_mut();
+        match state.collect_completions(context).and_then(|()| state.start_jobs(context)) {
+            Ok(()) => state.request_flush(context.get_address()),
+            Err(reason) => {
+                // After a failed write the disk's state is unknown; only a new open can establish it.
+                tracing::error!(%reason, "the write-ahead log failed");
+                context.get_system().stop_node(reason);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+}

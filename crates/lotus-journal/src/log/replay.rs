@@ -1,0 +1,180 @@
+//! Rebuilds the state of every group from the manifest and the segments. Changes no file.
+//!
+//! The stream ends at its first gap. The gap is a torn tail unless some valid frame states that a
+//! later position had been synced, or a segment is missing; then it is damage.
+
+use std::collections::BTreeSet;
+
+use super::manifest::{MANIFEST_NAME, Manifest};
+use super::segments::{get_segment_label, get_segment_name, list_generations};
+use crate::directory::Directory;
+use crate::format::{FrameCodec, FrameHeader, Record, RecordKind, decode_file, decode_value};
+use crate::{Error, GroupId, LogPosition, Result, StoredGroup};
+
+pub(crate) struct LogReplay {
+    /// The manifest with the stream's records applied.
+    pub manifest: Manifest,
+    /// Higher than every generation in use.
+    pub next_generation: u64,
+    /// The first damage found.
+    pub damage: Option<Error>,
+}
+
+type OwnedFrame = (FrameHeader, Vec<u8>);
+
+pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
+    let mut damage = None;
+    let generations = list_generations(directory)?;
+    let mut manifest = Manifest::default();
+    if Manifest::is_present(directory)? {
+        manifest = catch_damage(Manifest::read(directory), &mut damage)?.unwrap_or_default();
+    }
+    let first_generation = manifest.first_generation;
+
+    let mut frames = Vec::new();
+    for &generation in &generations {
+        let (name, label) = (get_segment_name(generation), get_segment_label(directory));
+        let bytes = directory.read_file(&name)?;
+        catch_damage(decode_file(&bytes, label, &directory.path.join(name)), &mut damage)?;
+        if first_generation.is_none_or(|first| generation >= first) {
+            let scan = FrameCodec::new(label, generation).scan_frames(&bytes, 0);
+            frames.extend(scan.map(|frame| (frame.header, frame.payload.to_vec())));
+        }
+    }
+
+    let mut report = |result: Result<(), String>| {
+        if let Err(detail) = result {
+            damage.get_or_insert(Error::new_damage(&directory.path, detail));
+        }
+    };
+    if let Some(first_generation) = first_generation {
+        let replay_position = frames.iter().map(|frame| frame.0.replay_position).max().unwrap_or(0);
+        let has_start = frames.first().is_some_and(|frame| frame.0.position <= replay_position);
+        report(check_generations(&generations, first_generation, has_start));
+        let mut stream = Vec::new();
+        report(join_frames(frames, replay_position, &mut stream));
+        report(apply_records(&stream, &mut manifest));
+    } else if !frames.is_empty() {
+        report(Err(format!("segments hold records, but no {MANIFEST_NAME} refers to them")));
+    }
+
+    if damage.is_some() {
+        manifest.is_damaged = true;
+        manifest.groups.values_mut().for_each(|group| group.is_damaged = true);
+    }
+    let last_generation = generations.last().copied().max(first_generation).unwrap_or(0);
+    Ok(LogReplay { manifest, next_generation: last_generation + 1, damage })
+}
+
+fn catch_damage<T>(result: Result<T>, damage: &mut Option<Error>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => {
+            damage.get_or_insert(error);
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// The stream's first segments may be absent only if the rest has everything that replay needs.
+fn check_generations(generations: &[u64], first: u64, has_start: bool) -> Result<(), String> {
+    let current = &generations[generations.partition_point(|generation| *generation < first)..];
+    let missing_generation = match current.first() {
+        Some(&oldest) if oldest == first || has_start => {
+            current.windows(2).find(|pair| pair[1] != pair[0] + 1).map(|pair| pair[0] + 1)
+        }
+        Some(oldest) => Some(oldest - 1),
+        None => Some(first),
+    };
+    missing_generation
+        .map_or(Ok(()), |missing| Err(format!("{} is missing", get_segment_name(missing))))
+}
+
+/// Collects the stream from `replay_position` to its first gap.
+fn join_frames(
+    frames: Vec<OwnedFrame>,
+    replay_position: u64,
+    stream: &mut Vec<u8>,
+) -> Result<(), String> {
+    let (mut end_position, mut synced_position) = (replay_position, 0);
+    for (header, payload) in frames {
+        synced_position = header.synced_position.max(synced_position);
+        let skipped_length = end_position.checked_sub(header.position);
+        if let Some(bytes) = skipped_length.and_then(|length| payload.get(length as usize..)) {
+            stream.extend_from_slice(bytes);
+            end_position = end_position.saturating_add(bytes.len() as u64);
+        }
+    }
+    if end_position < synced_position {
+        return Err(format!(
+            "the log is unreadable at position {end_position}, but was synced up to {synced_position}"
+        ));
+    }
+    Ok(())
+}
+
+fn apply_records(mut stream: &[u8], manifest: &mut Manifest) -> Result<(), String> {
+    // An `Append` that continues a recycled record is skipped; a checkpoint must supersede it.
+    let mut complete_groups = BTreeSet::<GroupId>::new();
+    let mut incomplete_groups = BTreeSet::new();
+    loop {
+        let record: Record = match decode_value(&mut stream) {
+            Ok(record) => record,
+            Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+            Err(error) => return Err(format!("a record is malformed: {error}")),
+        };
+        if record.kind == RecordKind::Append && !complete_groups.contains(&record.group) {
+            incomplete_groups.insert(record.group);
+            continue;
+        }
+        complete_groups.insert(record.group);
+        apply_record(manifest.groups.entry(record.group).or_default(), record);
+    }
+    match incomplete_groups.difference(&complete_groups).next() {
+        Some(group) => Err(format!("the checkpoint of group {group} is missing")),
+        None => Ok(()),
+    }
+}
+
+fn apply_record(group: &mut StoredGroup, record: Record) {
+    group.is_damaged = false;
+    group.hard_state = record.hard_state.unwrap_or(group.hard_state);
+    if let RecordKind::Checkpoint(base) = record.kind {
+        group.base = base;
+        group.entries.clear();
+    }
+    if let Some(first) = record.entries.first() {
+        group.entries.truncate(group.entries.partition_point(|entry| entry.index < first.index));
+    }
+    group.entries.extend(record.entries.into_owned());
+}
+
+/// Makes `group` continue from the last entry of its archive, which wins every conflict. Returns
+/// a description if entries that the log counted on are missing from the archive.
+pub(crate) fn rebase_group(group: &mut StoredGroup, archived: LogPosition) -> Result<(), String> {
+    let (old_base, entries) = (group.base, &mut group.entries);
+    let archived_count = entries.partition_point(|entry| entry.index <= archived.index);
+    let overlap = entries[..archived_count].last().map_or(old_base, |entry| entry.get_position());
+    entries.drain(..if overlap == archived { archived_count } else { entries.len() });
+    let is_consecutive =
+        entries.iter().zip(archived.index + 1..).all(|(entry, index)| entry.index == index);
+    if !is_consecutive {
+        entries.clear();
+    }
+    group.base = archived;
+
+    let last = group.get_last_position();
+    let state = &mut group.hard_state;
+    // The vote is kept: a vote that was never cast can only withhold another.
+    state.term = state.term.max(last.term);
+    state.commit = state.commit.min(last.index).max(archived.index);
+    if archived.index < old_base.index {
+        return Err(format!(
+            "the archive ends at entry {}, not {}",
+            archived.index, old_base.index
+        ));
+    } else if !is_consecutive {
+        return Err(format!("the log's entries after {} are not consecutive", archived.index));
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Segment files: allocation, recycling and syncing. Everything here blocks.
+//!
+//! A segment's generation is in its name, and becomes durable before a frame is written with it.
+//! Generations only increase, so the frames left from a file's earlier use are invalid. Segments
+//! are recycled oldest first, so the generations in use are consecutive.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::directory::{Directory, OpenFile, PACED_WRITE_SIZE};
+use crate::error::IoContext;
+use crate::format::{FILE_HEADER_SIZE, FileKind, FileLabel, FrameCodec, encode_file_header};
+use crate::{Durability, OpenMode, Result, StoreOptions};
+
+/// Segments that a store starts with: three for what replay needs, and one spare.
+const INITIAL_SEGMENT_COUNT: usize = 4;
+
+const SEGMENT_PREFIX: &str = "segment-";
+
+pub(crate) fn get_segment_name(generation: u64) -> String {
+    format!("{SEGMENT_PREFIX}{generation:012}")
+}
+
+pub(crate) fn list_generations(directory: &Directory) -> Result<Vec<u64>> {
+    directory.list_numbers(SEGMENT_PREFIX)
+}
+
+pub(crate) fn get_segment_label(directory: &Directory) -> FileLabel {
+    FileLabel::new(FileKind::Segment, directory.identity)
+}
+
+/// A segment that is ready for writes.
+pub(crate) struct Segment {
+    pub generation: u64,
+    pub file: Arc<OpenFile>,
+    pub codec: FrameCodec,
+}
+
+/// Prepares the segments of one log directory.
+#[derive(Clone)]
+pub(crate) struct SegmentFactory {
+    pub directory: Directory,
+    pub options: StoreOptions,
+}
+
+impl SegmentFactory {
+    /// Writes a whole segment of zeros. A synchronous write to an extent that is merely allocated
+    /// would also have to commit the file system's metadata.
+    pub fn allocate_segment(&self, generation: u64) -> Result<Segment> {
+        let header = encode_file_header(get_segment_label(&self.directory), &[]);
+        let size = self.options.segment_size as usize;
+        let zeros = vec![0; PACED_WRITE_SIZE.min(size)];
+        let pieces = (0..size).step_by(zeros.len()).map(|offset| {
+            &zeros[offset.max(FILE_HEADER_SIZE) - offset..zeros.len().min(size - offset)]
+        });
+        self.directory
+            .write_file(&get_segment_name(generation), [&header[..]].into_iter().chain(pieces))?;
+        self.open_segment(generation)
+    }
+
+    pub fn recycle_segment(&self, old_generation: u64, generation: u64) -> Result<Segment> {
+        self.directory
+            .rename_file(&get_segment_name(old_generation), &get_segment_name(generation))?;
+        self.open_segment(generation)
+    }
+
+    fn open_segment(&self, generation: u64) -> Result<Segment> {
+        let mode = match self.options.durability {
+            Durability::Synced => OpenMode::Direct,
+            Durability::Written => OpenMode::Write,
+        };
+        let file = Arc::new(self.directory.open_file(&get_segment_name(generation), mode)?);
+        let codec = FrameCodec::new(get_segment_label(&self.directory), generation);
+        Ok(Segment { generation, file, codec })
+    }
+
+    /// Completes the set of segments that begins with `first`, once a durable manifest has made
+    /// all earlier ones obsolete.
+    pub fn prepare_initial_segments(
+        &self,
+        first: Segment,
+        quarantine_generation: u64,
+    ) -> Result<Vec<Segment>> {
+        let first_generation = first.generation;
+        let mut segments = vec![first];
+        for old_generation in list_generations(&self.directory)? {
+            let name = get_segment_name(old_generation);
+            if old_generation < quarantine_generation {
+                self.directory.quarantine_file(&name)?;
+            } else if old_generation < first_generation {
+                let length = self.directory.open_file(&name, OpenMode::Read)?.get_length()?;
+                if length == self.options.segment_size && segments.len() < INITIAL_SEGMENT_COUNT {
+                    let generation = first_generation + segments.len() as u64;
+                    segments.push(self.recycle_segment(old_generation, generation)?);
+                } else {
+                    self.directory.remove_file(&name)?;
+                }
+            }
+        }
+        while segments.len() < INITIAL_SEGMENT_COUNT {
+            segments.push(self.allocate_segment(first_generation + segments.len() as u64)?);
+        }
+        Ok(segments)
+    }
+}
+
+/// Background work that yields spare segments.
+pub(crate) struct PrepareTask {
+    pub factory: SegmentFactory,
+    pub first_generation: u64,
+    /// The segments to recycle, oldest first. If there are none, one is allocated.
+    pub obsolete_segments: Vec<Segment>,
+}
+
+impl PrepareTask {
+    pub fn run(self) -> Result<Vec<Segment>> {
+        if self.obsolete_segments.is_empty() {
+            return Ok(vec![self.factory.allocate_segment(self.first_generation)?]);
+        }
+        (self.obsolete_segments.into_iter().zip(self.first_generation..))
+            .map(|(segment, generation)| {
+                self.factory.recycle_segment(segment.generation, generation)
+            })
+            .collect()
+    }
+}
+
+/// Background work that syncs what was written, with [`Durability::Written`].
+pub(crate) struct SyncTask {
+    pub ranges: Vec<(Arc<OpenFile>, Range<u64>)>,
+}
+
+impl SyncTask {
+    pub fn run(self) -> Result<()> {
+        for (file, range) in self.ranges {
+            for offset in range.clone().step_by(PACED_WRITE_SIZE) {
+                let length = (range.end - offset).min(PACED_WRITE_SIZE as u64);
+                file.file.write_back(offset, length).add_context("write back", &file.path)?;
+            }
+            let result = file.file.sync_range(range.start, range.end - range.start);
+            result.add_context("sync", &file.path)?;
+        }
+        Ok(())
+    }
+}

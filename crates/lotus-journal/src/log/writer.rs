@@ -1,0 +1,325 @@
+//! The state machine that turns records into writes and background tasks. It performs no I/O.
+//!
+//! Invariants:
+//! - The durable position advances only over a contiguous prefix of completed writes.
+//! - No write touches a block that holds synced data.
+//! - A segment is recycled only when a *synced* frame states a replay position beyond it.
+//! - Each group's entries are consecutive from its last checkpoint.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::checkpoints::CheckpointSchedule;
+use super::manifest::Manifest;
+use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
+use crate::device::{AlignedBuffer, LogWrite};
+use crate::directory::OpenFile;
+use crate::format::{
+    FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, Record, RecordKind, encode_value,
+};
+use crate::types::assert_consecutive;
+use crate::{
+    Durability, Entry, Error, GroupId, HardState, LogPosition, Result, StoreOptions, Ticket,
+};
+
+const MAX_WRITE_SIZE: usize = 256 << 10;
+/// Capacity that the queue of unwritten records starts with and shrinks back to.
+const QUEUE_CAPACITY: usize = 2 << 20;
+
+struct UsedSegment {
+    segment: Segment,
+    /// Stream position after the segment's last frame.
+    end_position: u64,
+}
+
+/// A prefix of the stream, and the replay position that its last frame states.
+#[derive(Clone, Copy, Default)]
+struct Prefix {
+    end_position: u64,
+    replay_position: u64,
+}
+
+pub(crate) struct LogWriter {
+    options: StoreOptions,
+    factory: SegmentFactory,
+    schedule: CheckpointSchedule,
+    /// For each group, the indexes at which its next append may start.
+    append_indexes: BTreeMap<GroupId, Range<u64>>,
+
+    /// Encoded records. Those before `queue_offset` have been submitted.
+    queue: Vec<u8>,
+    queue_offset: usize,
+    /// How many unsubmitted bytes are not checkpoints.
+    queued_append_bytes: usize,
+    free_buffers: Vec<AlignedBuffer>,
+
+    /// Oldest first; the last one is being written, at `write_offset`.
+    used_segments: VecDeque<UsedSegment>,
+    write_offset: u64,
+    spare_segments: VecDeque<Segment>,
+    next_generation: u64,
+    is_preparing: bool,
+
+    submitted_position: u64,
+    /// The writes after `completed`, in order, and whether each has completed.
+    writes: VecDeque<(Prefix, bool)>,
+    completed: Prefix,
+    synced: Prefix,
+    /// With `Durability::Written`: what no sync task covers yet, and what the running one covers.
+    unsynced_ranges: Vec<(Arc<OpenFile>, Range<u64>)>,
+    syncing: Option<Prefix>,
+}
+
+impl LogWriter {
+    pub fn new(factory: SegmentFactory, segments: Vec<Segment>, manifest: &Manifest) -> Self {
+        let options = factory.options;
+        let segment_size = options.segment_size as usize;
+        let write_depth =
+            if options.durability == Durability::Synced { options.write_depth } else { 1 };
+        let new_buffer =
+            |_| AlignedBuffer::new(MAX_WRITE_SIZE.min(segment_size), options.block_size);
+        // Filled with a non-zero byte, so that its pages are faulted in now.
+        let mut queue = vec![1; QUEUE_CAPACITY.min(segment_size)];
+        queue.clear();
+        let append_indexes = manifest.groups.iter().map(|(group, stored)| {
+            (*group, stored.base.index + 1..stored.get_last_position().index + 2)
+        });
+        Self {
+            options,
+            factory,
+            schedule: CheckpointSchedule::new(options.segment_size * 3 / 2),
+            append_indexes: append_indexes.collect(),
+            queue,
+            queue_offset: 0,
+            queued_append_bytes: 0,
+            free_buffers: (0..write_depth).map(new_buffer).collect(),
+            used_segments: VecDeque::with_capacity(segments.len()),
+            write_offset: options.segment_size,
+            next_generation: segments.last().expect("a log has segments").generation + 1,
+            spare_segments: segments.into(),
+            is_preparing: false,
+            submitted_position: 0,
+            writes: VecDeque::with_capacity(write_depth),
+            completed: Prefix::default(),
+            synced: Prefix::default(),
+            unsynced_ranges: Vec::new(),
+            syncing: None,
+        }
+    }
+
+    pub fn get_last_ticket(&self) -> Ticket {
+        Ticket(self.submitted_position + self.get_queued_length() as u64)
+    }
+
+    pub fn get_durable_ticket(&self) -> Ticket {
+        Ticket(self.completed.end_position)
+    }
+
+    pub fn is_checkpoint_due(&self, group: GroupId) -> bool {
+        self.schedule.is_due(group)
+    }
+
+    fn get_queued_length(&self) -> usize {
+        self.queue.len() - self.queue_offset
+    }
+
+    /// Panics on invalid arguments before it changes anything, so the caller's crash is contained.
+    pub fn append(&mut self, group: GroupId, hard_state: Option<HardState>, entries: &[Entry]) {
+        assert_consecutive(entries);
+        if let Some(first) = entries.first() {
+            let indexes = self.append_indexes.entry(group).or_insert(1..2);
+            assert!(
+                indexes.contains(&first.index),
+                "group {group}: an append starts at index {}, outside {indexes:?}",
+                first.index
+            );
+            indexes.end = first.index + entries.len() as u64 + 1;
+        }
+        let is_first = self.schedule.add_record(group, self.get_last_ticket().0);
+        let kind = if is_first { RecordKind::FirstAppend } else { RecordKind::Append };
+        let old_length = self.queue.len();
+        encode_value(
+            &Record { group, kind, hard_state, entries: Cow::Borrowed(entries) },
+            &mut self.queue,
+        );
+        self.queued_append_bytes += self.queue.len() - old_length;
+    }
+
+    pub fn append_checkpoint(
+        &mut self,
+        group: GroupId,
+        hard_state: HardState,
+        base: LogPosition,
+        entries: &[Entry],
+    ) {
+        assert_consecutive(entries);
+        let first_index = base.index + 1;
+        if let Some(first) = entries.first() {
+            assert_eq!(first.index, first_index, "group {group}: entries do not follow {base:?}");
+        }
+        self.append_indexes.insert(group, first_index..first_index + entries.len() as u64 + 1);
+        let start_position = self.get_last_ticket().0;
+        let (kind, hard_state) = (RecordKind::Checkpoint(base), Some(hard_state));
+        encode_value(
+            &Record { group, kind, hard_state, entries: Cow::Borrowed(entries) },
+            &mut self.queue,
+        );
+        self.schedule.add_checkpoint(group, start_position..self.get_last_ticket().0);
+    }
+
+    /// Returns whether [`start_write`](Self::start_write) would return a write.
+    pub fn can_start_write(&self) -> bool {
+        self.get_queued_length() > 0 && !self.free_buffers.is_empty() && self.has_space()
+    }
+
+    fn has_space(&self) -> bool {
+        self.write_offset < self.options.segment_size || !self.spare_segments.is_empty()
+    }
+
+    /// Returns one write of as much of the queue as fits, and calls `notify_due` for each group
+    /// whose checkpoint has become due.
+    pub fn start_write(&mut self, notify_due: impl FnMut(GroupId)) -> Option<LogWrite> {
+        if !self.can_start_write() {
+            return None;
+        }
+        let StoreOptions { segment_size, block_size, durability, .. } = self.options;
+        if self.write_offset == segment_size {
+            let segment = self.spare_segments.pop_front()?;
+            self.used_segments.push_back(UsedSegment { segment, end_position: 0 });
+            self.write_offset = block_size as u64;
+        }
+        let mut buffer = self.free_buffers.pop()?;
+        let offset = self.write_offset;
+        let capacity = buffer.get_capacity().min((segment_size - offset) as usize);
+        let payload_length = self.get_queued_length().min(capacity - FRAME_HEADER_SIZE);
+        // Unsynced blocks may be shared, so `Written` does not pad each frame to a block.
+        let alignment = if durability == Durability::Synced { block_size } else { FRAME_ALIGNMENT };
+        let get_write_length =
+            |length: usize| (FRAME_HEADER_SIZE + length).next_multiple_of(alignment);
+        let write_length = get_write_length(payload_length);
+
+        let header = FrameHeader {
+            position: self.submitted_position,
+            synced_position: self.synced.end_position,
+            replay_position: self.schedule.get_replay_position(),
+        };
+        let active = self.used_segments.back_mut().expect("a segment is active");
+        let (frame, padding) =
+            buffer.resize(write_length).split_at_mut(FRAME_HEADER_SIZE + payload_length);
+        frame[FRAME_HEADER_SIZE..]
+            .copy_from_slice(&self.queue[self.queue_offset..][..payload_length]);
+        padding.fill(0);
+        active.segment.codec.seal_frame(frame, offset, header);
+
+        self.write_offset += write_length as u64;
+        self.submitted_position += payload_length as u64;
+        let end_position = self.submitted_position;
+        active.end_position = end_position;
+        let file = active.segment.file.clone();
+        self.writes
+            .push_back((Prefix { end_position, replay_position: header.replay_position }, false));
+        self.consume_queue(payload_length);
+
+        let append_bytes = self.queued_append_bytes.min(payload_length);
+        if append_bytes > 0 {
+            self.queued_append_bytes -= append_bytes;
+            self.schedule.add_used_bytes(get_write_length(append_bytes) as u64, notify_due);
+        }
+        if durability == Durability::Written {
+            match self.unsynced_ranges.last_mut() {
+                Some((last, range)) if Arc::ptr_eq(last, &file) => range.end = self.write_offset,
+                _ => self.unsynced_ranges.push((file.clone(), offset..self.write_offset)),
+            }
+        }
+        Some(LogWrite { file, offset, buffer, end_position, durability })
+    }
+
+    fn consume_queue(&mut self, length: usize) {
+        self.queue_offset += length;
+        // At most one byte is moved for each byte consumed.
+        if self.queue_offset >= self.get_queued_length() {
+            self.queue.drain(..self.queue_offset);
+            self.queue_offset = 0;
+            if self.queue.is_empty() && self.queue.capacity() > 8 * QUEUE_CAPACITY {
+                self.queue.shrink_to(QUEUE_CAPACITY);
+            }
+        }
+    }
+
+    /// Accepts a successful write, in any order.
+    pub fn complete_write(&mut self, write: LogWrite) {
+        let mut writes = self.writes.iter_mut();
+        let slot = writes.find(|(prefix, _)| prefix.end_position == write.end_position);
+        slot.expect("the write is in flight").1 = true;
+        self.free_buffers.push(write.buffer);
+        while let Some((prefix, _)) = self.writes.pop_front_if(|(_, is_complete)| *is_complete) {
+            self.completed = prefix;
+        }
+        if self.options.durability == Durability::Synced {
+            self.set_synced(self.completed);
+        }
+    }
+
+    fn set_synced(&mut self, synced: Prefix) {
+        self.synced = synced;
+        self.schedule.set_synced_position(synced.end_position);
+    }
+
+    /// With `Durability::Written`, returns a task once an eighth of a segment is unsynced.
+    pub fn start_sync(&mut self) -> Option<SyncTask> {
+        let length: u64 =
+            self.unsynced_ranges.iter().map(|(_, range)| range.end - range.start).sum();
+        if length < self.options.segment_size / 8
+            || self.syncing.is_some()
+            || !self.writes.is_empty()
+        {
+            return None;
+        }
+        self.write_offset = self.write_offset.next_multiple_of(self.options.block_size as u64);
+        self.syncing = Some(self.completed);
+        Some(SyncTask { ranges: self.unsynced_ranges.drain(..).collect() })
+    }
+
+    pub fn complete_sync(&mut self) {
+        let synced = self.syncing.take().expect("a sync task is running");
+        self.set_synced(synced);
+    }
+
+    /// Returns a task that recycles the obsolete segments or, if there is neither one of those nor
+    /// a spare, allocates a segment while the active one is being filled.
+    pub fn start_preparation(&mut self) -> Result<Option<PrepareTask>> {
+        if self.is_preparing {
+            return Ok(None);
+        }
+        let mut obsolete_segments = Vec::new();
+        while self.used_segments.len() > 1
+            && let Some(used) = self
+                .used_segments
+                .pop_front_if(|used| used.end_position <= self.synced.replay_position)
+        {
+            obsolete_segments.push(used.segment);
+        }
+        if obsolete_segments.is_empty() {
+            let StoreOptions { segment_size, max_log_size, .. } = self.options;
+            if !self.spare_segments.is_empty() {
+                return Ok(None);
+            } else if (self.used_segments.len() as u64 + 1) * segment_size > max_log_size {
+                // Without space no further checkpoint can be written, so waiting would not help.
+                let is_stuck =
+                    !self.has_space() && self.writes.is_empty() && self.syncing.is_none();
+                return if is_stuck { Err(Error::LogFull { max_log_size }) } else { Ok(None) };
+            }
+        }
+        self.is_preparing = true;
+        let (factory, first_generation) = (self.factory.clone(), self.next_generation);
+        Ok(Some(PrepareTask { factory, first_generation, obsolete_segments }))
+    }
+
+    pub fn complete_preparation(&mut self, segments: Vec<Segment>) {
+        self.is_preparing = false;
+        self.next_generation += segments.len() as u64;
+        self.spare_segments.extend(segments);
+    }
+}

@@ -1,0 +1,219 @@
+//! Creates, opens and reads a node's data directory. Everything here blocks.
+//!
+//! An open has one commit point, the replacement of the manifest. Before it the old manifest and
+//! segments are untouched; after it they are obsolete. A crash at any step is therefore safe, and
+//! every later open sees the log that this one returned.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use crate::archive::{ArchiveScan, scan_archive};
+use crate::directory::Directory;
+use crate::log::manifest::{MANIFEST_NAME, Manifest};
+use crate::log::replay::{rebase_group, replay_log};
+use crate::log::segments::SegmentFactory;
+use crate::log::writer::LogWriter;
+use crate::{
+    Archive, DirectoryLock, Error, FileSystem, GroupId, Identity, LogDevice, Result, StoreOptions,
+    StoredGroup,
+};
+
+const LOG_DIRECTORY: &str = "log";
+const GROUP_PREFIX: &str = "group-";
+
+fn get_group_directory(root: &Directory, group: GroupId) -> Directory {
+    root.get_child(&format!("{GROUP_PREFIX}{group}"))
+}
+
+/// Writes the first state of a node of a new cluster: each of `groups` is empty and `is_created`.
+/// Never call it to replace a lost disk, which must recover from its peers.
+pub fn create_store(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+    groups: &[GroupId],
+) -> Result<()> {
+    let root = Directory::new(file_system, directory, identity);
+    root.create()?;
+    let _lock = root.lock()?;
+    let log = root.get_child(LOG_DIRECTORY);
+    let has_log = log.list_names()?.iter().any(|name| !Directory::is_temporary(name));
+    if has_log || !root.list_numbers::<u16>(GROUP_PREFIX)?.is_empty() {
+        return Err(Error::AlreadyExists { path: root.path });
+    }
+    log.create()?;
+    let created = StoredGroup { is_created: true, ..StoredGroup::default() };
+    let groups = groups.iter().map(|group| (*group, created.clone())).collect();
+    Manifest { groups, ..Manifest::default() }.write(&log)
+}
+
+/// Locks and recovers a data directory, and prepares its log for writing. An empty or missing
+/// directory opens as empty. Damage is logged and reported in [`StoredGroup::is_damaged`].
+pub fn open_store(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+    options: StoreOptions,
+) -> Result<Store> {
+    let options = options.validate()?;
+    let root = Directory::new(file_system, directory, identity);
+    root.create()?;
+    let lock = root.lock()?;
+    let mut scan = StoreScan::read(&root)?;
+    for error in &scan.damage {
+        tracing::error!(%error, "keeping the intact prefix; the rest must come from peers");
+    }
+
+    // The previous process may have ended before it synced names that this one relies on.
+    let log = root.get_child(LOG_DIRECTORY);
+    log.create()?;
+    log.sync()?;
+    log.remove_temporary_files()?;
+    for (group, archive) in &scan.archives {
+        archive.sync(&get_group_directory(&root, *group))?;
+    }
+    if !scan.damage.is_empty() {
+        scan.manifest.quarantine_generation = scan.next_generation;
+        if Manifest::is_present(&log)? {
+            log.quarantine_copy(MANIFEST_NAME)?;
+        }
+    }
+    // Allocated first, so that a manifest whose segments are all missing always means damage.
+    let factory = SegmentFactory { directory: log.clone(), options };
+    let first_segment = factory.allocate_segment(scan.next_generation)?;
+    scan.manifest.first_generation = Some(scan.next_generation);
+    scan.manifest.write(&log)?;
+
+    // Only now may the evidence of damage disappear, because the manifest has recorded it.
+    for (group, archive) in &scan.archives {
+        archive.repair(&get_group_directory(&root, *group))?;
+    }
+    let segments =
+        factory.prepare_initial_segments(first_segment, scan.manifest.quarantine_generation)?;
+    let is_direct = segments[0].file.file.get_direct_descriptor().is_some();
+    let writer = LogWriter::new(factory, segments, &scan.manifest);
+    let contents = StoreContents::new(root, scan, Some(options));
+    Ok(Store {
+        contents,
+        device: LogDevice::new(options.durability, is_direct),
+        log: Some((writer, lock)),
+    })
+}
+
+/// Reads a stopped node's data directory without changing it. Damage is an error.
+pub fn read_store(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+) -> Result<StoreContents> {
+    let root = Directory::new(file_system, directory, identity);
+    let mut scan = StoreScan::read(&root)?;
+    if !scan.damage.is_empty() {
+        // Files that a running node changes during the scan can look damaged.
+        root.lock()?;
+        return Err(scan.damage.swap_remove(0));
+    }
+    Ok(StoreContents::new(root, scan, None))
+}
+
+struct StoreScan {
+    manifest: Manifest,
+    next_generation: u64,
+    archives: BTreeMap<GroupId, ArchiveScan>,
+    damage: Vec<Error>,
+}
+
+impl StoreScan {
+    fn read(root: &Directory) -> Result<Self> {
+        let replay = replay_log(&root.get_child(LOG_DIRECTORY))?;
+        let (mut manifest, mut damage) = (replay.manifest, Vec::from_iter(replay.damage));
+        let mut archives = BTreeMap::new();
+        let absent_group = manifest.get_absent_group();
+        for group in root.list_numbers(GROUP_PREFIX)?.into_iter().map(GroupId) {
+            archives.insert(group, scan_archive(&get_group_directory(root, group), group)?);
+            manifest.groups.entry(group).or_insert_with(|| absent_group.clone());
+        }
+        for (group, stored) in &mut manifest.groups {
+            let archive = archives.get_mut(group);
+            let base = archive.as_ref().map(|scan| scan.get_last_position()).unwrap_or_default();
+            let path = get_group_directory(root, *group).path;
+            let loss =
+                rebase_group(stored, base).err().map(|detail| Error::new_damage(&path, detail));
+            let error = match archive {
+                Some(archive) => archive.take_damage(loss),
+                None => loss,
+            };
+            stored.is_damaged |= error.is_some();
+            damage.extend(error);
+        }
+        Ok(Self { manifest, next_generation: replay.next_generation, archives, damage })
+    }
+}
+
+/// What a data directory holds. A group that it lacks is empty.
+pub struct StoreContents {
+    root: Directory,
+    options: Option<StoreOptions>,
+    manifest: Manifest,
+    archives: Mutex<BTreeMap<GroupId, Archive>>,
+}
+
+impl StoreContents {
+    fn new(root: Directory, scan: StoreScan, options: Option<StoreOptions>) -> Self {
+        let archives = scan.archives.iter().map(|(&group, archive)| {
+            (group, Archive::new(get_group_directory(&root, group), group, options, Some(archive)))
+        });
+        let archives = Mutex::new(archives.collect());
+        Self { root, options, manifest: scan.manifest, archives }
+    }
+
+    /// Returns the groups that were created on this disk or have written to it, in order.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        self.manifest.groups.keys().copied().collect()
+    }
+
+    /// Returns the state of `group` when the directory was read.
+    pub fn get_group(&self, group: GroupId) -> StoredGroup {
+        self.manifest
+            .groups
+            .get(&group)
+            .cloned()
+            .unwrap_or_else(|| self.manifest.get_absent_group())
+    }
+
+    /// Returns the archive of `group`. Does not block on the disk.
+    pub fn get_archive(&self, group: GroupId) -> Archive {
+        let mut archives = self.archives.lock().unwrap_or_else(PoisonError::into_inner);
+        let new_archive =
+            || Archive::new(get_group_directory(&self.root, group), group, self.options, None);
+        archives.entry(group).or_insert_with(new_archive).clone()
+    }
+}
+
+/// An open data directory. Drop it once the journal and the groups have started, to free the
+/// recovered entries; the [`Journal`](crate::Journal) then holds the directory lock.
+pub struct Store {
+    contents: StoreContents,
+    device: LogDevice,
+    log: Option<(LogWriter, DirectoryLock)>,
+}
+
+impl Store {
+    /// Returns the port that the driver must connect to a backend.
+    pub fn get_log_device(&self) -> LogDevice {
+        self.device.clone()
+    }
+
+    pub(crate) fn take_log(&mut self) -> (LogWriter, DirectoryLock) {
+        self.log.take().expect("a store starts one journal")
+    }
+}
+
+impl std::ops::Deref for Store {
+    type Target = StoreContents;
+
+    fn deref(&self) -> &StoreContents {
+        &self.contents
+    }
+}

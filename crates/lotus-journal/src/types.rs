@@ -1,0 +1,132 @@
+//! The vocabulary shared with the replication layer.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// One replicated log among those that share a store.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct GroupId(pub u16);
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The random identifier that a cluster receives at creation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub [u8; 16]);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+/// The owner of a data directory. Every file records it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Identity {
+    /// The cluster that the node belongs to.
+    pub cluster_id: ClusterId,
+    /// The node within that cluster.
+    pub node_id: u16,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "node {} of cluster {}", self.node_id, self.cluster_id)
+    }
+}
+
+/// One entry of a group's log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Index in the group's log, from 1.
+    pub index: u64,
+    /// Term of the leader that created the entry.
+    pub term: u64,
+    /// Entry type, defined by the replication layer.
+    pub kind: u8,
+    /// Opaque payload.
+    pub data: Bytes,
+}
+
+impl Entry {
+    /// Returns the entry's term and index.
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition { term: self.term, index: self.index }
+    }
+}
+
+/// The consensus state that a replica persists beside its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    /// Highest term seen.
+    pub term: u64,
+    /// The voter that received this replica's vote in `term`, or 0.
+    pub vote: u64,
+    /// Highest index known to be committed.
+    pub commit: u64,
+}
+
+/// A position in a log, ordered by term and then index. The default precedes the first entry.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    /// Term of the entry at `index`.
+    pub term: u64,
+    /// Index of the entry.
+    pub index: u64,
+}
+
+/// What a store holds for one group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredGroup {
+    /// `term` is at least that of the last entry; `commit` lies between `base` and the last entry.
+    pub hard_state: HardState,
+    /// The last entry of the group's archive.
+    pub base: LogPosition,
+    /// The consecutive entries after `base`.
+    pub entries: Vec<Entry>,
+    /// Whether explicit cluster creation wrote this group to this disk.
+    pub is_created: bool,
+    /// Whether damage was found, so that data once reported durable may be missing. It stays set
+    /// across restarts until the group writes to the journal again.
+    pub is_damaged: bool,
+}
+
+impl StoredGroup {
+    /// Returns the position of the last entry, archived or not.
+    pub fn get_last_position(&self) -> LogPosition {
+        self.entries.last().map_or(self.base, Entry::get_position)
+    }
+}
+
+/// Identifies an append. Tickets increase, and become durable in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// When a [`Ticket`] counts as durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// The disk has it: it survives a power loss.
+    #[default]
+    Synced,
+    /// The operating system has it: it survives a crash of the process.
+    Written,
+}
+
+/// Asserts that the indexes of `entries` are consecutive and positive.
+pub(crate) fn assert_consecutive(entries: &[Entry]) {
+    let Some(first) = entries.first() else { return };
+    assert!(first.index > 0, "entry index is 0");
+    for (entry, expected_index) in entries.iter().zip(first.index..) {
+        assert_eq!(entry.index, expected_index, "entry indexes are not consecutive");
+    }
+}
