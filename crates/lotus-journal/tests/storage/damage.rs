@@ -1,0 +1,219 @@
+//! Corrupt and missing files: damage is reported and kept, and only a torn tail is dropped quietly.
+
+use std::path::Path;
+
+use lotus_journal::format::{FILE_HEADER_SIZE, FRAME_HEADER_SIZE};
+use lotus_journal::*;
+
+use crate::node::*;
+
+/// `StoreOptions::for_simulation` has one header block and 31 frames in a segment.
+const BLOCK_SIZE: u64 = 512;
+
+/// Returns the disk of a stopped node that wrote one frame for each entry.
+fn create_log(entries: &[Entry]) -> MemoryFileSystem {
+    let disk = create_disk();
+    Node::with_disk(&disk).append_each(entries);
+    disk.copy_disk()
+}
+
+/// Returns the disk of a stopped node that recycled segments and filled several archive files.
+fn create_archived_log(entries: &[Entry]) -> MemoryFileSystem {
+    let disk = create_disk();
+    Node::with_disk(&disk).append_with_checkpoints(entries);
+    disk.copy_disk()
+}
+
+#[track_caller]
+fn assert_damaged_with_prefix(disk: &MemoryFileSystem, expected: &[Entry]) {
+    assert!(read(disk).is_err_and(|error| error.is_damage()));
+    for _ in 0..2 {
+        let store = open(disk).unwrap();
+        assert!(store.get_group(GROUP).is_damaged);
+        assert_eq!(read_log(&store, GROUP).unwrap(), expected);
+    }
+    assert!(!find_files(disk, "damaged").is_empty());
+}
+
+#[test]
+fn drops_a_corrupt_last_frame_as_a_torn_tail() {
+    let entries = create_entries(1..=5, 1);
+    let disk = create_log(&entries);
+    disk.corrupt_byte(&find_files(&disk, "segment")[0], 5 * BLOCK_SIZE + 50).unwrap();
+
+    let stored = open(&disk).unwrap().get_group(GROUP);
+
+    assert_eq!((stored.is_damaged, &stored.entries[..]), (false, &entries[..4]));
+    assert!(find_files(&disk, "damaged").is_empty());
+}
+
+#[test]
+fn never_revives_an_intact_frame_beyond_a_torn_one() {
+    let disk = create_disk();
+    let mut node = Node::with_options(
+        &disk,
+        StoreOptions { write_depth: 2, ..StoreOptions::for_simulation() },
+    );
+    for index in [1, 2] {
+        node.journal.append(GROUP, None, &create_entries([index], 1));
+        node.run_turn(WRITE_LATENCY);
+    }
+    disk.crash_process();
+    disk.corrupt_byte(&find_files(&disk, "segment")[0], BLOCK_SIZE + 50).unwrap();
+
+    // A record of the same length would make the old second frame contiguous again.
+    let expected = create_entries([1], 2);
+    Node::with_disk(&disk).append_each(&expected);
+    disk.crash_process();
+
+    let stored = open(&disk).unwrap().get_group(GROUP);
+    assert_eq!((stored.is_damaged, stored.entries), (false, expected));
+}
+
+#[test]
+fn reports_every_corrupt_byte_of_a_frame_in_the_middle() {
+    let entries = create_entries(1..=5, 1);
+    let original = create_log(&entries);
+
+    for offset in 0..FRAME_HEADER_SIZE as u64 + 100 {
+        let disk = original.copy_disk();
+        disk.corrupt_byte(&find_files(&disk, "segment")[0], 3 * BLOCK_SIZE + offset).unwrap();
+        assert_damaged_with_prefix(&disk, &entries[..2]);
+        assert_eq!(find_files(&disk, "damaged-1-segment").len(), 4);
+    }
+}
+
+#[test]
+fn reports_a_corrupt_last_frame_of_a_segment_that_has_a_successor() {
+    let entries = create_entries(1..=32, 1);
+    let disk = create_log(&entries);
+    disk.corrupt_byte(&find_files(&disk, "segment")[0], 31 * BLOCK_SIZE).unwrap();
+
+    assert_damaged_with_prefix(&disk, &entries[..30]);
+}
+
+#[test]
+fn reports_missing_segments() {
+    let entries = create_entries(1..=70, 1);
+    for (removed, intact_count) in [(0..1, 0), (1..2, 31), (2..3, 62), (0..3, 0), (0..4, 0)] {
+        let disk = create_log(&entries);
+        for path in &find_files(&disk, "segment")[removed] {
+            disk.remove_file(path).unwrap();
+        }
+        assert_damaged_with_prefix(&disk, &entries[..intact_count]);
+    }
+}
+
+#[test]
+fn keeps_the_archive_when_the_manifest_is_corrupt_or_missing() {
+    let entries = create_entries(1..=100, 1);
+    for offset in [Some(0), Some(FILE_HEADER_SIZE as u64), None] {
+        let disk = create_archived_log(&entries);
+        let archived_count = read(&disk).unwrap().get_group(GROUP).base.index as usize;
+        let path = &find_files(&disk, "manifest")[0];
+        offset
+            .map_or_else(|| disk.remove_file(path), |offset| disk.corrupt_byte(path, offset))
+            .unwrap();
+
+        assert_damaged_with_prefix(&disk, &entries[..archived_count]);
+        assert!(open(&disk).unwrap().get_group(GroupId(99)).is_damaged);
+    }
+}
+
+#[test]
+fn reports_an_archive_that_ends_before_its_checkpoint() {
+    let entries = create_entries(1..=200, 1);
+    let disk = create_archived_log(&entries);
+    let last_file = find_files(&disk, "entries").pop().unwrap();
+    disk.remove_file(&last_file).unwrap();
+
+    assert_damaged_with_prefix(&disk, &entries[..get_first_index(&last_file) - 1]);
+}
+
+#[test]
+fn reports_a_missing_archive_file_and_keeps_the_later_ones_aside() {
+    let entries = create_entries(1..=200, 1);
+    let disk = create_archived_log(&entries);
+    let files = find_files(&disk, "entries");
+    disk.remove_file(&files[1]).unwrap();
+
+    assert_damaged_with_prefix(&disk, &entries[..get_first_index(&files[1]) - 1]);
+    assert_eq!(find_files(&disk, "damaged-1-entries").len(), files.len() - 2);
+}
+
+#[test]
+fn repairs_at_the_next_open_what_a_read_found_in_an_old_archive_file() {
+    let entries = create_entries(1..=200, 1);
+    let disk = create_archived_log(&entries);
+    let path = &find_files(&disk, "entries")[1];
+    let intact_count = get_first_index(path) - 1;
+    disk.corrupt_byte(path, BLOCK_SIZE + 50).unwrap();
+
+    let archive = open(&disk).unwrap().get_archive(GROUP);
+    assert_eq!(archive.read(1, usize::MAX).unwrap(), entries[..intact_count]);
+    assert!(archive.read(intact_count as u64 + 1, 1).unwrap_err().is_damage());
+
+    disk.lose_power(1);
+    assert_damaged_with_prefix(&disk, &entries[..intact_count]);
+    let mut node = Node::with_disk(&disk);
+    node.store.get_archive(GROUP).append(&entries).unwrap();
+    node.journal.append_checkpoint(GROUP, HardState::default(), entries[199].get_position(), &[]);
+    node.run_until_idle();
+    disk.lose_power(2);
+    let store = open(&disk).unwrap();
+    assert!(!store.get_group(GROUP).is_damaged);
+    assert_eq!(read_log(&store, GROUP).unwrap(), entries);
+}
+
+#[test]
+fn reports_and_keeps_damage_although_power_fails_during_the_repair() {
+    let entries = create_entries(1..=210, 1);
+    let original = create_archived_log(&entries);
+    let files = find_files(&original, "entries");
+    original.remove_file(&files[1]).unwrap();
+    original.sync_directory(files[1].parent().unwrap()).unwrap();
+
+    for operation_count in 0.. {
+        let disk = original.copy_disk();
+        disk.fail_after(operation_count);
+        let is_complete = open(&disk).is_ok();
+        disk.lose_power(operation_count);
+
+        let store = open(&disk).unwrap();
+        assert!(store.get_group(GROUP).is_damaged, "after {operation_count} operations");
+        assert_eq!(read_log(&store, GROUP).unwrap(), entries[..get_first_index(&files[1]) - 1]);
+        assert_eq!(find_files(&disk, "damaged-1-entries").len(), files.len() - 2);
+        assert!(find_files(&disk, "damaged-1-segment").len() >= 4);
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn never_returns_a_wrong_entry_or_silently_loses_more_than_the_last_frame() {
+    let entries = create_entries(1..=170, 1);
+    let original = create_archived_log(&entries);
+
+    for (path, length) in original.list_files() {
+        for offset in (0..length).step_by(61) {
+            let disk = original.copy_disk();
+            disk.corrupt_byte(&path, offset).unwrap();
+            let mut store = open(&disk).unwrap();
+            if read_log(&store, GROUP).is_err() {
+                disk.crash_process();
+                store = open(&disk).unwrap();
+            }
+            let actual = read_log(&store, GROUP).unwrap();
+            assert!(entries.starts_with(&actual), "{path:?} at {offset}");
+            assert!(
+                actual.len() >= 169 || store.get_group(GROUP).is_damaged,
+                "{path:?} at {offset}"
+            );
+        }
+    }
+}
+
+fn get_first_index(path: &Path) -> usize {
+    path.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap()
+}

@@ -1,0 +1,10 @@
+//! Tests of the store, the journal and the archives through the public API.
+
+mod archive;
+mod backends;
+mod crash_fuzzer;
+mod damage;
+mod journal;
+mod memory_file_system;
+mod node;
+mod parsers;

@@ -1,0 +1,95 @@
+//! The parsers accept arbitrary bytes, also behind a valid checksum.
+
+use std::path::Path;
+
+use lotus_journal::format::*;
+use lotus_journal::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::node::*;
+
+/// Mostly small values, which decode to something plausible, and extreme ones.
+fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![4 => 0..3u8, 1 => Just(255), 1 => any::<u8>()], 0..300)
+}
+
+fn generate_header() -> impl Strategy<Value = FrameHeader> {
+    let position = || prop_oneof![4 => 0..3u64, 1 => u64::MAX - 2..=u64::MAX, 1 => any::<u64>()];
+    (position(), position(), position()).prop_map(|(position, synced_position, replay_position)| {
+        FrameHeader { position, synced_position, replay_position }
+    })
+}
+
+fn encode_frame(codec: FrameCodec, offset: u64, header: FrameHeader, payload: &[u8]) -> Vec<u8> {
+    let mut frame = [&[0; FRAME_HEADER_SIZE], payload].concat();
+    codec.seal_frame(&mut frame, offset, header);
+    frame
+}
+
+proptest! {
+    #[test]
+    fn rejects_arbitrary_bytes(bytes in generate_bytes()) {
+        let label = FileLabel::new(FileKind::Segment, IDENTITY);
+        prop_assert!(decode_file(&bytes, label, Path::new("file")).unwrap_err().is_damage());
+        prop_assert_eq!(FrameCodec::new(label, 1).scan_frames(&bytes, 0).count(), 0);
+        let mut rest = &bytes[..];
+        prop_assert_eq!(decode_value::<Record>(&mut rest).is_ok(), rest.len() < bytes.len());
+    }
+
+    #[test]
+    fn finds_a_frame_only_with_its_owner_generation_and_offset(
+        header in generate_header(),
+        payload in generate_bytes(),
+    ) {
+        let label = FileLabel::new(FileKind::Segment, IDENTITY);
+        let other_label = FileLabel::new(FileKind::Segment, Identity { node_id: 4, ..IDENTITY });
+        let bytes = encode_frame(FrameCodec::new(label, 9), 512, header, &payload);
+        let scan = |label, generation, offset| {
+            FrameCodec::new(label, generation).scan_frames(&bytes, offset).collect::<Vec<_>>()
+        };
+        prop_assert_eq!(scan(label, 9, 512), [Frame { offset: 512, header, payload: &payload }]);
+        prop_assert_eq!([scan(other_label, 9, 512), scan(label, 8, 512), scan(label, 9, 0)].concat(), []);
+    }
+
+    #[test]
+    fn opens_consecutive_entries_from_arbitrary_checksummed_contents(
+        file_choice in 0..3usize,
+        header in generate_header(),
+        payload in generate_bytes(),
+    ) {
+        let disk = create_disk();
+        open(&disk).unwrap().get_archive(GROUP).append(&create_entries([1], 1)).unwrap();
+        let (prefix, kind) =
+            [("manifest", FileKind::Manifest), ("segment", FileKind::Segment), ("entries", FileKind::Entries)][file_choice];
+        let mut label = FileLabel::new(kind, IDENTITY);
+        if kind == FileKind::Entries {
+            (label.group, label.index) = (GROUP, 1);
+        }
+        let (offset, bytes) = match kind {
+            FileKind::Manifest => (0, [&encode_file_header(label, &payload)[..], &payload].concat()),
+            _ => (1024, encode_frame(FrameCodec::new(label, 1), 1024, header, &payload)),
+        };
+        let file = disk.open_file(&find_files(&disk, prefix)[0], OpenMode::Write).unwrap();
+        file.write_at(&bytes, offset).unwrap();
+
+        let store = open(&disk).unwrap();
+        for group in store.list_groups() {
+            let entries = read_log(&store, group).unwrap();
+            prop_assert!(entries.iter().zip(1..).all(|(entry, index)| entry.index == index));
+        }
+    }
+}
+
+#[test]
+fn refuses_a_file_of_another_format_version() {
+    let label = FileLabel::new(FileKind::Manifest, IDENTITY);
+    let mut header = encode_file_header(label, &[]);
+    header[8] = 2;
+    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &header[..60]) as u32;
+    header[60..].copy_from_slice(&checksum.to_le_bytes());
+
+    let result = decode_file(&header, label, Path::new("manifest"));
+
+    assert!(matches!(result, Err(Error::UnsupportedVersion { expected: 1, actual: 2, .. })));
+}
