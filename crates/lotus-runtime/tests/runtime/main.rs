@@ -1,0 +1,9 @@
+//! The behaviour of the runtime, through its public API and in virtual time.
+
+mod fixture;
+mod jobs;
+mod mailboxes;
+mod scheduling;
+mod signals;
+mod sockets;
+mod supervision;
