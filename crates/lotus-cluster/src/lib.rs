@@ -1,1 +1,17 @@
-//! Peer transport, membership and replica groups.
+//! Peer transport, membership, placement and replica groups. This crate knows nothing of trading.
+//!
+//! [`Cluster::start`] starts the supervised processes that connect a node to its peers, and returns
+//! [`Peers`], through which other processes send frames and observe failures and leadership.
+
+mod cluster;
+mod membership;
+mod node;
+mod placement;
+mod transport;
+
+pub use cluster::{Cluster, ClusterOptions};
+pub use lotus_journal::{ClusterId, GroupId};
+pub use membership::{DetectorOptions, LinkStatus, MembershipStatus};
+pub use node::{MAX_NODE_COUNT, NodeId, NodeSet};
+pub use placement::{Placement, PlacementError, PlacementNode, REPLICATION_FACTOR};
+pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, handshake, wire};

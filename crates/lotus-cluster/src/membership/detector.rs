@@ -1,0 +1,90 @@
+//! The timing rules of failure detection, without I/O.
+
+use lotus_runtime::Time;
+use std::time::Duration;
+
+/// The adaptive timeout stays below this, unless its floor is higher, so that a failover still
+/// finishes within a second.
+const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// The timing settings of failure detection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DetectorOptions {
+    /// How often a node sends a heartbeat on an otherwise idle link.
+    pub heartbeat_interval: Duration,
+    /// The floor of the adaptive timeout. It should be at least four heartbeat intervals.
+    pub failure_timeout: Duration,
+}
+
+impl Default for DetectorOptions {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(15),
+            failure_timeout: Duration::from_millis(60),
+        }
+    }
+}
+
+/// The smoothed round trip of a link and its mean deviation, as in RFC 6298.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RoundTrip {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl RoundTrip {
+    /// Starts an estimate from its first `sample`.
+    pub fn new(sample: Duration) -> Self {
+        let sample = sample.min(MAX_ADAPTIVE_TIMEOUT);
+        Self { mean: sample, deviation: sample / 2 }
+    }
+
+    /// Adds a measurement.
+    pub fn record_sample(&mut self, sample: Duration) {
+        let sample = sample.min(MAX_ADAPTIVE_TIMEOUT);
+        self.deviation = (self.deviation * 3 + self.mean.abs_diff(sample)) / 4;
+        self.mean = (self.mean * 7 + sample) / 8;
+    }
+
+    /// Returns the smoothed round trip.
+    pub fn get_mean(&self) -> Duration {
+        self.mean
+    }
+
+    /// Returns how long a peer may be silent. Two intervals cover the longest gap between its frames.
+    pub fn get_timeout(&self, options: &DetectorOptions) -> Duration {
+        let adaptive = options.heartbeat_interval * 2 + self.mean + self.deviation * 4;
+        adaptive.min(MAX_ADAPTIVE_TIMEOUT).max(options.failure_timeout)
+    }
+}
+
+/// Notices when the local node did not run. Silence during that time says nothing about a peer,
+/// and nor does a reset: peers reset their links to a paused node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PauseDetector {
+    threshold: Duration,
+    last_activity: Time,
+    last_resume: Option<Time>,
+}
+
+impl PauseDetector {
+    /// Creates a detector that expects activity at least once per heartbeat interval from `now`.
+    pub fn new(options: &DetectorOptions, now: Time) -> Self {
+        let threshold = (options.failure_timeout / 2).max(options.heartbeat_interval * 2);
+        Self { threshold, last_activity: now, last_resume: None }
+    }
+
+    /// Records that the node runs at `now`, and returns the length of the pause that this ends.
+    pub fn record_activity(&mut self, now: Time) -> Option<Duration> {
+        let gap = now - std::mem::replace(&mut self.last_activity, now);
+        (gap > self.threshold).then(|| {
+            self.last_resume = Some(now);
+            gap
+        })
+    }
+
+    /// Returns whether the node has run for `timeout` since its last pause.
+    pub fn has_listened_for(&self, timeout: Duration, now: Time) -> bool {
+        self.last_resume.is_none_or(|resume| now >= resume + timeout)
+    }
+}

@@ -1,0 +1,150 @@
+//! Sends and receives heartbeats, and applies the timeouts at every tick.
+
+use super::RemoteClock;
+use crate::transport::LinkError;
+use crate::wire::Heartbeat;
+use crate::{NodeId, Peers};
+use lotus_runtime::{Context, Outcome, Process, Time};
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+/// A link is reset when its peer has been suspected for this many timeouts. Until then a short
+/// pause or cut loses no frame; afterwards no frame that it held back is delivered.
+const RESET_TIMEOUT_COUNT: u32 = 4;
+
+impl Peers {
+    /// Returns the next multiple of the heartbeat interval in wall time. Nodes with synchronized
+    /// clocks then tick together, so an idle node reads many heartbeats in one wakeup.
+    pub(crate) fn get_next_tick(&self) -> Time {
+        let interval = self.state.detector.heartbeat_interval;
+        // The margin keeps a timer that fires early in wall time from ticking twice.
+        let margin = interval / 4;
+        let wall_time = Duration::from_nanos(self.state.system.get_wall_time()) + margin;
+        let phase = Duration::from_nanos((wall_time.as_nanos() % interval.as_nanos()) as u64);
+        self.get_time() + (margin + interval - phase)
+    }
+
+    /// Notices a pause of the local node. Every process calls this before it reads from a link.
+    pub(crate) fn record_activity(&self) {
+        let Some(pause) = self.state.view.borrow_mut().pause.record_activity(self.get_time())
+        else {
+            return;
+        };
+        tracing::warn!(?pause, "the local node was paused");
+        for node in self.iterate_remote_nodes() {
+            // By now the peer has reset its end, and the unread frames are as old as the pause.
+            if pause > self.get_failure_timeout(node) * (RESET_TIMEOUT_COUNT + 1) {
+                self.reset_link(node, LinkError::Paused(pause));
+            }
+        }
+    }
+
+    pub(crate) fn create_heartbeat(
+        &self,
+        clock: &mut RemoteClock,
+        is_receiver_silent: bool,
+    ) -> Heartbeat {
+        Heartbeat {
+            send_time: self.get_time().0,
+            echo: clock.take_echo(),
+            is_receiver_silent,
+            direct_peers: self.state.view.borrow().direct_peers,
+            claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
+        }
+    }
+
+    /// Sends a heartbeat to the remote `node`, if there is a link.
+    pub(crate) fn send_heartbeat(&self, node: NodeId) {
+        let is_receiver_silent = self.is_suspected(node) && self.is_silent(node);
+        let mut peer = self.get_peer(node).borrow_mut();
+        let Some(link) = &mut peer.link else { return };
+        link.is_heartbeat_deferred = false;
+        let socket = link.socket.clone();
+        let heartbeat = self.create_heartbeat(&mut peer.clock, is_receiver_silent);
+        drop(peer);
+        // A failure has reset the link.
+        let _ = self.write_socket(node, &socket, |output| heartbeat.encode(output));
+    }
+
+    pub(crate) fn handle_heartbeat(&self, node: NodeId, heartbeat: Heartbeat) {
+        // A round trip that spans a pause or a cut would only delay the next detection.
+        let is_sample_valid = !self.is_suspected(node) && self.has_listened_to(node);
+        let mut peer = self.get_peer(node).borrow_mut();
+        let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
+        if let Some(link) = &mut peer.link {
+            link.is_local_node_silent = heartbeat.is_receiver_silent;
+            if let Some(round_trip) = round_trip.filter(|_| is_sample_valid) {
+                link.round_trip.record_sample(round_trip);
+            }
+        }
+        peer.direct_peers = heartbeat.direct_peers;
+        if peer.claims != heartbeat.claims {
+            peer.claims = heartbeat.claims;
+            drop(peer);
+            self.refresh_view();
+        }
+    }
+
+    fn reset_link_if_overdue(&self, node: NodeId) {
+        let limit = self.get_failure_timeout(node) * RESET_TIMEOUT_COUNT;
+        let suspected_since = self.get_peer(node).borrow().suspected_since;
+        if suspected_since.is_some_and(|since| self.get_time() >= since + limit) {
+            self.reset_link(node, LinkError::Suspected(limit));
+        }
+    }
+
+    /// On a busy link the heartbeat waits for the next frame, to cost no write of its own, but at
+    /// most until the next tick. The gap between frames stays within 1.5 intervals.
+    fn send_or_defer_heartbeat(&self, node: NodeId) {
+        let busy_since = self.get_time() - self.state.detector.heartbeat_interval / 2;
+        if let Some(link) = &mut self.get_peer(node).borrow_mut().link
+            && link.last_send > busy_since
+            && !link.is_heartbeat_deferred
+        {
+            link.is_heartbeat_deferred = true;
+            return;
+        }
+        self.send_heartbeat(node);
+    }
+}
+
+/// Runs on the scheduler thread, so a node whose scheduler is stuck looks dead.
+pub(crate) struct MembershipProcess {
+    peers: Peers,
+    /// The peers in the order of their heartbeats. Each write delays the later ones after they were
+    /// timestamped, so the order rotates to give every peer accurate clock samples.
+    nodes: VecDeque<NodeId>,
+}
+
+impl MembershipProcess {
+    pub fn new(peers: Peers) -> Self {
+        Self { nodes: peers.iterate_remote_nodes().collect(), peers }
+    }
+}
+
+impl Process for MembershipProcess {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        context.set_timer(self.peers.get_next_tick());
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let peers = &self.peers;
+        peers.record_activity();
+        for node in peers.iterate_remote_nodes() {
+            peers.update_suspicion(node);
+            peers.reset_link_if_overdue(node);
+        }
+        self.nodes.iter().for_each(|&node| peers.send_or_defer_heartbeat(node));
+        self.nodes.rotate_left(self.nodes.len().min(1));
+        context.set_timer(peers.get_next_tick());
+        Ok(())
+    }
+}

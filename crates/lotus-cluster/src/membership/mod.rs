@@ -1,0 +1,18 @@
+//! Failure detection and leadership claims, both carried by heartbeats.
+//!
+//! Detection is per node pair. A node suspects a peer while it has no link to it, the link has been
+//! silent for the adaptive timeout, or the peer says that it does not hear this node. Suspicion is a
+//! hint for fast failover: no safety property may depend on it.
+
+mod clock;
+mod detector;
+mod heartbeat;
+mod status;
+mod view;
+
+pub(crate) use clock::RemoteClock;
+pub use detector::DetectorOptions;
+pub(crate) use detector::RoundTrip;
+pub(crate) use heartbeat::MembershipProcess;
+pub use status::{LinkStatus, MembershipStatus};
+pub(crate) use view::View;

@@ -1,0 +1,269 @@
+//! Assigns the replicas of each group to nodes.
+//!
+//! The result is a pure function of the node list and the group count, so every node computes the
+//! same one. It has these properties:
+//!
+//! - A group has three voters on distinct matching nodes (or all of them, if there are fewer), in
+//!   distinct zones. With fewer than three zones they are spread as widely as possible.
+//! - Replica counts are as even as the zones allow, and leader counts as even as the replicas allow.
+//! - A node holds a contiguous range of groups, so it replicates with few other nodes.
+//! - The groups that one node leads alternate between successors, which splits its load on failure.
+
+use crate::{GroupId, MAX_NODE_COUNT, NodeId};
+use serde::Serialize;
+use std::collections::{BTreeMap, VecDeque};
+
+/// The number of voters in a group, given enough matching nodes.
+pub const REPLICATION_FACTOR: usize = 3;
+
+/// What placement needs to know about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct PlacementNode {
+    /// The node's failure domain. Only equality between zones is meaningful.
+    pub zone: u16,
+    /// Whether the node holds replicas. A gateway-only node does not.
+    pub is_matching: bool,
+}
+
+/// Why a [`Placement`] cannot be computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlacementError {
+    /// No node can hold a replica.
+    #[error("at least one node must have the matching role")]
+    NoMatchingNode,
+    /// The node count exceeds [`MAX_NODE_COUNT`].
+    #[error("node count {0} exceeds the limit of {MAX_NODE_COUNT}")]
+    TooManyNodes(usize),
+}
+
+/// The voters of every group, in preference order: preferred leader, designated successor, third.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Placement {
+    nodes: Vec<PlacementNode>,
+    voters: Vec<Vec<NodeId>>,
+}
+
+impl Placement {
+    /// Places `group_count` groups on `nodes`, where `nodes[i]` describes `NodeId(i)`.
+    pub fn new(nodes: &[PlacementNode], group_count: u16) -> Result<Self, PlacementError> {
+        if nodes.len() > MAX_NODE_COUNT {
+            return Err(PlacementError::TooManyNodes(nodes.len()));
+        }
+        let mut zones = BTreeMap::<u16, Vec<NodeId>>::new();
+        for (id, node) in (0..).zip(nodes).filter(|(_, node)| node.is_matching) {
+            zones.entry(node.zone).or_default().push(NodeId(id));
+        }
+        if zones.is_empty() {
+            return Err(PlacementError::NoMatchingNode);
+        }
+        let zones: Vec<_> = zones.into_values().collect();
+        let mut voters = assign_replicas(&zones, nodes.len(), group_count.into());
+        assign_leaders(&mut voters, nodes.len());
+        assign_successors(&mut voters, nodes.len());
+        Ok(Self { nodes: nodes.to_vec(), voters })
+    }
+
+    /// Returns the number of nodes, including gateway-only nodes.
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Returns the number of groups.
+    pub fn get_group_count(&self) -> usize {
+        self.voters.len()
+    }
+
+    /// Returns the zone and role of `node`.
+    pub fn get_node(&self, node: NodeId) -> PlacementNode {
+        self.nodes[node.get_index()]
+    }
+
+    /// Returns the voters of `group` in preference order.
+    pub fn get_voters(&self, group: GroupId) -> &[NodeId] {
+        &self.voters[usize::from(group.0)]
+    }
+
+    /// Iterates over all nodes in id order.
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u16).map(NodeId)
+    }
+
+    /// Iterates over all groups in id order.
+    pub fn iterate_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.voters.len() as u16).map(GroupId)
+    }
+
+    /// Iterates over the groups that have a replica on `node`, in id order.
+    pub fn iterate_hosted_groups(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.iterate_groups().filter(move |&group| self.get_voters(group).contains(&node))
+    }
+}
+
+/// Lays the replicas out with McNaughton's wrap-around rule: zone after zone and node after node,
+/// each takes the next groups, wrapping to group 0. A range of at most `group_count` replicas
+/// cannot contain a group twice, so the limits on the counts keep a group's voters apart.
+fn assign_replicas(
+    zones: &[Vec<NodeId>],
+    node_count: usize,
+    group_count: usize,
+) -> Vec<Vec<NodeId>> {
+    let voter_count = zones.iter().map(Vec::len).sum::<usize>().min(REPLICATION_FACTOR);
+    let zone_limit = voter_count.div_ceil(zones.len()) * group_count;
+    let mut node_totals = vec![0; node_count];
+    let mut zone_totals = vec![0; zones.len()];
+    for _ in 0..voter_count * group_count {
+        let (zone, node) = (zones.iter().enumerate())
+            .filter(|&(zone, _)| zone_totals[zone] < zone_limit)
+            .flat_map(|(zone, nodes)| nodes.iter().map(move |node| (zone, node.get_index())))
+            .filter(|&(_, node)| node_totals[node] < group_count)
+            .min_by_key(|&(zone, node)| (node_totals[node], zone_totals[zone]))
+            .expect("the limits leave room for voter_count replicas of every group");
+        node_totals[node] += 1;
+        zone_totals[zone] += 1;
+    }
+
+    let mut voters = vec![Vec::new(); group_count];
+    let mut groups = (0..group_count).cycle();
+    for &node in zones.iter().flatten() {
+        for group in groups.by_ref().take(node_totals[node.get_index()]) {
+            voters[group].push(node);
+        }
+    }
+    voters
+}
+
+/// Moves each group's leader to index 0. This is an optimal semi-matching: each new group adds one
+/// to the least loaded node that a chain of leader changes can reach.
+fn assign_leaders(voters: &mut [Vec<NodeId>], node_count: usize) {
+    let mut led_groups = vec![Vec::new(); node_count];
+    for new_group in 0..voters.len() {
+        // For each reachable node, the group that it would take over.
+        let mut takeovers = vec![None; node_count];
+        let mut reachable_nodes = Vec::new();
+        let mut queue = VecDeque::from([new_group]);
+        while let Some(group) = queue.pop_front() {
+            for &node in &voters[group] {
+                if takeovers[node.get_index()].is_none() {
+                    takeovers[node.get_index()] = Some(group);
+                    reachable_nodes.push(node);
+                    queue.extend(&led_groups[node.get_index()]);
+                }
+            }
+        }
+        let mut node = (reachable_nodes.into_iter())
+            .min_by_key(|node| led_groups[node.get_index()].len())
+            .expect("a group has a voter");
+        loop {
+            let group = takeovers[node.get_index()].expect("the node is reachable");
+            let previous_leader = voters[group][0];
+            voters[group].sort_by_key(|&voter| voter != node);
+            led_groups[node.get_index()].push(group);
+            if group == new_group {
+                break;
+            }
+            led_groups[previous_leader.get_index()].retain(|&other| other != group);
+            node = previous_leader;
+        }
+    }
+}
+
+/// Moves to index 1 the follower that succeeds the same leader least often.
+fn assign_successors(voters: &mut [Vec<NodeId>], node_count: usize) {
+    let mut pair_totals = vec![vec![0; node_count]; node_count];
+    let mut node_totals = vec![0; node_count];
+    for group_voters in voters {
+        let (leader, followers) = group_voters.split_first_mut().expect("a group has a voter");
+        let pair_totals = &mut pair_totals[leader.get_index()];
+        followers
+            .sort_by_key(|node| (pair_totals[node.get_index()], node_totals[node.get_index()]));
+        if let Some(successor) = followers.first() {
+            pair_totals[successor.get_index()] += 1;
+            node_totals[successor.get_index()] += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn create_nodes(node_count: u16, zone_count: u16) -> Vec<PlacementNode> {
+        (0..node_count)
+            .map(|id| PlacementNode { zone: id % zone_count, is_matching: true })
+            .collect()
+    }
+
+    fn collect_led_groups(placement: &Placement, node: NodeId) -> Vec<GroupId> {
+        placement.iterate_groups().filter(|&group| placement.get_voters(group)[0] == node).collect()
+    }
+
+    fn count_peers(placement: &Placement, node: NodeId) -> usize {
+        let groups = placement.iterate_hosted_groups(node);
+        groups.flat_map(|group| placement.get_voters(group)).collect::<BTreeSet<_>>().len() - 1
+    }
+
+    #[test]
+    fn spreads_voters_over_nodes_and_zones_for_every_cluster_size() {
+        for (node_count, zone_count) in (1..=64).flat_map(|n| (1..=5).map(move |z| (n, z))) {
+            for group_count in [1, 7, 4 * node_count] {
+                let nodes = create_nodes(node_count, zone_count);
+                let placement = Placement::new(&nodes, group_count).unwrap();
+                for group in placement.iterate_groups() {
+                    let voters = placement.get_voters(group);
+                    let zones: BTreeSet<_> =
+                        voters.iter().map(|&node| placement.get_node(node).zone).collect();
+                    assert_eq!(voters.len(), node_count.min(3).into());
+                    assert_eq!(voters.iter().collect::<BTreeSet<_>>().len(), voters.len());
+                    assert_eq!(zones.len(), voters.len().min(zone_count.into()), "{placement:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn balances_leaders_replicas_and_successors_with_few_peers_in_three_zones() {
+        for node_count in 3..=64 {
+            let group_count = 4 * node_count;
+            let nodes = create_nodes(node_count, 3);
+            let placement = Placement::new(&nodes, group_count).unwrap();
+            for node in placement.iterate_nodes() {
+                let zone_size = nodes.iter().filter(|&&n| n == placement.get_node(node)).count();
+                let replica_count = placement.iterate_hosted_groups(node).count();
+                let led_groups = collect_led_groups(&placement, node);
+                let successors: BTreeSet<_> =
+                    led_groups.iter().map(|&group| placement.get_voters(group)[1]).collect();
+
+                assert!(replica_count.abs_diff(usize::from(group_count) / zone_size) <= 1);
+                assert_eq!(led_groups.len(), 4, "node {node} of {node_count}");
+                assert!(successors.len() >= 2, "node {node} of {node_count}");
+                assert!(count_peers(&placement, node) <= 5, "node {node} of {node_count}");
+            }
+        }
+    }
+
+    #[test]
+    fn places_no_replica_on_gateway_only_nodes() {
+        let mut nodes = create_nodes(8, 3);
+        nodes[0].is_matching = false;
+        nodes[4].is_matching = false;
+
+        let placement = Placement::new(&nodes, 24).unwrap();
+
+        let leader_counts: Vec<_> =
+            placement.iterate_nodes().map(|n| collect_led_groups(&placement, n).len()).collect();
+        assert_eq!(leader_counts, [0, 4, 4, 4, 0, 4, 4, 4]);
+        assert_eq!(placement.iterate_hosted_groups(NodeId(0)).count(), 0);
+        assert_eq!(placement.iterate_hosted_groups(NodeId(4)).count(), 0);
+    }
+
+    #[test]
+    fn rejects_node_lists_that_cannot_be_placed() {
+        let gateway = PlacementNode { zone: 0, is_matching: false };
+        assert_eq!(Placement::new(&[gateway], 1), Err(PlacementError::NoMatchingNode));
+        assert_eq!(
+            Placement::new(&create_nodes(129, 3), 1),
+            Err(PlacementError::TooManyNodes(129))
+        );
+    }
+}

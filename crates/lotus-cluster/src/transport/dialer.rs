@@ -1,0 +1,226 @@
+//! The end of a link that has the lower node id, and so chooses when and by which route to connect.
+//!
+//! - Without a working direct link it dials directly, again and again. A cut silences a connection
+//!   attempt without failing it, so attempts overlap: the oldest is kept, for a slow network, and
+//!   the others are replaced, for a cut that has just healed.
+//! - If the peer stays unreachable although a third node reports a working direct link to it, it
+//!   also dials through that node.
+//! - A direct connection replaces a working relayed link only after it has carried heartbeats for
+//!   [`DIRECT_RETURN_DELAY`], so an intermittent direct path causes no flapping.
+
+use super::attempt::Attempt;
+use super::connection::{AuthenticatedConnection, Dial, HANDSHAKE_TIMEOUT};
+use super::handshake::{DialRequest, Purpose};
+use super::link::{Link, LinkError};
+use crate::{LinkId, NodeId, Peers};
+use lotus_runtime::Time;
+use std::time::Duration;
+
+/// How long an attempt may make no progress before another starts beside it.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The same, while a relayed link works.
+const RELAYED_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long a direct connection must work before it replaces a working relayed link.
+const DIRECT_RETURN_DELAY: Duration = Duration::from_secs(5);
+
+/// How many heartbeat intervals a direct attempt gets before a relay is tried. The third node's
+/// report is also revoked within this time if the peer has in fact failed.
+const RELAY_DELAY_INTERVALS: u32 = 2;
+
+enum Stage {
+    Authenticating(Box<Dial>),
+    Calibrating(Box<Attempt>),
+}
+
+impl Stage {
+    fn get_last_progress(&self) -> Time {
+        match self {
+            Self::Authenticating(dial) => dial.last_progress,
+            Self::Calibrating(attempt) => attempt.last_progress,
+        }
+    }
+}
+
+/// The connection attempts by one kind of route.
+#[derive(Default)]
+struct Route {
+    /// Oldest first.
+    attempts: Vec<Stage>,
+    last_dial: Option<Time>,
+}
+
+impl Route {
+    fn is_dial_due(&self, now: Time, interval: Duration) -> bool {
+        let mut times = self.attempts.iter().map(Stage::get_last_progress).chain(self.last_dial);
+        times.all(|time| now >= time + interval)
+    }
+
+    fn dial(&mut self, peers: &Peers, acceptor: NodeId, relay: Option<NodeId>) {
+        let token = peers.state.authenticator.borrow_mut().generate_token();
+        let request = DialRequest { acceptor, relay, purpose: Purpose::Link(token) };
+        self.attempts.truncate(1);
+        self.attempts.push(Stage::Authenticating(Box::new(start_dial(peers, request))));
+        self.last_dial = Some(peers.get_time());
+    }
+}
+
+fn start_dial(peers: &Peers, request: DialRequest) -> Dial {
+    Dial::start(peers, request, peers.state.wakers.links[request.acceptor.get_index()].clone())
+}
+
+pub(super) struct Dialer {
+    peers: Peers,
+    node: NodeId,
+    direct: Route,
+    relayed: Route,
+    relay_available_since: Option<Time>,
+    /// Rotates through the possible relays.
+    relay_dial_count: usize,
+    bulk_dial: Option<(LinkId, Dial)>,
+    /// A replaced link and when to close it. If the peer saw it close before `Ready` arrived on its
+    /// successor, it would suspect this node.
+    retired_link: Option<(Link, Time)>,
+}
+
+impl Dialer {
+    pub fn new(peers: Peers, node: NodeId) -> Self {
+        Self {
+            peers,
+            node,
+            direct: Route::default(),
+            relayed: Route::default(),
+            relay_available_since: None,
+            relay_dial_count: node.get_index(),
+            bulk_dial: None,
+            retired_link: None,
+        }
+    }
+
+    /// Starts and advances connection attempts. Returns whether it must be polled at the next tick.
+    pub fn poll(&mut self) -> bool {
+        let now = self.peers.get_time();
+        self.retired_link.take_if(|(_, deadline)| now >= *deadline);
+        self.poll_bulk_dial();
+        let working_link = self.peers.read_link(self.node, |link| link.request.relay);
+        let working_link = working_link.filter(|_| !self.peers.is_suspected(self.node));
+        if working_link.is_some() {
+            self.relayed.attempts.clear();
+            self.relay_available_since = None;
+        }
+        if working_link == Some(None) {
+            self.direct.attempts.clear();
+            return self.bulk_dial.is_some() || self.retired_link.is_some();
+        }
+
+        let is_relayed = working_link.is_some();
+        let ready_attempt = poll_route(&self.peers, self.node, &mut self.direct, is_relayed)
+            .or_else(|| poll_route(&self.peers, self.node, &mut self.relayed, false));
+        if let Some(attempt) = ready_attempt {
+            self.install_link(attempt, now);
+            return true;
+        }
+        if !is_relayed {
+            self.dial_relay_if_due(now);
+        }
+        let interval = if is_relayed { RELAYED_REDIAL_INTERVAL } else { REDIAL_INTERVAL };
+        if self.direct.is_dial_due(now, interval) {
+            self.direct.dial(&self.peers, self.node, None);
+        }
+        true
+    }
+
+    fn dial_relay_if_due(&mut self, now: Time) {
+        let relays = self.peers.find_relays(self.node);
+        if relays.is_empty() {
+            self.relay_available_since = None;
+            return;
+        }
+        let Some(available_since) = self.relay_available_since else {
+            // The peer may just have restarted or been reconnected, so try directly first.
+            self.relay_available_since = Some(now);
+            return self.direct.dial(&self.peers, self.node, None);
+        };
+        let delay = self.peers.state.detector.heartbeat_interval * RELAY_DELAY_INTERVALS;
+        if now >= available_since + delay && self.relayed.is_dial_due(now, REDIAL_INTERVAL) {
+            self.relay_dial_count += 1;
+            let relay = relays[self.relay_dial_count % relays.len()];
+            self.relayed.dial(&self.peers, self.node, Some(relay));
+        }
+    }
+
+    fn install_link(&mut self, attempt: Attempt, now: Time) {
+        // The acceptor's rule for stale connections depends on this.
+        self.direct.attempts.clear();
+        self.relayed.attempts.clear();
+        self.relay_available_since = None;
+        let previous = self.peers.install_link(self.node, attempt);
+        self.retired_link = previous.map(|link| (link, now + HANDSHAKE_TIMEOUT));
+        let link = self.peers.read_link(self.node, |link| (link.id, link.get_bulk_request()));
+        self.bulk_dial = link.map(|(id, request)| (id, start_dial(&self.peers, request)));
+    }
+
+    fn poll_bulk_dial(&mut self) {
+        let Some((link, mut dial)) = self.bulk_dial.take() else { return };
+        if self.peers.get_link(self.node) == Some(link) {
+            match dial.poll(&self.peers) {
+                Ok(Some(_)) => self.peers.install_bulk_connection(self.node, dial.socket),
+                Ok(None) => self.bulk_dial = Some((link, dial)),
+                Err(error) => self.peers.reset_link(self.node, error),
+            }
+        }
+    }
+}
+
+/// Advances the attempts of `route`, and returns the first on which `Ready` was sent.
+fn poll_route(peers: &Peers, node: NodeId, route: &mut Route, is_relayed: bool) -> Option<Attempt> {
+    for stage in std::mem::take(&mut route.attempts) {
+        match poll_stage(peers, stage, is_relayed) {
+            Ok((Stage::Calibrating(attempt), true)) => return Some(*attempt),
+            Ok((stage, _)) => route.attempts.push(stage),
+            Err(error) => report_failure(peers, node, error),
+        }
+    }
+    None
+}
+
+/// Returns the next stage and whether `Ready` was sent. `is_relayed` says that a relayed link works.
+fn poll_stage(peers: &Peers, stage: Stage, is_relayed: bool) -> Result<(Stage, bool), LinkError> {
+    let now = peers.get_time();
+    let mut attempt = match stage {
+        Stage::Authenticating(mut dial) => {
+            let Some(remote) = dial.poll(peers)? else {
+                return Ok((Stage::Authenticating(dial), false));
+            };
+            let (Dial { socket, request, .. }, serial) = (*dial, peers.generate_serial());
+            let connection = AuthenticatedConnection { socket, remote, request, serial };
+            let mut attempt = Box::new(Attempt::new(connection, now));
+            attempt.send_heartbeat(peers)?;
+            attempt
+        }
+        Stage::Calibrating(attempt) => attempt,
+    };
+    attempt.poll(peers)?;
+    let is_on_probation = is_relayed && now < attempt.stable_since + DIRECT_RETURN_DELAY;
+    let reply_delay = peers.state.detector.heartbeat_interval / 2;
+    if !attempt.is_reply_due || (is_on_probation && now < attempt.last_progress + reply_delay) {
+        return Ok((Stage::Calibrating(attempt), false));
+    }
+    attempt.send_heartbeat(peers)?;
+    let is_ready = attempt.is_calibrated() && !is_on_probation;
+    if is_ready {
+        attempt.send_ready()?;
+    }
+    Ok((Stage::Calibrating(attempt), is_ready))
+}
+
+/// Records why an attempt failed, and logs it unless the cause is unchanged.
+fn report_failure(peers: &Peers, node: NodeId, error: LinkError) {
+    let last_error = &mut peers.get_peer(node).borrow_mut().last_error;
+    if last_error.as_ref() != Some(&error) {
+        let address = peers.state.addresses[node.get_index()];
+        tracing::warn!(peer = node.0, %address, cause = %error, "cannot connect to a peer");
+        *last_error = Some(error);
+    }
+}

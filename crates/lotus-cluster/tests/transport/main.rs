@@ -1,0 +1,9 @@
+//! Tests of the peer transport and membership, under virtual time.
+
+mod authentication;
+mod delivery;
+mod detection;
+mod fixture;
+mod random_faults;
+mod relay;
+mod watches;
