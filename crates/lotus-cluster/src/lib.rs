@@ -7,6 +7,7 @@ mod cluster;
 mod membership;
 mod node;
 mod placement;
+pub mod replica;
 mod transport;
 
 pub use cluster::{Cluster, ClusterOptions};
@@ -14,4 +15,5 @@ pub use lotus_journal::{ClusterId, GroupId};
 pub use membership::{DetectorOptions, LinkStatus, MembershipStatus};
 pub use node::{MAX_NODE_COUNT, NodeId, NodeSet};
 pub use placement::{Placement, PlacementError, PlacementNode, REPLICATION_FACTOR};
+pub use replica::{Group, GroupStatus, NotLeader, RecoveryPhase, ReplicaOptions, Replicas};
 pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, handshake, wire};

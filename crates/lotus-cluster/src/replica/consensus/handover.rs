@@ -1,0 +1,112 @@
+//! Voluntary transfers of leadership.
+//!
+//! The leader stops serving, waits until the target has synced the whole log, and tells it to
+//! campaign. Each phase has a short deadline, after which the leader serves again. Raft's own
+//! `transfer_leader` is not used because it refuses proposals for a whole election timeout.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use lotus_runtime::Time;
+
+use super::Consensus;
+use super::peer::Peer;
+use crate::NodeId;
+use crate::replica::Readiness;
+use crate::replica::message::get_raft_id;
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    target: NodeId,
+    deadline: Time,
+    is_target_campaigning: bool,
+}
+
+/// The hand-over state of one leadership.
+#[derive(Default)]
+pub(super) struct Handover {
+    attempt: Option<Attempt>,
+    /// Until when an explicit request looks for a target.
+    request_expiry: Time,
+    /// The earliest start of the next attempt.
+    retry_time: Time,
+}
+
+impl Handover {
+    pub fn is_active(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.attempt.map(|attempt| attempt.deadline)
+    }
+}
+
+impl Consensus {
+    /// Hands leadership to the best standby, if one is caught up within an election timeout.
+    pub fn request_handover(&mut self, now: Time) {
+        self.handover.request_expiry = now + self.options.election_timeout;
+    }
+
+    pub(super) fn advance_handover(&mut self) {
+        if self.get_claimed_term().is_none() {
+            return;
+        }
+        let Some(mut attempt) = self.handover.attempt.take().or_else(|| self.start_attempt())
+        else {
+            return;
+        };
+        let target = self.find_peer(attempt.target).expect("the target is a peer");
+        if self.now >= attempt.deadline || !target.view.is_reachable() {
+            let target = self.get_peer_mut(attempt.target);
+            target.record_failure();
+            target.standby.lag = None;
+            self.handover.retry_time = self.now + self.options.election_timeout / 2;
+            return;
+        }
+        if !attempt.is_target_campaigning
+            && self.get_progress(attempt.target).matched == self.get_log().get_last_index()
+        {
+            attempt.is_target_campaigning = true;
+            attempt.deadline = self.get_phase_deadline(target);
+            self.raft.send_timeout_now(get_raft_id(attempt.target));
+            self.collect_raft_output();
+        }
+        self.handover.attempt = Some(attempt);
+    }
+
+    fn get_phase_deadline(&self, target: &Peer) -> Time {
+        self.now + self.options.handover_timeout + target.standby.lag.unwrap_or_default() * 2
+    }
+
+    fn start_attempt(&self) -> Option<Attempt> {
+        if self.now < self.handover.retry_time {
+            return None;
+        }
+        let target = self.find_replacement().or_else(|| self.find_returning_leader())?;
+        let deadline = self.get_phase_deadline(target);
+        Some(Attempt { target: target.node, deadline, is_target_campaigning: false })
+    }
+
+    fn is_prompt(&self, peer: &Peer) -> bool {
+        peer.standby.lag.is_some_and(|lag| lag <= self.options.handover_timeout)
+    }
+
+    /// Returns the best standby that is more ready than this leader, or as ready if requested.
+    fn find_replacement(&self) -> Option<&Peer> {
+        let is_requested = self.now < self.handover.request_expiry;
+        let own = self.announced_readiness;
+        self.peers
+            .iter()
+            .filter(|peer| peer.is_caught_up() && peer.readiness > Readiness::Stalled)
+            .filter(|peer| peer.readiness > own || (is_requested && peer.readiness == own))
+            .min_by_key(|peer| Reverse((peer.readiness, self.is_prompt(peer))))
+    }
+
+    /// Returns the preferred leader once it has been stable for long enough.
+    fn find_returning_leader(&self) -> Option<&Peer> {
+        let peer = self.find_peer(self.voters[0])?;
+        let delay = if peer.has_failed { self.options.leader_return_delay } else { Duration::ZERO };
+        (self.now - peer.standby.stable_since? >= delay && self.is_prompt(peer)).then_some(peer)
+    }
+}

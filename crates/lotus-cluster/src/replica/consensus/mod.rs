@@ -1,0 +1,279 @@
+//! The pure core of one replica: inputs and time in, effects out.
+//!
+//! It wraps the `raft` crate's state machine, which it never ticks: all timers are here. The
+//! driver gives it any number of inputs, calls [`Consensus::flush`], executes the effects in
+//! order, and flushes again no later than [`Consensus::get_next_deadline`].
+//!
+//! After every input, Raft has no unstable entries and no queued messages, and the [`Log`] equals
+//! Raft's state.
+
+mod catch_up;
+mod copy;
+mod election;
+mod handover;
+mod peer;
+mod persistence;
+mod recovery;
+mod replication;
+mod reporting;
+#[cfg(test)]
+pub(super) mod tests;
+
+use bytes::Bytes;
+use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
+use lotus_runtime::Time;
+use raft::{Raft, StateRole};
+
+use self::catch_up::CatchUp;
+use self::election::Election;
+use self::handover::Handover;
+use self::peer::Peer;
+pub(super) use self::peer::PeerView;
+use self::persistence::Persistence;
+use self::recovery::Recovery;
+use super::log::Log;
+use super::message::{Message, get_raft_id};
+use super::{Readiness, ReplicaOptions};
+use crate::NodeId;
+
+/// The most unacknowledged appends per standby. The window in bytes is normally reached first.
+const MAX_INFLIGHT_APPENDS: usize = 1024;
+
+/// A request for I/O.
+#[derive(Debug)]
+pub(super) enum Effect {
+    /// Send `message` on the current link to `to`, or drop it if there is none.
+    Send { to: NodeId, message: Message },
+    /// Append to the write-ahead log, then call `handle_durable`, in order.
+    Write(Write),
+    /// Append committed entries to the archive, then call `handle_batch_archived`.
+    ArchiveBatch(Vec<Entry>),
+    /// Read and encode a chunk of the archive, then call `handle_chunk_read`.
+    ReadChunk { to: NodeId, previous_index: u64 },
+    /// Decode a peer's chunk and append it to the archive, then call `handle_chunk_archived`.
+    ArchiveChunk { chunk: EncodedChunk, is_paced: bool },
+}
+
+/// One append to the write-ahead log.
+#[derive(Debug)]
+pub(super) struct Write {
+    pub number: u64,
+    pub hard_state: HardState,
+    /// If set, the write is a checkpoint, and `entries` is the whole log after this position.
+    pub checkpoint_base: Option<LogPosition>,
+    pub entries: Vec<Entry>,
+}
+
+/// Committed entries from a peer's archive, left encoded so that a job can decode them.
+#[derive(Debug)]
+pub(super) struct EncodedChunk {
+    pub previous_index: u64,
+    pub max_term: u64,
+    pub payload: Bytes,
+}
+
+/// One replica of one group.
+pub(super) struct Consensus {
+    options: ReplicaOptions,
+    node: NodeId,
+    /// All voters, in order of preference.
+    voters: Vec<NodeId>,
+    /// The other voters, in order of preference.
+    peers: Vec<Peer>,
+    raft: Raft<Log>,
+    effects: Vec<Effect>,
+    /// The time of the current input.
+    now: Time,
+    /// Timeouts count ticks, not time, so a pause of this node never looks like a peer's silence.
+    next_tick: Time,
+    last_nonce: u64,
+    persistence: Persistence,
+    election: Election,
+    handover: Handover,
+    recovery: Option<Recovery>,
+    catch_up: Option<CatchUp>,
+    commit_notice_deadline: Option<Time>,
+    announced_readiness: Readiness,
+    /// Whether the disk was empty or damaged and the log has not reached a floor since.
+    has_lost_data: bool,
+    is_eligible: bool,
+    applied_index: u64,
+}
+
+impl Consensus {
+    /// Creates the replica at the start of an OS process, in Recovery. `random` must differ
+    /// between starts.
+    pub fn new(
+        now: Time,
+        node: NodeId,
+        voters: &[NodeId],
+        stored: StoredGroup,
+        options: ReplicaOptions,
+        random: u64,
+    ) -> Self {
+        assert!(voters.contains(&node), "node {node} is not among the voters {voters:?}");
+        let has_lost_data = recovery::detect_data_loss(&stored);
+        let raft_ids = voters.iter().copied().map(get_raft_id).collect();
+        let log = Log::new(raft_ids, stored);
+        let mut consensus = Self::create(now, node, voters, log, options, random);
+        consensus.has_lost_data = has_lost_data;
+        consensus.start_recovery();
+        consensus
+    }
+
+    /// Rebuilds the replica from its log after its supervised process crashed.
+    ///
+    /// Nothing that was written or promised is forgotten, so this is an ordinary Raft restart and
+    /// needs no Recovery unless one was under way. The driver forgets its writes and jobs and
+    /// reports every peer again.
+    pub fn restart(&mut self, now: Time) {
+        let log = std::mem::take(self.raft.mut_store());
+        let restarted =
+            Self::create(now, self.node, &self.voters, log, self.options, self.last_nonce);
+        let old = std::mem::replace(self, restarted);
+        self.has_lost_data = old.has_lost_data;
+        self.is_eligible = old.is_eligible;
+        self.applied_index = old.applied_index;
+        self.election.history = old.election.history;
+        // The first write is a checkpoint; until it completes, only the archive counts as durable.
+        self.raft.raft_log.persisted = self.get_log().archived_index;
+        if old.recovery.is_some() {
+            self.start_recovery();
+        }
+    }
+
+    fn create(
+        now: Time,
+        node: NodeId,
+        voters: &[NodeId],
+        log: Log,
+        options: ReplicaOptions,
+        random: u64,
+    ) -> Self {
+        let configuration = raft::Config {
+            max_size_per_msg: options.max_message_bytes,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            // Without ticks this only makes a voter ignore candidates while it has a leader.
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(get_raft_id(node))
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let tick_phase = options.get_tick_interval() * (random % 64) as u32 / 64;
+        Self {
+            options,
+            node,
+            voters: voters.to_vec(),
+            peers: voters.iter().filter(|&&voter| voter != node).copied().map(Peer::new).collect(),
+            raft: Raft::new(&configuration, log, &logger).expect("the Raft configuration is valid"),
+            effects: Vec::new(),
+            now,
+            next_tick: now + tick_phase,
+            last_nonce: random,
+            persistence: Persistence::new(),
+            election: Election::new(now),
+            handover: Handover::default(),
+            recovery: None,
+            catch_up: None,
+            commit_notice_deadline: None,
+            announced_readiness: Readiness::Unavailable,
+            has_lost_data: false,
+            is_eligible: true,
+            applied_index: 0,
+        }
+    }
+
+    /// Handles a message that arrived on the link last reported for `from`.
+    pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        self.now = now;
+        if self.find_peer(from).is_none() {
+            return;
+        }
+        match message {
+            Message::Raft { term, body } => self.handle_raft_message(from, term, body),
+            Message::Readiness(readiness) => self.handle_readiness(from, readiness),
+            Message::Resync => self.handle_resync(from),
+            Message::Probe { nonce } => self.answer_probe(from, nonce),
+            Message::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
+            Message::CopyRequest { nonce, floor, previous } => {
+                self.serve_copy(from, nonce, floor, previous);
+            }
+            Message::CopyChunk(chunk) => self.handle_copy_chunk(from, chunk),
+            Message::Behind { base_index, is_urgent } => {
+                self.handle_behind(from, base_index, is_urgent);
+            }
+            Message::ArchiveRequest { previous_index } => self.serve_archive(from, previous_index),
+            Message::ArchiveChunk { term, previous_index, archived_index, payload } => {
+                let chunk = EncodedChunk { previous_index, max_term: term, payload };
+                self.handle_archive_chunk(from, chunk, archived_index);
+            }
+        }
+    }
+
+    /// Fires the timers that are due and moves the effects of all inputs so far to `effects`.
+    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        self.now = now;
+        if now >= self.next_tick {
+            self.next_tick = now + self.options.get_tick_interval();
+            self.tick_persistence();
+            self.tick_election();
+            self.tick_replication();
+            self.tick_recovery();
+            self.tick_catch_up();
+        }
+        self.advance_recovery();
+        self.announce_readiness();
+        self.advance_election();
+        self.advance_handover();
+        self.advance_replication();
+        self.advance_persistence();
+        effects.append(&mut self.effects);
+    }
+
+    /// Returns when `flush` must run again if no input arrives.
+    pub fn get_next_deadline(&self) -> Time {
+        [self.election.get_deadline(), self.handover.get_deadline(), self.commit_notice_deadline]
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick, Time::min)
+    }
+
+    pub fn get_log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn set_eligible(&mut self, is_eligible: bool) {
+        self.is_eligible = is_eligible;
+    }
+
+    pub fn set_applied_index(&mut self, index: u64) {
+        self.applied_index = index;
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Returns whether this replica and `peer_count` others form a majority.
+    fn has_quorum_with(&self, peer_count: usize) -> bool {
+        peer_count + 1 >= raft::majority(self.voters.len())
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.effects.push(Effect::Send { to, message });
+    }
+
+    fn broadcast(&mut self, message: &Message) {
+        let sends =
+            self.peers.iter().map(|peer| Effect::Send { to: peer.node, message: message.clone() });
+        self.effects.extend(sends);
+    }
+
+    /// Becomes a follower without a leader at `term`, which must not be below the current term.
+    fn become_follower(&mut self, term: u64) {
+        assert!(term >= self.raft.term, "term {term} is below current term {}", self.raft.term);
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.collect_raft_output();
+    }
+}

@@ -1,0 +1,188 @@
+//! What a replica knows about each other voter, and how it reacts when that changes.
+
+use std::time::Duration;
+
+use lotus_runtime::Time;
+
+use super::{Consensus, Effect};
+use crate::NodeId;
+use crate::replica::Readiness;
+use crate::replica::message::{Message, VoteRequest};
+use crate::replica::planted_bug::is_planted;
+
+/// The transport's and the failure detector's view of a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::replica) struct PeerView {
+    /// Identifies the connection between two process incarnations; `None` while there is none.
+    pub link: Option<u64>,
+    pub is_suspected: bool,
+    /// The term in which the peer's heartbeats claim to lead this group.
+    pub claimed_term: Option<u64>,
+    /// Whether the link has so much unsent data that entries must wait.
+    pub is_congested: bool,
+}
+
+impl PeerView {
+    pub(super) fn is_reachable(&self) -> bool {
+        self.link.is_some() && !self.is_suspected
+    }
+}
+
+pub(super) struct Peer {
+    pub node: NodeId,
+    pub view: PeerView,
+    pub readiness: Readiness,
+    /// Whether the peer stopped being ready, reachable or leader after it had been ready.
+    pub has_failed: bool,
+    /// A vote request that arrived while this replica still had a leader: arrival, term, request.
+    pub deferred_request: Option<(Time, u64, VoteRequest)>,
+    /// Whether an archive read for the peer is in progress.
+    pub is_reading_chunk: bool,
+    pub standby: Standby,
+}
+
+/// The leader's measurements of a peer, reset with the peer's Raft progress.
+#[derive(Default)]
+pub(super) struct Standby {
+    pub silent_ticks: u32,
+    /// The highest commit index that the peer has been sent.
+    pub sent_commit: u64,
+    /// An index whose acknowledgement is being timed, and when the timing started.
+    pub lag_marker: Option<(u64, Time)>,
+    /// How long the last timed acknowledgement took; `None` if it exceeded a tick.
+    pub lag: Option<Duration>,
+    /// Since when the peer has been caught up, reachable and ready.
+    pub stable_since: Option<Time>,
+}
+
+impl Peer {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            view: PeerView::default(),
+            readiness: Readiness::Unavailable,
+            has_failed: false,
+            deferred_request: None,
+            is_reading_chunk: false,
+            standby: Standby::default(),
+        }
+    }
+
+    /// Returns whether the peer can be reached and acknowledges entries promptly.
+    pub fn is_caught_up(&self) -> bool {
+        self.view.is_reachable() && self.standby.lag.is_some()
+    }
+
+    pub fn record_failure(&mut self) {
+        self.has_failed |= self.readiness == Readiness::Ready;
+        self.standby.stable_since = None;
+    }
+}
+
+impl Consensus {
+    pub(super) fn find_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    pub(super) fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
+        let peer = self.peers.iter_mut().find(|peer| peer.node == node);
+        peer.unwrap_or_else(|| panic!("node {node} is not another voter"))
+    }
+
+    /// Returns the peer after `node` in order of preference, wrapping around.
+    pub(super) fn get_next_peer(&self, node: NodeId) -> NodeId {
+        let mut later_peers = self.peers.iter().skip_while(|peer| peer.node != node).skip(1);
+        later_peers.next().unwrap_or(&self.peers[0]).node
+    }
+
+    pub(super) fn can_reach_quorum(&self) -> bool {
+        self.has_quorum_with(self.peers.iter().filter(|peer| peer.view.is_reachable()).count())
+    }
+
+    /// Reports the current view of the voter `node`. A new link must be reported before any
+    /// message that arrives on it and before any effect is sent on it.
+    pub fn update_peer(&mut self, now: Time, node: NodeId, view: PeerView) {
+        self.now = now;
+        let peer = self.get_peer_mut(node);
+        let old = std::mem::replace(&mut peer.view, view);
+        let is_link_changed = old.link != view.link;
+        let has_failed = old.is_reachable() && (is_link_changed || view.is_suspected);
+        if has_failed {
+            peer.record_failure();
+        }
+        if is_link_changed {
+            self.handle_link_change(node);
+        }
+        let term = Some(self.raft.term);
+        let is_claim_withdrawn = old.claimed_term == term && view.claimed_term != term;
+        if self.get_leader() == Some(node) && (has_failed || is_link_changed || is_claim_withdrawn)
+        {
+            self.abandon_leader();
+        } else if is_link_changed || old.is_suspected != view.is_suspected {
+            self.reconsider_election();
+        }
+    }
+
+    /// Recovery clause 1: the peer may be a new incarnation that has forgotten everything.
+    fn handle_link_change(&mut self, node: NodeId) {
+        if !is_planted!(self, KeepQueuedMessages) {
+            self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == node));
+            self.persistence.discard_messages(node);
+        }
+        let peer = self.get_peer_mut(node);
+        peer.readiness = Readiness::Unavailable;
+        peer.deferred_request = None;
+        self.forget_recovery_peer(node);
+        if !self.is_leader() {
+            self.send(node, Message::Resync);
+        }
+        self.synchronize_peer(node);
+    }
+
+    pub(super) fn handle_resync(&mut self, from: NodeId) {
+        if self.get_leader() == Some(from) {
+            self.abandon_leader();
+        }
+        self.synchronize_peer(from);
+    }
+
+    /// Sends everything that `node` needs if it has received nothing so far.
+    fn synchronize_peer(&mut self, node: NodeId) {
+        self.send(node, Message::Readiness(self.announced_readiness));
+        self.repeat_probe(node);
+        if self.is_leader() {
+            self.reset_progress(node);
+        }
+    }
+
+    pub(super) fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
+        let peer = self.get_peer_mut(from);
+        if readiness != peer.readiness {
+            peer.record_failure();
+            peer.readiness = readiness;
+            self.reconsider_election();
+        }
+    }
+
+    fn get_readiness(&self) -> Readiness {
+        // A leader passed the floor when it was elected, even if a later round has raised it.
+        if !self.is_leader() && (!self.has_reached_floor() || self.catch_up.is_some()) {
+            Readiness::Unavailable
+        } else if self.is_disk_stalled() {
+            Readiness::Stalled
+        } else if self.is_eligible {
+            Readiness::Ready
+        } else {
+            Readiness::Ineligible
+        }
+    }
+
+    pub(super) fn announce_readiness(&mut self) {
+        let readiness = self.get_readiness();
+        if readiness != self.announced_readiness {
+            self.announced_readiness = readiness;
+            self.broadcast(&Message::Readiness(readiness));
+            self.reconsider_election();
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Recovery: what a replica does after every start of its OS process, because it cannot tell
+//! whether its disk is current, old or empty. `docs/replication.md` states the five clauses.
+//!
+//! Safety argument. Whatever this node acknowledged before it stopped, it acknowledged to another
+//! voter that had it in its log; whatever term it voted in, another voter had reached. Clause 1
+//! guarantees that a voter which answers a probe will never again count an earlier incarnation's
+//! messages. So the answers of *all* other voters bound every forgotten promise: the highest term
+//! bounds its votes, and the highest log position, the floor, bounds its acknowledgements.
+//!
+//! The argument fails if a majority has lost data. Empty and damaged disks are detected, and then
+//! no round completes without an operator.
+
+use lotus_journal::{HardState, LogPosition, StoredGroup};
+use lotus_runtime::Time;
+
+use super::Consensus;
+use super::copy::LogCopy;
+use crate::NodeId;
+use crate::replica::RecoveryPhase;
+use crate::replica::message::{Message, ProbeAnswer, RaftBody};
+use crate::replica::options::TICKS_PER_TIMEOUT;
+use crate::replica::planted_bug::is_planted;
+
+/// Written in place of the vote from the detection of data loss until the log reaches a floor,
+/// so that a further restart does not hide the loss. A stored vote has no other use, because
+/// every start spends the vote of its term.
+pub(super) const DATA_LOSS_VOTE: u64 = u64::MAX;
+
+pub(super) fn detect_data_loss(stored: &StoredGroup) -> bool {
+    let is_empty = stored.hard_state == HardState::default();
+    stored.is_damaged
+        || stored.hard_state.vote == DATA_LOSS_VOTE
+        || (is_empty && !stored.is_created)
+}
+
+/// The result of a complete probe round.
+#[derive(Clone, Copy)]
+pub(super) struct Floor {
+    pub position: LogPosition,
+    pub holder: NodeId,
+    pub nonce: u64,
+}
+
+struct Round {
+    nonce: u64,
+    answers: Vec<(NodeId, ProbeAnswer)>,
+}
+
+impl Round {
+    fn has_answer(&self, node: NodeId) -> bool {
+        self.answers.iter().any(|(answerer, _)| *answerer == node)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// `None` until the first round completes.
+    pub floor: Option<Floor>,
+    pub copy: Option<LogCopy>,
+    /// The round that awaits answers.
+    round: Option<Round>,
+    ticks_since_probe: u32,
+    /// The majority that the last round found to have lost data.
+    nodes_with_data_loss: Vec<NodeId>,
+    /// The write that removes [`DATA_LOSS_VOTE`] from the disk.
+    marker_write: u64,
+}
+
+impl Consensus {
+    pub(super) fn start_recovery(&mut self) {
+        if !is_planted!(self, SkipRecovery) {
+            self.recovery = Some(Recovery::default());
+            self.start_round();
+        }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub(super) fn is_probing(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.floor.is_none())
+    }
+
+    pub(super) fn get_floor(&self) -> Option<Floor> {
+        self.recovery.as_ref()?.floor
+    }
+
+    /// Returns whether the durable log is complete enough for this replica to vote.
+    pub(super) fn has_reached_floor(&self) -> bool {
+        let Some(floor) = self.get_floor() else { return self.recovery.is_none() };
+        if is_planted!(self, CountUnsyncedLog) {
+            return self.get_log().get_last_position() >= floor.position;
+        }
+        self.get_durable_position() >= floor.position
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        self.has_reached_floor() || (is_planted!(self, CampaignBelowFloor) && !self.is_probing())
+    }
+
+    /// Returns whether this replica may take part in an election, as a voter or as a candidate.
+    fn may_take_part(&self, is_as_voter: bool) -> bool {
+        let is_gate_skipped = if is_as_voter {
+            is_planted!(self, VoteBelowFloor)
+        } else {
+            is_planted!(self, CampaignBelowFloor)
+        };
+        is_gate_skipped || self.has_reached_floor()
+    }
+
+    /// Clauses 2 and 4, for incoming messages.
+    pub(super) fn may_handle_raft_message(&self, body: &RaftBody) -> bool {
+        if self.is_probing() {
+            return is_planted!(self, HandleRaftWhileProbing) && !body.is_election();
+        }
+        match (body, self.get_floor()) {
+            (RaftBody::VoteRequest(request), Some(floor)) => {
+                self.may_take_part(true)
+                    && (request.last >= floor.position
+                        || is_planted!(self, AcceptCandidateBelowFloor))
+            }
+            _ => !body.is_election() || self.may_take_part(false),
+        }
+    }
+
+    /// Clause 4, for an election message that has awaited a sync.
+    pub(super) fn may_release_vote(&self, body: &RaftBody) -> bool {
+        self.may_take_part(matches!(body, RaftBody::VoteResponse { .. }))
+            || is_planted!(self, ReleaseVotesBelowFloor)
+    }
+
+    pub(super) fn answer_probe(&mut self, from: NodeId, nonce: u64) {
+        // The unsynced tail counts: the prober may have acknowledged it.
+        let (term, last) = (self.raft.term, self.get_log().get_last_position());
+        let answer = ProbeAnswer { nonce, term, last, has_lost_data: self.has_lost_data };
+        self.send(from, Message::ProbeAnswer(answer));
+    }
+
+    /// Starts a round, or repeats the probes of the round that is still incomplete.
+    fn start_round(&mut self) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.ticks_since_probe = 0;
+        if recovery.round.is_none() {
+            self.last_nonce = self.last_nonce.wrapping_add(1);
+            recovery.round = Some(Round { nonce: self.last_nonce, answers: Vec::new() });
+        }
+        for peer_index in 0..self.peers.len() {
+            self.repeat_probe(self.peers[peer_index].node);
+        }
+        self.check_round();
+    }
+
+    fn get_round_mut(&mut self) -> Option<&mut Round> {
+        self.recovery.as_mut()?.round.as_mut()
+    }
+
+    pub(super) fn repeat_probe(&mut self, node: NodeId) {
+        if let Some(round) = self.get_round_mut().filter(|round| !round.has_answer(node)) {
+            let nonce = round.nonce;
+            self.send(node, Message::Probe { nonce });
+        }
+    }
+
+    /// Discards what Recovery has received from, or requested of, an old link to `node`.
+    pub(super) fn forget_recovery_peer(&mut self, node: NodeId) {
+        if let Some(round) = self.get_round_mut() {
+            round.answers.retain(|(answerer, _)| *answerer != node);
+        }
+        self.cancel_copy_request(node);
+    }
+
+    pub(super) fn handle_probe_answer(&mut self, from: NodeId, answer: ProbeAnswer) {
+        let is_nonce_ignored = is_planted!(self, IgnoreProbeNonce);
+        if let Some(round) = self.get_round_mut()
+            && (answer.nonce == round.nonce || is_nonce_ignored)
+            && !round.has_answer(from)
+        {
+            round.answers.push((from, answer));
+            self.check_round();
+        }
+    }
+
+    fn check_round(&mut self) {
+        let required_count = self.peers.len()
+            - usize::from(is_planted!(self, AcceptPartialProbeRound) && self.peers.len() > 1);
+        let Some(recovery) = &mut self.recovery else { return };
+        let Some(round) = recovery.round.take_if(|round| round.answers.len() >= required_count)
+        else {
+            return;
+        };
+        let answerers = round.answers.iter().filter(|(_, answer)| answer.has_lost_data);
+        let own_loss = self.has_lost_data.then_some(self.node);
+        recovery.nodes_with_data_loss = answerers.map(|(node, _)| *node).chain(own_loss).collect();
+        if recovery.nodes_with_data_loss.len() < raft::majority(self.voters.len())
+            || is_planted!(self, IgnoreMajorityDataLoss)
+        {
+            self.complete_round(&round);
+        } else {
+            // An operator's override uses these answers.
+            recovery.round = Some(round);
+        }
+    }
+
+    /// Completes the current round with the answers received so far. This is the operator's
+    /// override, and loses the acknowledged entries that only the missing or emptied voters had.
+    pub fn force_recovery(&mut self, now: Time) {
+        self.now = now;
+        if let Some(round) = self.recovery.as_mut().and_then(|recovery| recovery.round.take()) {
+            self.complete_round(&round);
+        }
+    }
+
+    /// Clause 3.
+    fn complete_round(&mut self, round: &Round) {
+        let is_first_round = self.is_probing();
+        let term = round.answers.iter().map(|(_, answer)| answer.term).max().unwrap_or(0);
+        let is_term_adopted = term > self.raft.term && !is_planted!(self, SkipTermAdoption);
+        if is_term_adopted {
+            self.become_follower(term);
+        }
+        if (is_first_round || is_term_adopted) && !is_planted!(self, KeepVoteUnspent) {
+            self.raft.vote = self.raft.id;
+            self.collect_raft_output();
+        }
+        let highest = round.answers.iter().map(|(node, answer)| (answer.last, *node)).max();
+        let (position, holder) = highest
+            .filter(|_| !is_planted!(self, IgnoreFloor))
+            .unwrap_or((LogPosition::default(), self.node));
+        let is_floor_replaced = is_first_round || !is_planted!(self, KeepFirstFloor);
+        let recovery = self.recovery.as_mut().expect("only Recovery has rounds");
+        recovery.nodes_with_data_loss.clear();
+        if is_floor_replaced {
+            recovery.floor = Some(Floor { position, holder, nonce: round.nonce });
+            recovery.copy = None;
+        }
+        if is_first_round {
+            self.broadcast(&Message::Resync);
+        }
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        self.tick_copy();
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.ticks_since_probe += 1;
+        if recovery.ticks_since_probe >= TICKS_PER_TIMEOUT {
+            // A round that found a majority with data loss is complete, and is repeated afresh.
+            recovery.round.take_if(|round| round.answers.len() == self.peers.len());
+            self.start_round();
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if self.recovery.is_none() {
+            return;
+        }
+        self.advance_copy();
+        if !self.has_reached_floor() {
+            return;
+        }
+        let had_lost_data = std::mem::take(&mut self.has_lost_data);
+        let covering_write = self.get_covering_write();
+        // Clause 5.
+        let index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+        let is_current =
+            self.get_leader().is_some() && self.get_log().get_term(index) == Some(self.raft.term);
+        let may_end = is_current || is_planted!(self, EndRecoveryAtFloor);
+        let recovery = self.recovery.as_mut().expect("checked above");
+        if had_lost_data {
+            recovery.marker_write = covering_write;
+        }
+        if may_end && self.persistence.is_durable(recovery.marker_write) {
+            self.recovery = None;
+        }
+    }
+
+    /// Returns the step of Recovery and the nodes that it waits for.
+    pub(super) fn get_recovery_progress(&self) -> Option<(RecoveryPhase, Vec<NodeId>)> {
+        let recovery = self.recovery.as_ref()?;
+        let peers = self.peers.iter().map(|peer| peer.node);
+        Some(match (&recovery.floor, &recovery.round) {
+            _ if self.has_reached_floor() => (RecoveryPhase::AwaitingLeader, Vec::new()),
+            _ if !recovery.nodes_with_data_loss.is_empty() => {
+                (RecoveryPhase::MajorityLostData, recovery.nodes_with_data_loss.clone())
+            }
+            (Some(floor), _) => {
+                (RecoveryPhase::CatchingUp, vec![self.get_leader().unwrap_or(floor.holder)])
+            }
+            (None, round) => {
+                let has_answer = |node| round.as_ref().is_some_and(|round| round.has_answer(node));
+                (RecoveryPhase::Probing, peers.filter(|&node| !has_answer(node)).collect())
+            }
+        })
+    }
+}

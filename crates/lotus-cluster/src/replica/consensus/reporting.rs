@@ -1,0 +1,66 @@
+//! Assembles the status of a replica.
+
+use raft::StateRole;
+
+use super::Consensus;
+use super::peer::Peer;
+use crate::NodeId;
+use crate::replica::{FollowerStatus, GroupStatus, Readiness, Role};
+
+impl Consensus {
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        let log = self.get_log();
+        let (recovery, mut waiting_for) = match self.get_recovery_progress() {
+            Some((phase, nodes)) => (Some(phase), nodes),
+            None => (None, Vec::new()),
+        };
+        if waiting_for.is_empty() && self.get_leader().is_none() {
+            waiting_for = self.list_unavailable_peers();
+        }
+        let followers = self.peers.iter().filter(|_| self.is_leader());
+        GroupStatus {
+            role: match self.raft.state {
+                StateRole::Follower => Role::Follower,
+                StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+                StateRole::Leader => Role::Leader,
+            },
+            term: self.raft.term,
+            leader: self.get_leader(),
+            is_serving: self.get_serving_term().is_some(),
+            readiness: self.announced_readiness,
+            voters: self.voters.clone(),
+            first_index: log.get_base().index + 1,
+            archived_index: log.archived_index,
+            applied_index: self.applied_index,
+            commit_index: log.hard_state.commit,
+            durable_index: self.raft.raft_log.persisted,
+            last_index: log.get_last_index(),
+            followers: followers.map(|peer| self.get_follower_status(peer)).collect(),
+            recovery,
+            waiting_for,
+            catch_up_source: self.catch_up.as_ref().map(|catch_up| catch_up.source),
+            leader_change_count: self.election.history.change_count,
+        }
+    }
+
+    fn list_unavailable_peers(&self) -> Vec<NodeId> {
+        let is_unavailable =
+            |peer: &&Peer| !peer.view.is_reachable() || peer.readiness == Readiness::Unavailable;
+        self.peers.iter().filter(is_unavailable).map(|peer| peer.node).collect()
+    }
+
+    fn get_follower_status(&self, peer: &Peer) -> FollowerStatus {
+        let matched_index = self.get_progress(peer.node).matched;
+        FollowerStatus {
+            node: peer.node,
+            matched_index,
+            lag: self.get_log().get_last_index().saturating_sub(matched_index),
+            is_caught_up: peer.is_caught_up(),
+            readiness: peer.readiness,
+        }
+    }
+}

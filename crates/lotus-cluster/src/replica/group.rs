@@ -1,0 +1,161 @@
+//! The application's handle to a replica.
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use lotus_journal::{Archive, Entry, GroupId};
+use lotus_runtime::{Address, Time, Waker};
+
+use super::GroupStatus;
+use super::consensus::Consensus;
+use super::process::ReplicaProcess;
+use crate::NodeId;
+
+/// The replica does not accept proposals now. The proposal had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica is not the serving leader")]
+pub struct NotLeader;
+
+/// The state of a replica that outlives its process.
+pub(super) struct GroupState {
+    pub id: GroupId,
+    pub voters: Vec<NodeId>,
+    pub consensus: RefCell<Consensus>,
+    pub archive: Archive,
+    pub subscribers: RefCell<Vec<Waker>>,
+}
+
+/// A handle to this node's replica of a group, valid across restarts of the replica process.
+#[derive(Clone)]
+pub struct Group {
+    pub(super) state: Rc<GroupState>,
+    pub(super) address: Address<ReplicaProcess>,
+}
+
+impl Group {
+    fn get_consensus(&self) -> Ref<'_, Consensus> {
+        self.state.consensus.borrow()
+    }
+
+    /// Runs `function` as part of the replica process, which then executes the effects.
+    fn call<R>(&self, function: impl FnOnce(&mut Consensus, Time) -> R) -> Option<R> {
+        let result = self.address.call(|_, context| {
+            context.wake();
+            function(&mut self.state.consensus.borrow_mut(), context.get_time())
+        });
+        result.ok()
+    }
+
+    /// Returns the id of the group.
+    pub fn get_id(&self) -> GroupId {
+        self.state.id
+    }
+
+    /// Returns the voters, in order of preference.
+    pub fn get_voters(&self) -> &[NodeId] {
+        &self.state.voters
+    }
+
+    /// Fires `waker` whenever the commit index, the archived index, the term, the leader, the
+    /// serving term or [`is_recovering`](Self::is_recovering) has changed. A subscription lasts as
+    /// long as the node, so subscribe once for each address, not at each restart.
+    pub fn subscribe(&self, waker: Waker) {
+        self.state.subscribers.borrow_mut().push(waker);
+    }
+
+    /// Returns the term in which this replica accepts proposals: it leads, has committed an entry
+    /// of that term, reaches a quorum and is not handing over.
+    ///
+    /// After `None`, the same term can return. Its earlier proposals are then still in the log.
+    pub fn get_serving_term(&self) -> Option<u64> {
+        self.get_consensus().get_serving_term().filter(|_| self.address.is_running())
+    }
+
+    /// Returns the current term.
+    pub fn get_term(&self) -> u64 {
+        self.get_consensus().get_term()
+    }
+
+    /// Returns the leader that this replica follows, or this node if it leads.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.get_consensus().get_leader().filter(|_| self.address.is_running())
+    }
+
+    /// Returns whether Recovery is under way. The committed entries are then correct, but may be
+    /// far from the latest.
+    pub fn is_recovering(&self) -> bool {
+        self.get_consensus().is_recovering()
+    }
+
+    /// Appends an entry and returns its index. It is sent and written in the current turn.
+    ///
+    /// The proposal has committed if the committed entry at that index has the serving term.
+    pub fn propose(&self, data: Bytes) -> Result<u64, NotLeader> {
+        self.call(|consensus, _| consensus.propose(data)).flatten().ok_or(NotLeader)
+    }
+
+    /// Returns the last index known to be committed. It never decreases.
+    pub fn get_commit_index(&self) -> u64 {
+        self.get_consensus().get_log().hard_state.commit
+    }
+
+    /// Returns the last index of the log, committed or not.
+    pub fn get_last_index(&self) -> u64 {
+        self.get_consensus().get_log().get_last_index()
+    }
+
+    /// Returns the first index in memory. Earlier entries are in the archive.
+    pub fn get_first_index(&self) -> u64 {
+        self.get_consensus().get_log().get_base().index + 1
+    }
+
+    /// Returns the entry at `index` if it is committed and in memory. The entry with which a
+    /// leader starts its term has empty data.
+    pub fn get_committed_entry(&self, index: u64) -> Option<Entry> {
+        let consensus = self.get_consensus();
+        let log = consensus.get_log();
+        log.get_entry(index).filter(|_| index <= log.hard_state.commit).cloned()
+    }
+
+    /// Reports that the application no longer needs the entries up to `index` in memory. Later
+    /// entries stay until the log exceeds `max_retained_bytes` or is replaced by a catch-up.
+    pub fn set_applied_index(&self, index: u64) {
+        self.state.consensus.borrow_mut().set_applied_index(index);
+    }
+
+    /// Returns the archive of committed entries, for use in jobs.
+    pub fn get_archive(&self) -> Archive {
+        self.state.archive.clone()
+    }
+
+    /// Returns the last index in the archive, which is at least `get_first_index() - 1`.
+    pub fn get_archived_index(&self) -> u64 {
+        self.get_consensus().get_log().archived_index
+    }
+
+    /// Says whether the application could serve at once; initially it could. An ineligible leader
+    /// hands over to an eligible standby, and an ineligible standby campaigns after eligible ones.
+    /// An ineligible replica still leads if no other can.
+    pub fn set_eligible(&self, is_eligible: bool) {
+        self.state.consensus.borrow_mut().set_eligible(is_eligible);
+        self.address.wake();
+    }
+
+    /// If this replica leads, hands over to the best standby that is caught up within an election
+    /// timeout and is no less ready.
+    pub fn request_handover(&self) {
+        self.call(Consensus::request_handover);
+    }
+
+    /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
+    /// Acknowledged entries that only those voters held are lost.
+    pub fn force_recovery(&self) {
+        self.call(Consensus::force_recovery);
+    }
+
+    /// Returns the state of this replica, for operators.
+    pub fn get_status(&self) -> GroupStatus {
+        self.get_consensus().get_status()
+    }
+}

@@ -1,0 +1,195 @@
+//! The in-memory tail of a replica's log, which is also the storage that Raft reads.
+//!
+//! It changes only between Raft steps, so it stays consistent when a step panics, and a restarted
+//! replica process resumes from it.
+//!
+//! Invariant: `base.index <= archived_index <= hard_state.commit <= last index`.
+
+use std::collections::VecDeque;
+
+use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
+use raft::eraftpb::{self, ConfState};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use super::message::convert_to_raft_entry;
+
+struct Slot {
+    entry: Entry,
+    /// The sum of the sizes of all entries up to this one, from an arbitrary origin.
+    end_offset: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    pub hard_state: HardState,
+    pub archived_index: u64,
+    /// Raft can read only entries that start before this offset. Raft reads entries only to send
+    /// them, so this gives each standby a window in bytes.
+    pub send_limit: u64,
+    voters: Vec<u64>,
+    /// The position before the first entry in memory.
+    base: LogPosition,
+    base_offset: u64,
+    slots: VecDeque<Slot>,
+}
+
+impl Log {
+    /// The bytes that each entry counts in addition to its data.
+    pub const ENTRY_OVERHEAD: u64 = size_of::<Slot>() as u64;
+
+    pub fn new(voters: Vec<u64>, stored: StoredGroup) -> Self {
+        let StoredGroup { hard_state, base, entries, .. } = stored;
+        let mut log = Self { voters, base, archived_index: base.index, ..Self::default() };
+        entries.into_iter().for_each(|entry| log.append_entry(entry));
+        log.hard_state = hard_state;
+        log
+    }
+
+    pub fn get_base(&self) -> LogPosition {
+        self.base
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.base.index + self.slots.len() as u64
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.get_position(self.get_last_index())
+    }
+
+    fn get_slot(&self, index: u64) -> Option<&Slot> {
+        self.slots.get(usize::try_from(index.checked_sub(self.base.index + 1)?).ok()?)
+    }
+
+    pub fn get_entry(&self, index: u64) -> Option<&Entry> {
+        self.get_slot(index).map(|slot| &slot.entry)
+    }
+
+    /// Returns the term at `index`, if `index` is the base or in memory.
+    pub fn get_term(&self, index: u64) -> Option<u64> {
+        if index == self.base.index {
+            return Some(self.base.term);
+        }
+        self.get_entry(index).map(|entry| entry.term)
+    }
+
+    /// Returns the position at `index`, which must be the base or in memory.
+    pub fn get_position(&self, index: u64) -> LogPosition {
+        let Some(term) = self.get_term(index) else {
+            panic!("index {index} is outside {}..={}", self.base.index, self.get_last_index());
+        };
+        LogPosition { term, index }
+    }
+
+    pub fn contains_position(&self, position: LogPosition) -> bool {
+        self.get_term(position.index) == Some(position.term)
+    }
+
+    /// Returns the last position at or before `other` where a log containing `other` can agree
+    /// with this one, or `None` if that lies before the base.
+    pub fn find_possible_match(&self, other: LogPosition) -> Option<LogPosition> {
+        let count = self.slots.partition_point(|slot| {
+            slot.entry.index <= other.index && slot.entry.term <= other.term
+        });
+        let position = self.get_position(self.base.index + count as u64);
+        (position.index <= other.index && position.term <= other.term).then_some(position)
+    }
+
+    /// Returns the offset at the end of entry `index`, clamped to the entries in memory.
+    pub fn get_end_offset(&self, index: u64) -> u64 {
+        let slot = self.get_slot(index.min(self.get_last_index()));
+        slot.map_or(self.base_offset, |slot| slot.end_offset)
+    }
+
+    /// Returns the size of the entries in memory after `index`.
+    pub fn count_bytes_after(&self, index: u64) -> u64 {
+        self.get_end_offset(u64::MAX) - self.get_end_offset(index)
+    }
+
+    /// Iterates over the entries in `first_index..=last_index` that start within `max_bytes`.
+    pub fn iterate_entries(
+        &self,
+        first_index: u64,
+        last_index: u64,
+        max_bytes: u64,
+    ) -> impl Iterator<Item = Entry> {
+        assert!(first_index > self.base.index, "{first_index} is not after {:?}", self.base);
+        let limit = self.get_end_offset(first_index - 1).saturating_add(max_bytes);
+        (first_index..=last_index)
+            .take_while(move |index| self.get_end_offset(index - 1) < limit)
+            .map_while(|index| self.get_entry(index).cloned())
+    }
+
+    /// Appends `entry`, replacing any entries from its index on.
+    pub fn append_entry(&mut self, entry: Entry) {
+        let (commit, last_index) = (self.hard_state.commit, self.get_last_index());
+        assert!(
+            commit.max(self.base.index) < entry.index && entry.index <= last_index + 1,
+            "cannot append index {} with commit index {commit} and last index {last_index}",
+            entry.index,
+        );
+        self.slots.truncate((entry.index - self.base.index - 1) as usize);
+        let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
+        self.slots.push_back(Slot { end_offset: self.get_end_offset(u64::MAX) + size, entry });
+    }
+
+    /// Drops the first entry from memory. It must be archived.
+    pub fn remove_first_entry(&mut self) {
+        let Slot { entry, end_offset } = self.slots.pop_front().expect("the log has an entry");
+        assert!(entry.index <= self.archived_index, "entry {} is not archived", entry.index);
+        self.base = entry.get_position();
+        self.base_offset = end_offset;
+    }
+
+    /// Drops every entry and continues after `base`, the end of the archive.
+    pub fn reset_entries(&mut self, base: LogPosition) {
+        let commit = self.hard_state.commit;
+        assert!(base.index > commit, "the archive's {base:?} conflicts with commit index {commit}");
+        self.slots.clear();
+        self.base = base;
+        self.archived_index = base.index;
+        self.hard_state.commit = base.index;
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let HardState { term, vote, commit } = self.hard_state;
+        Ok(RaftState {
+            hard_state: eraftpb::HardState { term, vote, commit, ..Default::default() },
+            conf_state: ConfState { voters: self.voters.clone(), ..Default::default() },
+        })
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let window = self.send_limit.saturating_sub(self.get_end_offset(low - 1));
+        let max_bytes = max_size.into().map_or(window, |max_size| max_size.min(window));
+        Ok(self.iterate_entries(low, high - 1, max_bytes).map(convert_to_raft_entry).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.get_term(index).ok_or_else(|| StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index())
+    }
+
+    /// Raft snapshots are never sent: a standby behind the base catches up from an archive.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

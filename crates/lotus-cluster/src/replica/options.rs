@@ -1,0 +1,72 @@
+//! Timeouts and size limits of a replica.
+
+use std::time::Duration;
+
+/// The number of ticks in one election timeout.
+pub(super) const TICKS_PER_TIMEOUT: u32 = 5;
+
+/// The settings of every replica on a node. Byte limits apply to each group separately, except
+/// `catch_up_bytes_per_second`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaOptions {
+    /// The backstop of the failure detector: how long a leader or a quorum may stay silent.
+    pub election_timeout: Duration,
+    /// How long the preferred leader must be caught up after a fault before leadership returns.
+    pub leader_return_delay: Duration,
+    /// How long each of the two phases of a hand-over may take beyond the target's measured lag.
+    pub handover_timeout: Duration,
+    /// How long a new commit index waits for an append to carry it before it is sent alone.
+    pub commit_notice_delay: Duration,
+    /// The size at which an append or a Recovery copy is split into another message.
+    pub max_message_bytes: u64,
+    /// The bytes of entries that a standby may leave unacknowledged.
+    pub window_bytes: u64,
+    /// The bytes of committed entries that start an archive job.
+    pub archive_batch_bytes: u64,
+    /// The bytes of recent entries that always stay in memory.
+    pub min_retained_bytes: u64,
+    /// The bytes of entries that stay in memory while the application or a standby needs them.
+    pub max_retained_bytes: u64,
+    /// The bytes that may await a sync or the archive before the replica takes no more entries.
+    pub max_backlog_bytes: u64,
+    /// The size of one chunk of an archive catch-up.
+    pub catch_up_chunk_bytes: usize,
+    /// The rate of all archive catch-ups of a node together, unless a quorum depends on one.
+    pub catch_up_bytes_per_second: u64,
+    /// A deliberate defect, for showing that a checker detects it.
+    #[cfg(any(test, feature = "planted-bugs"))]
+    pub planted_bug: Option<super::PlantedBug>,
+}
+
+impl Default for ReplicaOptions {
+    fn default() -> Self {
+        Self {
+            election_timeout: Duration::from_millis(500),
+            leader_return_delay: Duration::from_secs(10),
+            handover_timeout: Duration::from_millis(20),
+            commit_notice_delay: Duration::from_millis(1),
+            max_message_bytes: 64 << 10,
+            window_bytes: 1 << 20,
+            archive_batch_bytes: 512 << 10,
+            min_retained_bytes: 4 << 20,
+            max_retained_bytes: 32 << 20,
+            max_backlog_bytes: 64 << 20,
+            catch_up_chunk_bytes: 512 << 10,
+            catch_up_bytes_per_second: 64 << 20,
+            #[cfg(any(test, feature = "planted-bugs"))]
+            planted_bug: None,
+        }
+    }
+}
+
+impl ReplicaOptions {
+    /// Returns the period of Raft heartbeats and of all other periodic work.
+    pub(super) fn get_tick_interval(&self) -> Duration {
+        self.election_timeout / TICKS_PER_TIMEOUT
+    }
+
+    /// Returns the distance between the election timers of voters of adjacent rank.
+    pub(super) fn get_stagger(&self) -> Duration {
+        self.get_tick_interval() / 2
+    }
+}

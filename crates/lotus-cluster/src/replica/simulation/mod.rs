@@ -1,0 +1,112 @@
+//! A fast, deterministic simulation of one replica group, without the runtime.
+//!
+//! It runs the production state machine and wire encoding against modelled links and disks. Each
+//! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
+//! and then requires progress. Disks are emptied or rolled back only within the promise: never
+//! while that would leave a majority with data loss that Recovery has not yet repaired.
+
+mod checker;
+mod disk;
+mod faults;
+mod network;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+
+use self::faults::FaultPlan;
+use self::world::{Parameters, World};
+
+/// The settings of [`run_seed`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SimulationOptions {
+    /// Whether to print every fault and message to standard error.
+    pub is_traced: bool,
+    /// A deliberate defect in every replica.
+    #[cfg(any(test, feature = "planted-bugs"))]
+    pub planted_bug: Option<super::PlantedBug>,
+}
+
+/// What happened in a run without a violation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// The simulated events.
+    pub event_count: u64,
+    /// The injected faults.
+    pub fault_count: u64,
+    /// The disks that were emptied or rolled back.
+    pub lost_disk_count: u64,
+    /// The committed entries.
+    pub committed_count: u64,
+    /// The terms that had a leader.
+    pub leadership_count: u64,
+    /// The chunks sent for Recovery's copy.
+    pub copy_chunk_count: u64,
+    /// The chunks stored by archive catch-ups.
+    pub archive_chunk_count: u64,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("seed {seed} at {time:?}: {kind:?}: {description}")]
+pub struct Violation {
+    /// The seed that reproduces it.
+    pub seed: u64,
+    /// The virtual time since the start.
+    pub time: Duration,
+    /// Which promise was broken.
+    pub kind: ViolationKind,
+    /// The nodes, indexes and terms involved.
+    pub description: String,
+}
+
+/// The promises that the simulation checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViolationKind {
+    /// A leader lacks an entry that was committed in an earlier term.
+    LostEntry,
+    /// Two different entries were committed or archived at one index.
+    ChangedEntry,
+    /// A term had two leaderships.
+    DuplicateLeader,
+    /// The group did not recover, commit and return to its preferred leader after the faults.
+    NoProgress,
+    /// An assertion failed.
+    Panic,
+}
+
+/// A violation without its seed and time.
+type Failure = (ViolationKind, String);
+
+/// Runs the simulation that `seed` determines.
+pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violation> {
+    let mut random = Pcg64Mcg::seed_from_u64(seed);
+    #[allow(unused_mut)]
+    let mut parameters = Parameters::generate(&mut random);
+    #[cfg(any(test, feature = "planted-bugs"))]
+    {
+        parameters.options.planted_bug = options.planted_bug;
+    }
+    let plan = FaultPlan::generate(&mut random);
+    let mut world = World::new(parameters, random, options.is_traced);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        plan.run(&mut world)?;
+        world.end_faults()?;
+        world.check_progress()
+    }));
+    let (kind, description) = match result {
+        Ok(Ok(())) => return Ok(world.get_summary()),
+        Ok(Err(failure)) => failure,
+        Err(payload) => {
+            let literal = payload.downcast_ref::<&str>().map(|text| text.to_string());
+            let text = literal.or_else(|| payload.downcast_ref::<String>().cloned());
+            (ViolationKind::Panic, text.unwrap_or_default())
+        }
+    };
+    Err(Violation { seed, time: Duration::from_nanos(world.now.0), kind, description })
+}

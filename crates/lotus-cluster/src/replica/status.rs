@@ -1,0 +1,99 @@
+//! What a replica reports to operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The Raft role of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Replicates the leader's log, or waits for a leader.
+    Follower,
+    /// Has requested votes or pre-votes.
+    Candidate,
+    /// Won the election of its term.
+    Leader,
+}
+
+/// How suitable a replica is as leader, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    /// It may not vote yet, is catching up from an archive, or has not reported.
+    Unavailable,
+    /// Its disk has stopped completing writes.
+    Stalled,
+    /// Its application is rebuilding.
+    Ineligible,
+    /// It can lead at once.
+    Ready,
+}
+
+/// The step of Recovery that a replica is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryPhase {
+    /// It waits for every other voter to answer a probe.
+    Probing,
+    /// A majority has lost data, so it waits for an operator.
+    MajorityLostData,
+    /// Its durable log is below the floor.
+    CatchingUp,
+    /// It votes, and waits for a leader to commit an entry.
+    AwaitingLeader,
+}
+
+/// A standby as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    /// The standby's node.
+    pub node: NodeId,
+    /// The last index that the standby has synced.
+    pub matched_index: u64,
+    /// The number of the leader's entries after `matched_index`.
+    pub lag: u64,
+    /// Whether it acknowledges entries within a fifth of the election timeout.
+    pub is_caught_up: bool,
+    /// What the standby last reported.
+    pub readiness: Readiness,
+}
+
+/// The state of one replica of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The Raft role.
+    pub role: Role,
+    /// The current term.
+    pub term: u64,
+    /// The leader of `term`, if known and trusted.
+    pub leader: Option<NodeId>,
+    /// Whether this replica accepts proposals.
+    pub is_serving: bool,
+    /// How suitable this replica is as leader.
+    pub readiness: Readiness,
+    /// The voters, in order of preference.
+    pub voters: Vec<NodeId>,
+    /// The first index in memory.
+    pub first_index: u64,
+    /// The last index in the archive.
+    pub archived_index: u64,
+    /// The last index that the application reported as applied.
+    pub applied_index: u64,
+    /// The last index known to be committed.
+    pub commit_index: u64,
+    /// The last index synced on this node.
+    pub durable_index: u64,
+    /// The last index of the log.
+    pub last_index: u64,
+    /// The standbys; empty unless this replica leads.
+    pub followers: Vec<FollowerStatus>,
+    /// The step of Recovery, or `None` once it has ended.
+    pub recovery: Option<RecoveryPhase>,
+    /// The nodes that Recovery or an election waits for, or those that lost data.
+    pub waiting_for: Vec<NodeId>,
+    /// The node whose archive this replica is copying.
+    pub catch_up_source: Option<NodeId>,
+    /// How many leaderships this replica has seen after its first.
+    pub leader_change_count: u64,
+}
