@@ -3,9 +3,9 @@
 //! Incoming orders are recorded, so the script enters them and leaves the matching to the venue.
 //! Rows that only show a fill are dropped. Quantities are in units of 1e-8 BTC.
 
-use crate::writer::ScriptWriter;
+use crate::writer::{ScriptWriter, convert_price};
 use anyhow::Result;
-use lotus_types::{Price, Side};
+use lotus_types::Side;
 use serde::Deserialize;
 use std::{collections::HashSet, io::Read};
 
@@ -47,10 +47,6 @@ struct TradeRow {
     sell_order_id: u64,
     /// Side of the incoming order.
     side: Direction,
-}
-
-fn convert_price(dollars: f64) -> Price {
-    Price((dollars * Price::SCALE as f64).round() as u64)
 }
 
 fn convert_quantity(bitcoins: f64) -> u64 {

@@ -1,13 +1,14 @@
 //! The NVDA sample: add (`A`), cancel (`C`), reduce (`R`) and trade (`T`) rows.
 //!
 //! A fill is a `C` or `R` row followed by a `T` row with the same time and id. Incoming orders are
-//! not recorded, so each fill becomes an immediate-or-cancel order at the trade's price.
+//! not recorded, so each fill becomes an immediate-or-cancel order. Its limit is the resting order's
+//! price, because some trades print at a price that the visible book does not offer.
 
-use crate::writer::ScriptWriter;
+use crate::writer::{ScriptWriter, convert_price};
 use anyhow::{Context, Result, bail};
 use csv::StringRecord;
-use lotus_types::{Price, Side};
-use std::io::Read;
+use lotus_types::Side;
+use std::{io::Read, str::FromStr};
 
 pub fn convert_events(input: impl Read, writer: &mut ScriptWriter) -> Result<()> {
     writer.symbol = "NVDA";
@@ -28,9 +29,9 @@ fn get_field(row: &StringRecord, index: usize) -> Result<&str> {
     row.get(index).with_context(|| format!("field {} is missing", index + 1))
 }
 
-fn parse_integer(row: &StringRecord, index: usize) -> Result<u64> {
+fn parse_number<T: FromStr>(row: &StringRecord, index: usize) -> Result<T> {
     let text = get_field(row, index)?;
-    text.parse().with_context(|| format!("{text:?} is not an integer"))
+    text.parse().ok().with_context(|| format!("{text:?} is not a valid number"))
 }
 
 fn convert_row(
@@ -38,7 +39,7 @@ fn convert_row(
     trade: Option<&StringRecord>,
     writer: &mut ScriptWriter,
 ) -> Result<()> {
-    let (time_ms, id) = (parse_integer(row, 1)?, parse_integer(row, 2)?);
+    let (time_ms, id) = (parse_number(row, 1)?, parse_number(row, 2)?);
     match (&row[0], writer.orders.get(&id).copied(), trade) {
         ("A", ..) => {
             let side = match get_field(row, 5)? {
@@ -46,17 +47,17 @@ fn convert_row(
                 "ASK" => Side::Sell,
                 text => bail!("{text:?} is not BID or ASK"),
             };
-            let price = Price::parse_decimal(get_field(row, 3)?)?;
-            let order = writer.write_new(time_ms, side, Some(price), parse_integer(row, 4)?, "day");
+            let price = convert_price(parse_number(row, 3)?);
+            let order = writer.write_new(time_ms, side, Some(price), parse_number(row, 4)?, "day");
             writer.orders.insert(id, order);
         }
         ("T", ..) => writer.skip_row("a trade that removes nothing from the visible book"),
         ("C" | "R", None, _) => writer.skip_row("the order was never added"),
         ("C" | "R", Some(mut maker), Some(trade)) => {
-            let price = Price::parse_decimal(get_field(trade, 3)?)?;
-            let quantity = parse_integer(trade, 4)?;
+            let price = convert_price(parse_number(trade, 3)?);
+            let quantity = parse_number(trade, 4)?;
             let side = if maker.side == Side::Buy { Side::Sell } else { Side::Buy };
-            let taker = writer.write_new(time_ms, side, Some(price), quantity, "ioc");
+            let taker = writer.write_new(time_ms, side, maker.price, quantity, "ioc");
             writer.write_fill(price, quantity, maker, taker);
             maker.executed_quantity += quantity;
             writer.orders.insert(id, maker);
@@ -64,7 +65,7 @@ fn convert_row(
         ("C", Some(order), None) => writer.write_cancel(time_ms, order),
         ("R", Some(order), None) => {
             let price = order.price.expect("every added order has a price");
-            writer.write_replace(time_ms, id, price, parse_integer(row, 3)?);
+            writer.write_replace(time_ms, id, price, parse_number(row, 3)?);
         }
         (kind, ..) => bail!("{kind:?} is not A, C, R or T"),
     }
@@ -78,7 +79,7 @@ mod tests {
     #[test]
     fn turns_fills_into_immediate_orders_and_compresses_time() {
         let input = "type,time,id,price,size,type\n\
-            A,1000,90,10.5,300,BID\n\
+            A,1000,90,1.05E+01,300,BID\n\
             R,1005,90,200\nT,1005,90,10.5,100,TRUE\n\
             T,1005,77,10.6,50\n\
             R,1001,90,150\n\

@@ -6,6 +6,11 @@
 use lotus_types::{Price, Side};
 use std::collections::{BTreeMap, HashMap};
 
+/// Both sources write some prices with an exponent, such as `1.00E-04`.
+pub fn convert_price(dollars: f64) -> Price {
+    Price((dollars * Price::SCALE as f64).round() as u64)
+}
+
 /// Time compression.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Pacing {

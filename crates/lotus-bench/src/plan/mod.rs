@@ -21,8 +21,9 @@ use std::time::Duration;
 /// A process may open 20,000 files on common systems.
 const MAX_SESSIONS_PER_GENERATOR: usize = 15_000;
 const MAX_SESSIONS_PER_NODE: usize = 19_000;
-/// A generator sends about this many requests per second with one system call each.
-const UNBATCHED_RATE_PER_GENERATOR: f64 = 75_000.0;
+/// A generator can send 700,000 requests per second in batches. At this rate it also keeps its
+/// schedule in a microburst, where each of the many idle sessions costs a system call.
+const RATE_PER_GENERATOR: f64 = 15_000.0;
 const STORM_SESSION_COUNT: usize = 30_000;
 const STORM_DURATION_NS: u64 = 2_000_000_000;
 
@@ -108,8 +109,7 @@ pub(crate) fn count_cores() -> usize {
 
 /// Leaves three quarters of the cores to the cluster, unless the sessions need more processes.
 fn count_generators(options: &BenchOptions, session_count: usize, peak_rate: f64) -> usize {
-    let for_rate =
-        ((peak_rate / UNBATCHED_RATE_PER_GENERATOR).ceil() as usize).min(count_cores() / 4);
+    let for_rate = ((peak_rate / RATE_PER_GENERATOR).ceil() as usize).min(count_cores() / 4);
     let for_sessions = session_count.div_ceil(MAX_SESSIONS_PER_GENERATOR);
     options.generators.map_or(for_rate, usize::from).min(session_count).max(for_sessions).max(1)
 }

@@ -35,8 +35,8 @@ pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// Upper estimates of the recorded bytes, for allocating before the load.
-const RECORDING_BYTES_PER_REQUEST: u64 = 135;
-const RECORDING_BYTES_PER_FEED_MESSAGE: u64 = 44;
+const RECORDING_BYTES_PER_REQUEST: u64 = 115;
+const RECORDING_BYTES_PER_FEED_MESSAGE: u64 = 34;
 
 /// Returns the memory that all workers together need for `request_count` requests.
 pub(crate) fn estimate_memory_bytes(request_count: u64) -> u64 {

@@ -1,0 +1,70 @@
+# Load generator
+
+## Problem
+
+The headline figure is a p99 of a few milliseconds, measured from the scheduled send time. Whatever the
+generator adds is charged to the venue. It must hold 60,000 connections, offer 3 million requests/s, and
+record every request, report and feed message for the checker, on the machine and disk that the cluster uses.
+
+All figures below are `generator_lag_p99_ms`: how late the generator took a request from its schedule. They
+were measured against a throwaway mock venue (real books and protocol, no replication or journal), on 32
+vCPUs with a load average of 14 to 21 from unrelated builds. The tails are therefore noisy.
+
+## Processes
+
+Each generator, each subscriber and the prober is a process with one event loop. The file descriptor limit
+forces that for generators. The others could have been threads of the coordinator, but the coordinator
+spawns nodes and copies data directories during the load. A worker exits when its standard input closes;
+after SIGKILL of the coordinator no worker or node was left running.
+
+One generator with 6 sessions kept up with 700,000 requests/s (lag 0.18 to 0.33 ms in three runs, 50 ms in
+one run while the machine was saturated). The first guess was therefore that `steady` needs only the four
+generators that its 60,000 sockets require. That was wrong: a microburst has 400 requests from otherwise
+idle sessions, one system call each, and all are due within 1 ms.
+
+| `steady` at 120,000/s, 6 mock nodes | Lag, ms | Client p99, ms |
+|---|---|---|
+| 4 generators | 0.79, 2.39 | 2.08, 4.67 |
+| 8 generators | 0.23, 0.10 | 1.45, 0.85 |
+
+The default is now one generator per 15,000 requests/s, up to a quarter of the cores. Busy sessions per
+generator matter for the same reason: at 375,000/s the lag was 1.67 ms with 24 and 0.16 to 0.34 ms with 6.
+
+`epoll_wait` has millisecond timeouts, so a generator spins when it has a core and otherwise sleeps in 20 µs
+steps. Against the mock, p50 was 0.02 ms spinning and 0.18 ms sleeping (on different scripts).
+
+## Recording
+
+Writing recordings to disk would compete with the journal's syncs, so they stay in memory: measured 98 bytes
+per request and 31 for its feed messages, plus a 32-byte sample and 16 bytes per feed arrival. Keeping samples
+instead of histograms lets the coordinator classify them afterwards, by outage or by faulted partition, and
+join them with feed arrivals. Memory is in fixed chunks, so growth never copies, and is touched before the load.
+
+| One generator, 700,000/s, alternating runs | Lag, ms |
+|---|---|
+| touched beforehand | 0.18, 0.30, 49.7 |
+| faulted in during the load | 0.34, 33.5, 287 |
+
+Transparent huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, on generators and mock alike) were expected to
+help, since the profile is mostly cache misses in the order table. They made the tail worse: 0.96, 3.56 and
+0.68 ms against 0.27, 0.16 and 0.34 ms. They are not used.
+
+A script of 10 million rows took 4 s to read and 2.1 GB in the coordinator, and ran at 500,000/s with a lag
+of 0.03 ms.
+
+## Steady depth
+
+A precomputed mix of adds and cancels drifts: a refused cancel leaks its order for good, and the cancel of a
+refused or filled order is rejected. Generators therefore follow their reports. Times and counts stay open
+loop; only the content of a request depends on responses. An order id carries its slot in the generator's
+table, so there is no hash map to rehash. At 375,000/s per generator, 4 to 50 of 2 to 3 million requests were
+rejected, and in the unit test the depth holds when a third of all requests is refused.
+
+## Measuring an outage
+
+A probe that is sent at the scheduled time of a fault can be accepted before the fault is in effect, which
+would report an outage of one round trip. The prober is therefore told when the fault has taken effect, and
+only later probes count, while the clock starts before the injection. Waiting for a killed process to be
+reaped would add its teardown to the figure, so a kill is SIGSTOP, then the message to the prober, then
+SIGKILL. A cut link or a slow disk can cause its outage long after the first accepted probe;
+`longest_probe_gap_ms` shows that case.
