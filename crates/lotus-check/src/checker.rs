@@ -6,7 +6,7 @@ use crate::session::SessionHistory;
 use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{AppliedRequest, FeedEvent, JournalRecord, PartitionId, RejectReason, SessionId};
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// Facts about the run. The default is the strictest.
@@ -36,7 +36,7 @@ pub struct CheckResult {
 pub struct PartitionChecker {
     options: CheckOptions,
     model: JournalModel,
-    sessions: BTreeMap<SessionId, SessionHistory>,
+    sessions: FxHashMap<SessionId, SessionHistory>,
     subscribers: Subscribers,
     request_count: u64,
     violations: Violations,
@@ -50,7 +50,7 @@ impl PartitionChecker {
         options: CheckOptions,
     ) -> Self {
         let mut violations = Violations::new(partition);
-        let mut sessions = BTreeMap::new();
+        let mut sessions = FxHashMap::default();
         let mut subscribers = Subscribers::default();
         let result = recording.visit_events(|event| match event {
             Event::Session(session, event) => sessions

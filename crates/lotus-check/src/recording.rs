@@ -104,7 +104,7 @@ pub(crate) enum Event {
     Subscriber(SubscriberId, SubscriberEvent),
 }
 
-/// The events of any number of clients in one partition, about 80 bytes per answered request.
+/// The events of any number of clients in one partition, about 90 bytes per answered request.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PartitionRecording {
     bytes: Vec<u8>,

@@ -7,6 +7,7 @@ use lotus_types::{
     Action, CancelReason, FeedEvent, Instrument, Liquidity, OrderId, Price, Quantity, RejectReason,
     ReportKind, RequestId, Sequence, SessionId, Side, TimeInForce,
 };
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// A live order.
@@ -63,7 +64,7 @@ pub struct ReferenceBook {
     last_sequence: Sequence,
     bids: BTreeMap<Priority, ReferenceOrder>,
     offers: BTreeMap<Priority, ReferenceOrder>,
-    locations: BTreeMap<(SessionId, OrderId), (Side, Priority)>,
+    locations: FxHashMap<(SessionId, OrderId), (Side, Priority)>,
     /// Events of the current operation.
     events: Vec<ReferenceEvent>,
 }
@@ -77,7 +78,7 @@ impl ReferenceBook {
             last_sequence: Sequence(0),
             bids: BTreeMap::new(),
             offers: BTreeMap::new(),
-            locations: BTreeMap::new(),
+            locations: FxHashMap::default(),
             events: Vec::new(),
         }
     }

@@ -43,6 +43,8 @@ pub(crate) struct SessionHistory {
     session: SessionId,
     /// Sorted by request id.
     requests: Vec<TrackedRequest>,
+    /// The index after the last result of [`find_request`](Self::find_request).
+    next_index: usize,
     /// Received reports that the journal has not shown yet.
     reports: CompactQueue<Report>,
     received_numbers: Option<(u64, u64)>,
@@ -56,6 +58,7 @@ impl SessionHistory {
         Self {
             session,
             requests: Vec::new(),
+            next_index: 0,
             reports: CompactQueue::default(),
             received_numbers: None,
             is_caught_up: false,
@@ -135,8 +138,17 @@ impl SessionHistory {
         }
     }
 
-    fn find_request(&self, request_id: RequestId) -> Option<usize> {
-        self.requests.binary_search_by_key(&request_id, |other| other.sent.request.request_id).ok()
+    /// Tries the request after the previous result first, because lookups come nearly in order and
+    /// a binary search misses the cache at most of its steps.
+    fn find_request(&mut self, request_id: RequestId) -> Option<usize> {
+        let get_id = |tracked: &TrackedRequest| tracked.sent.request.request_id;
+        let index = if self.requests.get(self.next_index).map(get_id) == Some(request_id) {
+            self.next_index
+        } else {
+            self.requests.binary_search_by_key(&request_id, get_id).ok()?
+        };
+        self.next_index = index + 1;
+        Some(index)
     }
 
     /// Checks a journaled request of this session. `book` does not include it yet.
