@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 pub const NIL: u32 = u32::MAX;
 /// Indexes stay below this, which leaves the top bit to callers as a tag.
 pub const INDEX_LIMIT: u32 = 1 << 31;
-const CHUNK_LENGTH: usize = 256;
+const CHUNK_LENGTH: usize = 64;
 
 /// A value that lends one of its fields to the free list while its slot is vacant.
 pub trait Slot {

@@ -117,3 +117,80 @@ fn get_rank(order: &RestingOrder) -> impl Ord + use<> {
 fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_io(value, output).expect("writing to a Vec cannot fail");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{OrderId, SessionId, Symbol};
+
+    /// Two bids at one price and one offer, after ten events.
+    fn create_contents() -> (Header, [RestingOrder; 3]) {
+        let symbol = Symbol(*b"TEST\0\0\0\0");
+        let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+        let orders = [(1, Side::Buy, 10), (2, Side::Buy, 10), (3, Side::Sell, 11)];
+        let orders = orders.map(|(id, side, price)| RestingOrder {
+            reference: Sequence(id),
+            session: SessionId(7),
+            order_id: OrderId(id),
+            side,
+            price: Price(price),
+            open_quantity: Quantity(5),
+            executed_quantity: Quantity(0),
+        });
+        (
+            Header { instrument, last_sequence: Sequence(10), is_halted: false, order_count: 3 },
+            orders,
+        )
+    }
+
+    fn encode_contents((header, orders): (Header, [RestingOrder; 3])) -> Vec<u8> {
+        postcard::to_stdvec(&(header, orders)).unwrap()
+    }
+
+    #[test]
+    fn keeps_the_stored_format() {
+        let expected = b"TEST\0\0\0\0\x01\x01\x0a\0\x03\
+            \x01\x07\x01\0\x0a\x05\0\x02\x07\x02\0\x0a\x05\0\x03\x07\x03\x01\x0b\x05\0";
+        let (book, mut actual) = (Book::decode(expected, 1).unwrap(), Vec::new());
+
+        book.encode(&mut actual);
+
+        assert_eq!(book.iterate_orders().collect::<Vec<_>>(), create_contents().1);
+        assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn rejects_each_violated_invariant() {
+        type Mutation = fn(&mut Header, &mut [RestingOrder; 3]);
+        let cases: [(Mutation, &str); 14] = [
+            (|header, _| header.last_sequence.0 = u64::MAX, "exceeds"),
+            (|header, _| header.order_count = u64::MAX, "malformed"),
+            (|header, _| header.order_count = 2, "7 trailing bytes"),
+            (|_, orders| orders[1].price.0 = 0, "price out of range"),
+            (|_, orders| orders[2].price.0 = u64::MAX, "price out of range"),
+            (|_, orders| orders[0].open_quantity.0 = 0, "quantity out of range"),
+            (|_, orders| orders[0].executed_quantity.0 = u64::MAX, "quantity out of range"),
+            (|_, orders| orders[2].reference.0 = 11, "reference outside"),
+            (|_, orders| orders[2].reference.0 = 1, "two orders have the reference 1"),
+            (|_, orders| orders.swap(0, 1), "priority order"),
+            (|_, orders| orders.swap(1, 2), "priority order"),
+            (|_, orders| orders[0].price.0 = 9, "priority order"),
+            (|_, orders| orders[2].price.0 = 10, "crosses"),
+            (|_, orders| orders[2].order_id.0 = 1, "repeats"),
+        ];
+        for (mutate, expected) in cases {
+            let mut contents = create_contents();
+            mutate(&mut contents.0, &mut contents.1);
+            let actual = Book::decode(&encode_contents(contents), 1).unwrap_err().to_string();
+            assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
+        }
+    }
+
+    #[test]
+    fn rejects_every_truncation() {
+        let bytes = encode_contents(create_contents());
+        for length in 0..bytes.len() {
+            assert!(Book::decode(&bytes[..length], 1).is_err(), "length {length} was accepted");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Memory follows the resting orders.
+
+mod common;
+
+use allocation_counter::measure;
+use common::{INSTRUMENT, create_cancel, create_order};
+use lotus_book::Book;
+use lotus_types::{Action, SessionId, Side, TimeInForce};
+
+const DEEP_ORDER_COUNT: u64 = 37_000;
+
+fn create_offer(order_id: u64, price: u64) -> Action {
+    create_order(order_id, Side::Sell, price, 1, TimeInForce::Day)
+}
+
+/// Returns the change in allocated bytes, and the number of allocations.
+fn apply_actions(book: &mut Book, actions: impl Iterator<Item = Action>) -> (i64, u64) {
+    let mut events = Vec::with_capacity(1);
+    let usage = measure(|| {
+        for action in actions {
+            events.clear();
+            book.apply(SessionId(0), &action, &mut events).unwrap();
+        }
+    });
+    (usage.bytes_current, usage.count_total)
+}
+
+#[test]
+fn takes_under_256_bytes_per_order_with_one_level_and_one_branch_each() {
+    // One bit per hexadecimal digit makes every branch binary, as far as 12 digits allow.
+    let spread_bits = |id: u64| (0..12).map(|bit| (id >> bit & 1) << (4 * bit)).sum::<u64>();
+    let get_price = |id: u64| ((id >> 12) + 1) << 46 | spread_bits(id);
+    let mut book = Book::new(INSTRUMENT, 1);
+    let mut total_bytes = 0;
+    for id in 0..DEEP_ORDER_COUNT {
+        total_bytes += apply_actions(&mut book, [create_offer(id, get_price(id))].into_iter()).0;
+        // The constant covers the unused part of the latest chunks.
+        let limit = 256 * (id as i64 + 1) + (16 << 10);
+        assert!(total_bytes < limit, "{total_bytes} bytes for {} orders", id + 1);
+    }
+}
+
+#[test]
+fn takes_under_256_bytes_per_order_in_small_books() {
+    for order_count in [20, 100, 300, 500, 1000] {
+        let offers = (0..order_count).map(|id| create_offer(id, 2_000_000 + 100 * (id / 2)));
+        let (bytes, _) = apply_actions(&mut Book::new(INSTRUMENT, 1), offers);
+        let bytes = bytes as u64 + size_of::<Book>() as u64;
+        assert!(bytes < 256 * order_count, "{bytes} bytes for {order_count} orders");
+    }
+}
+
+#[test]
+fn returns_memory_when_a_deep_book_drains() {
+    let mut book = Book::new(INSTRUMENT, 1);
+    let offers = (0..DEEP_ORDER_COUNT).map(|id| create_offer(id, id + 1));
+
+    let (bytes, _) =
+        apply_actions(&mut book, offers.chain((1..DEEP_ORDER_COUNT).map(create_cancel)));
+
+    assert!(bytes < 32 << 10, "{bytes} bytes for one order");
+}
+
+#[test]
+fn stops_allocating_at_a_steady_depth() {
+    let mut book = Book::new(INSTRUMENT, 1);
+    let get_price = |id: u64| 1 + id * 7919 % 3000;
+    let replace_oldest = |id| [create_cancel(id - 1000), create_offer(id, get_price(id))];
+    apply_actions(&mut book, (0..1000).map(|id| create_offer(id, get_price(id))));
+    apply_actions(&mut book, (1000..200_000).flat_map(replace_oldest));
+
+    let usage = apply_actions(&mut book, (200_000..400_000).flat_map(replace_oldest));
+
+    assert_eq!(usage, (0, 0));
+}
