@@ -1,7 +1,7 @@
 //! Writes the configuration files of a cluster directory.
 
 use crate::cluster::list_all_roles;
-use crate::files::{generate_bytes, read_text, write_file};
+use crate::files::{WriteMode, generate_bytes, read_text, write_file};
 use crate::validation::validate_cluster;
 use crate::{ClusterConfig, ConfigError, NodeConfig, ReferenceData, Settings, generate_secret};
 use serde::Serialize;
@@ -34,13 +34,17 @@ struct Tables<'a> {
 /// Writes a cluster file with a new cluster id, secrets, reference data and node files.
 /// Node `n` has `addresses[n]`, both roles and zone `n % 3`. No existing file is replaced, and
 /// nothing is written if the nodes or settings are invalid.
-pub fn create_cluster_files(
+///
+/// `create_data` runs before the cluster file is written, so a directory with a cluster file is
+/// complete.
+pub fn create_cluster_files<E: From<ConfigError>>(
     directory: &Path,
     partition_count: u16,
     addresses: &[NodeAddresses],
     settings: &Settings,
     reference_data: &ReferenceData,
-) -> Result<ClusterConfig, ConfigError> {
+    create_data: impl FnOnce(&ClusterConfig) -> Result<(), E>,
+) -> Result<ClusterConfig, E> {
     let create_node = |(id, addresses): (u16, &NodeAddresses)| {
         let [peer_address, order_address, feed_address, admin_address] = *addresses;
         NodeConfig {
@@ -79,14 +83,18 @@ pub fn create_cluster_files(
     }
     let tables = Tables { settings: settings.collect_changes(&Settings::default()), nodes: &nodes };
     let tables = toml::to_string(&tables).map_err(|error| ConfigError::new(&path, error))?;
-    files.push((path.clone(), format!("{text}\n{tables}").into_bytes()));
+    let text = format!("{text}\n{tables}");
 
-    if let Some((path, _)) = files.iter().rfind(|(path, _)| path.exists()) {
+    let mut paths = std::iter::once(&path).chain(files.iter().map(|(path, _)| path));
+    if let Some(path) = paths.find(|path| path.exists()) {
         let cause = "the file already exists; create the cluster in a new directory";
-        return Err(ConfigError::new(path, cause));
+        return Err(ConfigError::new(path, cause).into());
     }
-    files.iter().try_for_each(|(path, contents)| write_file(path, contents))?;
-    ClusterConfig::load(&path)
+    files.iter().try_for_each(|(path, contents)| write_file(path, contents, WriteMode::Create))?;
+    let config = ClusterConfig::parse(&path, &text)?;
+    create_data(&config)?;
+    write_file(&path, text.as_bytes(), WriteMode::Create)?;
+    Ok(config)
 }
 
 /// Stores `settings` in the cluster file of `config`, keeping its comments and layout, and returns
@@ -105,6 +113,6 @@ pub fn update_settings(
     }
     let text = document.to_string();
     let updated_config = ClusterConfig::parse(path, &text)?;
-    write_file(path, text.as_bytes())?;
+    write_file(path, text.as_bytes(), WriteMode::Replace)?;
     Ok(updated_config)
 }

@@ -66,8 +66,15 @@ pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
     read_text(path)?.trim().parse().map_err(|error| ConfigError::new(path, error).with_line(1))
 }
 
-/// Replaces the file atomically and durably, with mode 0600. Creates missing directories.
-pub fn write_file(path: &Path, contents: &[u8]) -> Result<(), ConfigError> {
+/// What happens to an existing file.
+pub enum WriteMode {
+    /// It causes an error, so of two concurrent creations only one succeeds.
+    Create,
+    Replace,
+}
+
+/// Writes the file atomically and durably, with mode 0600. Creates missing directories.
+pub fn write_file(path: &Path, contents: &[u8], mode: WriteMode) -> Result<(), ConfigError> {
     let write_atomically = || {
         let absolute_path = std::path::absolute(path)?;
         let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
@@ -75,7 +82,10 @@ pub fn write_file(path: &Path, contents: &[u8]) -> Result<(), ConfigError> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        match mode {
+            WriteMode::Create => file.persist_noclobber(path)?,
+            WriteMode::Replace => file.persist(path)?,
+        };
         File::open(directory)?.sync_all()
     };
     write_atomically().map_err(|error| ConfigError::new(path, error))

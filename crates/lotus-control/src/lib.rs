@@ -2,12 +2,16 @@
 //! calls the nodes' admin API.
 
 mod admin;
+mod create;
 mod fault;
 mod local_cluster;
 mod ports;
 mod process;
+mod status;
 mod watchdog;
 
 pub use admin::AdminClient;
+pub use create::{LocalClusterOptions, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
-pub use local_cluster::{LocalCluster, LocalClusterOptions};
+pub use local_cluster::LocalCluster;
+pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary};

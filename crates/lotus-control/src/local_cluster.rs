@@ -2,9 +2,9 @@
 
 use crate::process::{NodeProcess, wait_until};
 use crate::watchdog::Watchdog;
-use crate::{AdminClient, ports};
+use crate::{AdminClient, ClusterStatus, LocalClusterOptions, create_cluster, ports};
 use anyhow::{Context, Result, ensure};
-use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, ReferenceData, Settings};
+use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use lotus_config::{get_node_directory, get_node_file};
 use rustix::process::Signal;
 use std::net::UdpSocket;
@@ -13,27 +13,17 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 /// Time between SIGTERM and SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A killed process finishes its disk I/O first.
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
-const PARTITIONS_PER_NODE: u16 = 4;
-
-/// What a new local cluster consists of.
-#[derive(Clone, Debug)]
-pub struct LocalClusterOptions {
-    /// Node `n` is in zone `n % 3`. Fewer than three nodes need the setting `development`.
-    pub node_count: u16,
-    /// Four per node if `None`.
-    pub partition_count: Option<u16>,
-    /// Settings of all nodes.
-    pub settings: Settings,
-    /// Instruments, firms and logins.
-    pub reference_data: ReferenceData,
-}
+/// How long a trading cluster gets to bring up its standbys, so that it starts fully redundant.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Controls the node processes of a cluster directory. It can be shared between threads.
 ///
@@ -50,18 +40,9 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Creates a cluster in `directory`, on free loopback ports. It starts no node.
     pub fn create(directory: &Path, options: &LocalClusterOptions) -> Result<Self> {
-        let LocalClusterOptions { node_count, partition_count, settings, reference_data } = options;
-        let blocks = (0..*node_count).map(|_| ports::reserve_addresses());
+        let blocks = (0..options.node_count).map(|_| ports::reserve_addresses());
         let (addresses, reservations): (Vec<_>, Vec<_>) = blocks.collect::<Result<_>>()?;
-        let partition_count =
-            partition_count.unwrap_or(node_count.saturating_mul(PARTITIONS_PER_NODE));
-        let config = lotus_config::create_cluster_files(
-            directory,
-            partition_count,
-            &addresses,
-            settings,
-            reference_data,
-        )?;
+        let config = create_cluster(directory, &addresses, options)?;
         Self::new(config, reservations)
     }
 
@@ -165,6 +146,38 @@ impl LocalCluster {
         command.args(["node", "--config"]).arg(get_node_file(self.get_directory(), node));
         command.process_group(watchdog.get_process_group());
         self.lock_process(node).spawn(command).with_context(|| format!("cannot start node {node}"))
+    }
+
+    /// Waits until every node answers and every partition trades. Fails as soon as a node exits,
+    /// with its cause, or `check_interrupt` fails.
+    pub fn wait_until_trading(
+        &self,
+        timeout: Duration,
+        mut check_interrupt: impl FnMut() -> Result<()>,
+    ) -> Result<ClusterStatus> {
+        let start = Instant::now();
+        let mut first_trading_time = None;
+        loop {
+            check_interrupt()?;
+            let status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+            self.get_node_ids().try_for_each(|node| self.check_running(node))?;
+            match status.check_trading() {
+                Ok(()) => {
+                    let trading_time =
+                        first_trading_time.get_or_insert_with(Instant::now).elapsed();
+                    if status.is_replicated() || trading_time > STANDBY_TIMEOUT {
+                        return Ok(status);
+                    }
+                }
+                Err(error) if start.elapsed() > timeout => {
+                    return Err(
+                        error.context(format!("the cluster is not trading after {timeout:?}"))
+                    );
+                }
+                Err(_) => {}
+            }
+            std::thread::sleep(STATUS_INTERVAL);
+        }
     }
 
     /// Leaves the nodes that were started so far running after this process exits.

@@ -30,6 +30,11 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Demo => demo,
+    Up => up,
+    Down => down,
+    Status => status,
+    Init => init,
     Bench => bench,
     BenchWorker => bench_worker,
     Check => check,

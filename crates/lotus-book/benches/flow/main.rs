@@ -1,5 +1,5 @@
 //! Times this book and nanobook alternately on the same flow, and checks both against the
-//! reference book. Run it with `cargo bench -p lotus-book [-- SEED]`.
+//! reference book. Run it with `cargo bench -p lotus-book [-- stalls,shallow,deep,market]`.
 
 mod workload;
 
@@ -150,9 +150,15 @@ fn measure_stalls(seed: u64) {
 }
 
 fn main() {
-    let seed = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(1);
-    measure_stalls(seed);
-    compare_engines("1 book of 100 orders", SHALLOW, seed);
-    compare_engines("1 book of 37,000 orders", DEEP, seed);
-    compare_engines("4,000 books of 500 orders", MARKET, seed);
+    let seed = std::env::var("SEED").map_or(1, |text| text.parse().expect("SEED is an integer"));
+    let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let is_selected = |name| filter.as_ref().is_none_or(|filter| filter.contains(name));
+    if is_selected("stalls") {
+        measure_stalls(seed);
+    }
+    for (name, shape) in [("shallow", SHALLOW), ("deep", DEEP), ("market", MARKET)] {
+        if is_selected(name) {
+            compare_engines(name, shape, seed);
+        }
+    }
 }

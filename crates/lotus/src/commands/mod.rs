@@ -4,10 +4,16 @@ pub mod bench;
 pub mod bench_worker;
 pub mod book;
 pub mod check;
+mod creation;
+pub mod demo;
+pub mod down;
 pub mod fault;
 pub mod feed;
+pub mod init;
 mod member;
 pub mod order;
+pub mod status;
+pub mod up;
 
 /// A mistake in the arguments that clap cannot detect. The process exits with status 2.
 #[derive(Debug, thiserror::Error)]

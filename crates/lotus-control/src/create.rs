@@ -1,0 +1,66 @@
+//! Explicit cluster creation: the only operation that writes a cluster id and first records.
+//!
+//! A node whose data directory is empty always recovers from its peers instead, because it cannot
+//! tell a new cluster from a lost disk.
+
+use anyhow::{Context, Result};
+use lotus_cluster::{NodeId, Placement, PlacementNode};
+use lotus_config::{ClusterConfig, NodeAddresses, NodeConfig, ReferenceData, Role, Settings};
+use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
+use std::path::Path;
+use std::sync::Arc;
+
+const PARTITIONS_PER_NODE: u16 = 4;
+
+/// What a new cluster consists of.
+#[derive(Clone, Debug)]
+pub struct LocalClusterOptions {
+    /// Node `n` is in zone `n % 3`. Fewer than three nodes need the setting `development`.
+    pub node_count: u16,
+    /// Four per node if `None`.
+    pub partition_count: Option<u16>,
+    /// Settings of all nodes.
+    pub settings: Settings,
+    /// Instruments, firms and logins.
+    pub reference_data: ReferenceData,
+}
+
+/// Writes the configuration, the secrets and every node's first records into `directory`.
+/// `addresses` has one element per node.
+pub fn create_cluster(
+    directory: &Path,
+    addresses: &[NodeAddresses],
+    options: &LocalClusterOptions,
+) -> Result<ClusterConfig> {
+    let LocalClusterOptions { node_count, partition_count, settings, reference_data } = options;
+    assert_eq!(addresses.len(), usize::from(*node_count), "addresses must match node_count");
+    let partition_count = partition_count.unwrap_or(node_count.saturating_mul(PARTITIONS_PER_NODE));
+    lotus_config::create_cluster_files(
+        directory,
+        partition_count,
+        addresses,
+        settings,
+        reference_data,
+        create_stores,
+    )
+}
+
+/// Returns the voters of every partition, as each node computes them.
+pub(crate) fn compute_placement(config: &ClusterConfig) -> Placement {
+    let convert_node = |node: &NodeConfig| PlacementNode {
+        zone: node.zone,
+        is_matching: node.has_role(Role::Matching),
+    };
+    let nodes: Vec<_> = config.nodes.iter().map(convert_node).collect();
+    Placement::new(&nodes, config.partition_count).expect("the configuration was validated")
+}
+
+fn create_stores(config: &ClusterConfig) -> Result<()> {
+    let placement = compute_placement(config);
+    config.nodes.iter().try_for_each(|node| {
+        let groups: Vec<_> = placement.iterate_hosted_groups(NodeId(node.id)).collect();
+        let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: node.id };
+        create_store(Arc::new(OsFileSystem), &node.data_directory, identity, &groups)
+            .with_context(|| format!("cannot create the journal of node {}", node.id))
+    })
+}

@@ -1,0 +1,217 @@
+//! The state of a cluster, assembled from the `GET /status` answers of its nodes.
+
+use crate::AdminClient;
+use crate::create::compute_placement;
+use anyhow::{Result, bail, ensure};
+use lotus_cluster::GroupId;
+use lotus_config::{ClusterConfig, NodeConfig};
+use lotus_types::PartitionId;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The nodes and partitions of a cluster. Its JSON form is the output of `lotus status --json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Whether every partition has a leader.
+    pub is_trading: bool,
+    /// Indexed by node id.
+    pub nodes: Vec<NodeReport>,
+    /// Indexed by partition id.
+    pub partitions: Vec<PartitionSummary>,
+}
+
+/// One node's answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    /// The node.
+    pub id: u16,
+    /// Its zone.
+    pub zone: u16,
+    /// Its listener for member sessions.
+    pub order_address: SocketAddr,
+    /// Its listener for subscribers.
+    pub feed_address: SocketAddr,
+    /// Process id on its own machine, if it answered.
+    pub pid: Option<u32>,
+    /// Resident memory, if it answered.
+    pub rss_bytes: Option<u64>,
+    /// The number of partitions whose leader its gateway cannot reach.
+    pub unreachable_partition_count: u16,
+    /// Why it did not answer.
+    pub error: Option<String>,
+    /// The complete answer, or null.
+    pub status: serde_json::Value,
+}
+
+/// One partition, as its replicas see it.
+#[derive(Clone, Debug, Serialize)]
+pub struct PartitionSummary {
+    /// The partition.
+    pub id: PartitionId,
+    /// The node that accepts orders.
+    pub leader: Option<u16>,
+    /// The highest term of any replica.
+    pub term: u64,
+    /// The highest commit index of any replica.
+    pub commit_index: u64,
+    /// In order of preference as leader.
+    pub replicas: Vec<ReplicaSummary>,
+}
+
+/// One replica of a partition.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaSummary {
+    /// The node that holds it.
+    pub node: u16,
+    /// `leader`, `standby`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
+    pub state: String,
+    /// Committed entries that it has not stored, if it answered.
+    pub lag: Option<u64>,
+    /// The nodes that its recovery or election waits for.
+    pub waiting_for: Vec<u16>,
+}
+
+/// The fields of `GET /status` that the summary needs.
+#[derive(Deserialize)]
+struct NodeView {
+    pid: u32,
+    rss_bytes: Option<u64>,
+    partitions: Vec<PartitionView>,
+    gateway: Option<GatewayView>,
+}
+
+#[derive(Deserialize)]
+struct GatewayView {
+    open_partition_count: u16,
+}
+
+#[derive(Deserialize)]
+struct PartitionView {
+    partition: PartitionId,
+    phase: String,
+    replica: GroupView,
+}
+
+#[derive(Deserialize)]
+struct GroupView {
+    term: u64,
+    commit_index: u64,
+    durable_index: u64,
+    recovery: Option<String>,
+    waiting_for: Vec<u16>,
+}
+
+impl ClusterStatus {
+    /// Asks all nodes concurrently, and waits at most `timeout` for each.
+    pub fn fetch(config: &ClusterConfig, timeout: Duration) -> Self {
+        let fetch_node = |node: &NodeConfig| {
+            let client = AdminClient::new(node.admin_address, config.admin_secret);
+            let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
+            anyhow::Ok((NodeView::deserialize(&answer)?, answer))
+        };
+        let answers: Vec<_> = std::thread::scope(|scope| {
+            let spawn_fetch = |node| scope.spawn(move || fetch_node(node));
+            let threads: Vec<_> = config.nodes.iter().map(spawn_fetch).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a fetch panicked")).collect()
+        });
+        let (mut nodes, mut views) = (Vec::new(), Vec::new());
+        for (node, answer) in config.nodes.iter().zip(answers) {
+            let error = answer.as_ref().err().map(|error| format!("{error:#}"));
+            let (view, status) = answer.ok().unzip();
+            nodes.push(NodeReport {
+                id: node.id,
+                zone: node.zone,
+                order_address: node.order_address,
+                feed_address: node.feed_address,
+                pid: view.as_ref().map(|view| view.pid),
+                rss_bytes: view.as_ref().and_then(|view| view.rss_bytes),
+                unreachable_partition_count: (view.as_ref().and_then(|view| view.gateway.as_ref()))
+                    .map_or(0, |gateway| {
+                        config.partition_count.saturating_sub(gateway.open_partition_count)
+                    }),
+                error,
+                status: status.unwrap_or_default(),
+            });
+            views.push(view.map_or(Vec::new(), |view| view.partitions));
+        }
+        let placement = compute_placement(config);
+        let summarize = |id| {
+            let replicas = placement.get_voters(GroupId(id)).iter().map(|node| {
+                let view = views[node.get_index()].iter().find(|view| view.partition.0 == id);
+                (node.0, view)
+            });
+            summarize_partition(PartitionId(id), &replicas.collect::<Vec<_>>())
+        };
+        let partitions: Vec<_> = (0..config.partition_count).map(summarize).collect();
+        let is_trading = partitions.iter().all(|partition| partition.leader.is_some());
+        Self { is_trading, nodes, partitions }
+    }
+
+    /// Fails with the first cause unless every node answered and every partition has a leader that
+    /// every gateway reaches.
+    pub fn check_trading(&self) -> Result<()> {
+        for NodeReport { id, error, .. } in &self.nodes {
+            if let Some(error) = error {
+                bail!("node {id} does not answer: {error}");
+            }
+        }
+        if let Some(partition) = self.partitions.iter().find(|partition| partition.leader.is_none())
+        {
+            bail!("partition {} has no leader: {}", partition.id, partition.describe_replicas());
+        }
+        for NodeReport { id, unreachable_partition_count: count, .. } in &self.nodes {
+            ensure!(*count == 0, "the gateway of node {id} cannot reach {count} partitions");
+        }
+        Ok(())
+    }
+
+    /// Returns whether every replica leads or could take over.
+    pub fn is_replicated(&self) -> bool {
+        let mut replicas = self.partitions.iter().flat_map(|partition| &partition.replicas);
+        replicas.all(|replica| ["leader", "standby"].contains(&replica.state.as_str()))
+    }
+}
+
+impl PartitionSummary {
+    /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
+    pub fn describe_replicas(&self) -> String {
+        let describe_replica =
+            |ReplicaSummary { node, state, lag, waiting_for }: &ReplicaSummary| {
+                let mut text = format!("node {node} {state}");
+                if let Some(lag @ 1..) = lag {
+                    text += &format!(" (lag {lag})");
+                }
+                if !waiting_for.is_empty() {
+                    text += &format!(" (waiting for nodes {waiting_for:?})");
+                }
+                text
+            };
+        self.replicas.iter().map(describe_replica).collect::<Vec<_>>().join(", ")
+    }
+}
+
+fn summarize_partition(
+    id: PartitionId,
+    voters: &[(u16, Option<&PartitionView>)],
+) -> PartitionSummary {
+    let views = || voters.iter().filter_map(|&(node, view)| Some((node, view?)));
+    let term = views().map(|(_, view)| view.replica.term).max().unwrap_or(0);
+    let commit_index = views().map(|(_, view)| view.replica.commit_index).max().unwrap_or(0);
+    // A deposed leader believes that it trades until it learns of the higher term.
+    let leader = views().find(|(_, view)| view.phase == "trading" && view.replica.term == term);
+    let leader = leader.map(|(node, _)| node);
+    let summarize_replica = |&(node, view): &(u16, Option<&PartitionView>)| ReplicaSummary {
+        node,
+        state: match view {
+            None => "unreachable".to_owned(),
+            Some(_) if leader == Some(node) => "leader".to_owned(),
+            Some(view) if view.phase == "trading" => "deposed".to_owned(),
+            Some(view) => view.replica.recovery.as_ref().unwrap_or(&view.phase).clone(),
+        },
+        lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
+        waiting_for: view.map_or(Vec::new(), |view| view.replica.waiting_for.clone()),
+    };
+    let replicas = voters.iter().map(summarize_replica).collect();
+    PartitionSummary { id, leader, term, commit_index, replicas }
+}

@@ -1,0 +1,126 @@
+//! What the commands that create a cluster share: their options and the sample reference data.
+
+use super::UsageError;
+use anyhow::Result;
+use lotus_config::{Firm, Login, ReferenceData, SettingOverride, Settings, generate_secret};
+use lotus_control::LocalClusterOptions;
+use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A restart replays the journal since the latest snapshot, possibly from a slow disk.
+pub const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+const SAMPLE_SYMBOLS: [&str; 5] = ["AAPL", "AMZN", "GOOG", "MSFT", "NVDA"];
+const SAMPLE_FIRM_NAMES: [&str; 4] =
+    ["Alpha Trading", "Beta Securities", "Gamma Capital", "Delta Markets"];
+const SAMPLE_LOGINS_PER_FIRM: usize = 2;
+
+#[derive(clap::Args)]
+pub struct CreationArguments {
+    /// Number of partitions [default: 4 per node]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub partitions: Option<u16>,
+    /// Change a setting, such as order_deadline=20ms; may be repeated
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<SettingOverride>,
+    /// Let the admin API inject faults, for `lotus fault`
+    #[arg(long)]
+    enable_faults: bool,
+    /// CSV file with the columns symbol, tick_size and lot_size [default: five samples]
+    #[arg(long, value_name = "FILE")]
+    instruments: Option<PathBuf>,
+    /// CSV file with the columns firm and name [default: four samples]
+    #[arg(long, value_name = "FILE")]
+    firms: Option<PathBuf>,
+    /// CSV file with the columns session, firm and secret; empty secrets are generated
+    /// [default: two per firm]
+    #[arg(long, value_name = "FILE")]
+    logins: Option<PathBuf>,
+}
+
+impl CreationArguments {
+    pub fn create_options(&self, node_count: u16) -> Result<LocalClusterOptions> {
+        let settings = self.apply_settings(Settings::default())?;
+        if node_count < 3 && !settings.development {
+            return Err(UsageError(format!(
+                "with fewer than 3 nodes, losing one can lose acknowledged orders; \
+                 pass --set development=true to run {node_count} anyway"
+            ))
+            .into());
+        }
+        let mut reference_data = self.read_files(create_samples(), generate_secret)?;
+        if self.logins.is_none() {
+            reference_data.logins = create_logins(&reference_data.firms);
+        }
+        Ok(LocalClusterOptions {
+            node_count,
+            partition_count: self.partitions,
+            settings,
+            reference_data,
+        })
+    }
+
+    pub fn apply_settings(&self, mut settings: Settings) -> Result<Settings> {
+        settings.fault_injection |= self.enable_faults;
+        settings.apply_overrides(&self.settings)?;
+        Ok(settings)
+    }
+
+    /// Returns the name of a file option whose contents differ from `existing`.
+    pub fn find_changed_file(&self, existing: &ReferenceData) -> Result<Option<&'static str>> {
+        const GENERATED: Secret = Secret([0; 32]);
+        let given = self.read_files(existing.clone(), || GENERATED)?;
+        let is_same_login = |(given, existing): (&Login, &Login)| {
+            given == existing || *given == Login { secret: GENERATED, ..*existing }
+        };
+        let has_same_logins = given.logins.len() == existing.logins.len()
+            && given.logins.iter().zip(&existing.logins).all(is_same_login);
+        let comparisons = [
+            ("instruments", given.instruments == existing.instruments),
+            ("firms", given.firms == existing.firms),
+            ("logins", has_same_logins),
+        ];
+        Ok(comparisons.into_iter().find(|(_, is_same)| !is_same).map(|(name, _)| name))
+    }
+
+    /// Replaces the parts of `data` for which a file was given.
+    fn read_files(
+        &self,
+        mut data: ReferenceData,
+        create_secret: fn() -> Secret,
+    ) -> Result<ReferenceData> {
+        if let Some(path) = &self.instruments {
+            data.instruments = lotus_config::read_instruments(path)?;
+        }
+        if let Some(path) = &self.firms {
+            data.firms = lotus_config::read_firms(path)?;
+        }
+        if let Some(path) = &self.logins {
+            data.logins = lotus_config::read_logins(path, &data.firms, || Some(create_secret()))?;
+        }
+        Ok(data)
+    }
+}
+
+pub fn create_samples() -> ReferenceData {
+    let instruments = SAMPLE_SYMBOLS.map(|symbol| Instrument {
+        symbol: symbol.parse().expect("the sample symbols are valid"),
+        tick_size: Price(Price::SCALE / 100),
+        lot_size: Quantity(1),
+    });
+    let create_firm = |(id, name): (u32, &str)| Firm { id: FirmId(id), name: name.to_owned() };
+    let firms: Vec<_> = (1..).zip(SAMPLE_FIRM_NAMES).map(create_firm).collect();
+    ReferenceData { instruments: instruments.into(), logins: create_logins(&firms), firms }
+}
+
+/// Consecutive sessions belong to different firms.
+fn create_logins(firms: &[Firm]) -> Vec<Login> {
+    let owners = firms.iter().cycle().take(firms.len() * SAMPLE_LOGINS_PER_FIRM);
+    let create_login = |(session, firm): (u32, &Firm)| Login {
+        session: SessionId(session),
+        firm: firm.id,
+        secret: generate_secret(),
+    };
+    (1..).zip(owners).map(create_login).collect()
+}

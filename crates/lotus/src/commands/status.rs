@@ -1,0 +1,80 @@
+//! `lotus status`.
+
+use anyhow::{Result, ensure};
+use lotus_control::{ClusterStatus, LocalCluster, NodeReport, PartitionSummary};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Show a cluster's nodes, partitions, leaders and lag
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Print one JSON object, which includes each node's complete status
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let status =
+        ClusterStatus::fetch(LocalCluster::open(&arguments.directory)?.get_config(), TIMEOUT);
+    let is_running = status.nodes.iter().any(|node| node.error.is_none());
+    let mut output = BufWriter::new(io::stdout().lock());
+    if arguments.json {
+        writeln!(output, "{}", serde_json::to_string(&status)?)?;
+    } else {
+        write_nodes(&mut output, &status)?;
+        if is_running {
+            write_partitions(&mut output, &status)?;
+        }
+    }
+    output.flush()?;
+    ensure!(is_running, "no node of the cluster in {} answers", arguments.directory.display());
+    Ok(())
+}
+
+fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    writeln!(output, "node  zone  state      pid  memory  leads  orders                 feed")?;
+    for node in &status.nodes {
+        let NodeReport { id, zone, order_address, feed_address, .. } = node;
+        if let Some(error) = &node.error {
+            writeln!(output, "{id:>4}  {zone:>4}  down   {error}")?;
+            continue;
+        }
+        let pid = format_optional(node.pid);
+        let memory =
+            format_optional(node.rss_bytes.map(|bytes| format!("{} MB", bytes / 1_000_000)));
+        let led_count =
+            status.partitions.iter().filter(|partition| partition.leader == Some(*id)).count();
+        writeln!(
+            output,
+            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address}"
+        )?;
+    }
+    Ok(())
+}
+
+fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    writeln!(output, "\npartition  leader  term   committed  lag  replicas")?;
+    for partition in &status.partitions {
+        let PartitionSummary { id, term, commit_index, replicas, .. } = partition;
+        let leader = format_optional(partition.leader);
+        let lag = format_optional(replicas.iter().filter_map(|replica| replica.lag).max());
+        let replicas = partition.describe_replicas();
+        writeln!(
+            output,
+            "{id:>9}  {leader:>6}  {term:>4}  {commit_index:>10}  {lag:>3}  {replicas}"
+        )?;
+    }
+    let trading_count =
+        status.partitions.iter().filter(|partition| partition.leader.is_some()).count();
+    writeln!(output, "\n{trading_count} of {} partitions are trading.", status.partitions.len())
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}

@@ -1,0 +1,132 @@
+//! `lotus up`.
+
+use super::UsageError;
+use super::creation::{CreationArguments, START_TIMEOUT};
+use anyhow::{Result, ensure};
+use lotus_bench::Interrupt;
+use lotus_control::LocalCluster;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+const DEFAULT_NODE_COUNT: u16 = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Create or restart a local cluster, one process per node
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory for the cluster's configuration, journals and logs
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Number of nodes [default: 3, or as many as DIR has]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=128))]
+    nodes: Option<u16>,
+    /// Return once the cluster is trading, and leave it running
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    creation: CreationArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let interrupt = Interrupt::install()?;
+    let cluster = if LocalCluster::exists(&arguments.directory) {
+        open_cluster(&arguments)?
+    } else {
+        let options =
+            arguments.creation.create_options(arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT))?;
+        LocalCluster::create(&arguments.directory, &options)?
+    };
+    cluster.start()?;
+    cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())?;
+    if arguments.detach {
+        cluster.detach()?;
+        return print_usage(&cluster, &arguments);
+    }
+    print_usage(&cluster, &arguments)?;
+    monitor_nodes(&cluster, &interrupt)?;
+    cluster.stop()?;
+    Ok(writeln!(io::stdout(), "The cluster has stopped.")?)
+}
+
+/// Opens the existing cluster, refuses arguments that contradict it, and stores changed settings.
+fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
+    let cluster = LocalCluster::open(&arguments.directory)?;
+    let (config, directory) = (cluster.get_config(), arguments.directory.display());
+    for (name, given_count, count) in [
+        ("nodes", arguments.nodes, cluster.get_node_ids().end),
+        ("partitions", arguments.creation.partitions, config.partition_count),
+    ] {
+        if let Some(given_count) = given_count.filter(|&given_count| given_count != count) {
+            return Err(UsageError(format!(
+                "the cluster in {directory} has {count} {name}, but --{name} is {given_count}; \
+                 omit the option or use a new directory"
+            ))
+            .into());
+        }
+    }
+    if let Some(name) = arguments.creation.find_changed_file(&config.load_reference_data()?)? {
+        return Err(UsageError(format!(
+            "--{name} differs from the {name} of the cluster in {directory}; \
+             edit the cluster's own file while it is down, or use a new directory"
+        ))
+        .into());
+    }
+    let settings = arguments.creation.apply_settings(config.settings.clone())?;
+    if settings == config.settings {
+        return Ok(cluster);
+    }
+    ensure!(
+        cluster.list_running_nodes()?.is_empty(),
+        UsageError(format!(
+            "settings cannot change while nodes run; run `lotus down --dir {directory}` first"
+        ))
+    );
+    lotus_config::update_settings(config, &settings)?;
+    drop(cluster);
+    LocalCluster::open(&arguments.directory)
+}
+
+fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
+    let (config, directory) = (cluster.get_config(), arguments.directory.display());
+    let instruments = lotus_config::read_instruments(&config.instruments_file)?;
+    let mut output = io::stdout().lock();
+    writeln!(
+        output,
+        "The cluster in {directory} is trading: {} nodes, {} partitions, {} instruments.",
+        config.nodes.len(),
+        config.partition_count,
+        instruments.len(),
+    )?;
+    writeln!(output, "  lotus status --dir {directory}")?;
+    if let Some(instrument) = instruments.first() {
+        let (symbol, lot_size) = (instrument.symbol, instrument.lot_size);
+        let price = instrument.tick_size.0.saturating_mul(10_000);
+        let price = lotus_types::Price(price).format_decimal();
+        writeln!(output, "  lotus order --dir {directory} new buy {symbol} {lot_size} {price}")?;
+        writeln!(output, "  lotus book --dir {directory} {symbol}")?;
+    }
+    if arguments.detach {
+        writeln!(output, "  lotus down --dir {directory}")?;
+    } else {
+        writeln!(output, "Press Ctrl-C to stop it.")?;
+    }
+    Ok(())
+}
+
+/// Reports each node that exits, until an interrupt or until none is left.
+fn monitor_nodes(cluster: &LocalCluster, interrupt: &Interrupt) -> Result<()> {
+    let mut previous_nodes: Vec<_> = cluster.get_node_ids().collect();
+    loop {
+        std::thread::sleep(POLL_INTERVAL);
+        let nodes = cluster.list_running_nodes()?;
+        let exited_nodes = previous_nodes.iter().filter(|node| !nodes.contains(node));
+        for error in exited_nodes.filter_map(|&node| cluster.check_running(node).err()) {
+            writeln!(io::stderr(), "{error}")?;
+        }
+        if nodes.is_empty() || interrupt.check().is_err() {
+            return Ok(());
+        }
+        previous_nodes = nodes;
+    }
+}
