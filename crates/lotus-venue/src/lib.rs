@@ -1,1 +1,31 @@
-//! Instrument, partition, session and publisher processes.
+//! The trading processes of Lotus Exchange, free of I/O and clocks.
+//!
+//! [`Node::start`] builds a node's supervision tree. An order takes this path through it:
+//!
+//! 1. `gateway`: a session process gives it a deadline and forwards it to the partition's leader.
+//! 2. `partition`: it queues in its instrument owner's mailbox, and is sequenced into a log entry.
+//! 3. `ledger`: once that entry is committed, every replica applies it to the owner's book.
+//! 4. `gateway` and `feed`: the leader's reports reach the sessions, and the events the subscribers.
+//!
+//! `history` recomputes past states and output from the log, and [`audit`] does so offline.
+//! `docs/architecture.md` explains the design.
+
+pub mod audit;
+mod connection;
+mod dispatch;
+mod encoding;
+mod feed;
+mod frames;
+mod gateway;
+mod history;
+mod ledger;
+mod node;
+mod options;
+mod partition;
+mod status;
+
+pub use history::HistoryError;
+pub use ledger::{ApplyError, CommandPosition};
+pub use node::Node;
+pub use options::{Logins, NodeOptions, PlantedBug, VenueOptions};
+pub use status::{GatewayStatus, NodeStatus, PartitionPhase, PartitionStatus};

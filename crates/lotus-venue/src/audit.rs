@@ -1,0 +1,218 @@
+//! Offline reading of a cluster's journals.
+//!
+//! A stopped cluster's files need not show its commit index. The history of a partition is
+//! therefore its most up-to-date log, in full: that log holds every acknowledged request, and it is
+//! the one that Recovery commits when the cluster restarts.
+
+use crate::history::{HistoryError, LogView, Replay};
+use crate::ledger::{OutputSink, RoutedReport};
+use lotus_journal::{GroupId, LogPosition, StoreContents};
+use lotus_types::{AppliedRequest, FeedMessage, Instrument, JournalRecord, PartitionId};
+use std::collections::BTreeMap;
+
+/// Offline replays are not exposed to members' choice of order ids for long enough to matter.
+const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Why a partition's journals are not sound.
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    /// No store has any file of the partition.
+    #[error("partition {0} has no replica in the given data directories")]
+    NoReplica(PartitionId),
+    /// A replica cannot be replayed.
+    #[error("partition {partition} on node {node}: {source}")]
+    Replay {
+        /// The partition.
+        partition: PartitionId,
+        /// The node whose files were read.
+        node: u16,
+        /// The cause.
+        source: HistoryError,
+    },
+    /// A replica's state differs from the state that the partition's history gives.
+    #[error(
+        "partition {partition}: the {subject} of node {node} at index {index} differs from the log of node {reference_node}"
+    )]
+    Divergence {
+        /// The partition.
+        partition: PartitionId,
+        /// `state` or `snapshot`.
+        subject: &'static str,
+        /// The node that differs.
+        node: u16,
+        /// The log index at which they were compared.
+        index: u64,
+        /// The node with the most up-to-date log.
+        reference_node: u16,
+    },
+}
+
+/// What [`ClusterJournals::verify_partition`] compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VerifySummary {
+    /// The replicas that were replayed.
+    pub replica_count: usize,
+    /// The highest index that is committed on all of them.
+    pub common_index: u64,
+    /// The last index of the most up-to-date log.
+    pub last_index: u64,
+    /// The snapshots that were compared with the replayed state.
+    pub snapshot_count: usize,
+    /// The resting orders at `last_index`.
+    pub order_count: usize,
+}
+
+struct ReplicaLog {
+    node: u16,
+    last_position: LogPosition,
+    commit_index: u64,
+    log: LogView,
+}
+
+/// The logs of all replicas of a stopped cluster. Partitions can be read in parallel.
+pub struct ClusterJournals {
+    /// The most up-to-date log comes first.
+    partitions: BTreeMap<PartitionId, Vec<ReplicaLog>>,
+}
+
+impl ClusterJournals {
+    /// Takes each node's id and its store, as [`lotus_journal::read_store`] returns it.
+    pub fn new(stores: impl IntoIterator<Item = (u16, StoreContents)>) -> Self {
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for (node, store) in stores {
+            for group @ GroupId(partition) in store.list_groups() {
+                let (stored, archive) = (store.get_group(group), store.get_archive(group));
+                let last_position = stored.get_last_position();
+                let commit_index =
+                    stored.hard_state.commit.clamp(stored.base.index, last_position.index);
+                let log = LogView::new(archive, stored.base.index, stored.entries);
+                let replica = ReplicaLog { node, last_position, commit_index, log };
+                partitions.entry(PartitionId(partition)).or_default().push(replica);
+            }
+        }
+        for replicas in partitions.values_mut() {
+            replicas.sort_by_key(|replica| std::cmp::Reverse(replica.last_position));
+        }
+        Self { partitions }
+    }
+
+    fn get_replicas(&self, partition: PartitionId) -> Result<&[ReplicaLog], AuditError> {
+        self.partitions.get(&partition).map(Vec::as_slice).ok_or(AuditError::NoReplica(partition))
+    }
+
+    /// Passes the partition's whole history to `visit`, in log order.
+    pub fn replay_partition(
+        &self,
+        partition: PartitionId,
+        visit: impl FnMut(JournalRecord),
+    ) -> Result<(), AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        replay_replica(partition, &replicas[0], &replicas[0], &mut RecordSink(visit), |_| true)
+            .map(drop)
+    }
+
+    /// Replays every replica from its first entry. Each one's books, sessions and counters must
+    /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
+    pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        let reference = &replicas[0];
+        let describe = |replica: &ReplicaLog, source: lotus_journal::Error| AuditError::Replay {
+            partition,
+            node: replica.node,
+            source: source.into(),
+        };
+        // What each replica claims about an index: its replayed state, or a snapshot on its disk.
+        let mut claims = BTreeMap::<u64, Vec<(&ReplicaLog, Option<Vec<u8>>)>>::new();
+        let mut summary = VerifySummary {
+            replica_count: replicas.len(),
+            common_index: replicas.iter().map(|replica| replica.commit_index).min().unwrap_or(0),
+            last_index: reference.last_position.index,
+            ..VerifySummary::default()
+        };
+        for replica in replicas {
+            for index in
+                replica.log.archive.list_snapshots().map_err(|error| describe(replica, error))?
+            {
+                claims.entry(index).or_default().push((replica, None));
+                summary.snapshot_count += 1;
+            }
+            if replica.node != reference.node && replica.commit_index > 0 {
+                let is_before_commit =
+                    |replay: &Replay| replay.ledger.applied_index < replica.commit_index;
+                let replay =
+                    replay_replica(partition, replica, reference, &mut (), is_before_commit)?;
+                claims
+                    .entry(replica.commit_index)
+                    .or_default()
+                    .push((replica, Some(replay.encode_snapshot())));
+            }
+        }
+        let create_divergence = |replica: &ReplicaLog, subject, index| AuditError::Divergence {
+            partition,
+            subject,
+            node: replica.node,
+            index,
+            reference_node: reference.node,
+        };
+        let mut result = Ok(());
+        let replay = replay_replica(partition, reference, reference, &mut (), |replay| {
+            let index = replay.ledger.applied_index;
+            if let Some(claims) = claims.remove(&index) {
+                let expected = replay.encode_snapshot();
+                result = claims.into_iter().try_for_each(|(replica, state)| {
+                    let subject = if state.is_some() { "state" } else { "snapshot" };
+                    let actual = state.map_or_else(|| replica.log.archive.read_snapshot(index), Ok);
+                    let is_equal = actual.map_err(|error| describe(replica, error))? == expected;
+                    is_equal.then_some(()).ok_or_else(|| create_divergence(replica, subject, index))
+                });
+            }
+            result.is_ok()
+        })?;
+        result?;
+        if let Some((&index, claims)) = claims.first_key_value() {
+            return Err(create_divergence(claims[0].0, "state", index));
+        }
+        summary.order_count = replay.books.books.iter().map(|book| book.get_order_count()).sum();
+        Ok(summary)
+    }
+}
+
+/// Replays `replica` from its first entry, with the skips that `reference` has committed.
+fn replay_replica(
+    partition: PartitionId,
+    replica: &ReplicaLog,
+    reference: &ReplicaLog,
+    sink: &mut impl OutputSink,
+    mut should_continue: impl FnMut(&Replay) -> bool,
+) -> Result<Replay, AuditError> {
+    let mut replay = Replay::new(HASH_SEED);
+    let result = reference.log.find_skips(1).and_then(|skips| {
+        replay.ledger.set_skips(&skips)?;
+        replay.run(&replica.log, sink, |replay, _| Ok(should_continue(replay)))
+    });
+    result.map(|()| replay).map_err(|source| AuditError::Replay {
+        partition,
+        node: replica.node,
+        source,
+    })
+}
+
+struct RecordSink<F>(F);
+
+impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
+    fn handle_listing(&mut self, instrument: Instrument) {
+        self.0(JournalRecord::Listed(instrument));
+    }
+
+    fn handle_request(&mut self, request: &AppliedRequest) {
+        self.0(JournalRecord::Request(*request));
+    }
+
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.0(JournalRecord::Report(routed.session, routed.report));
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.0(JournalRecord::Feed(*message));
+    }
+}

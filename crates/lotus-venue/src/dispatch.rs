@@ -1,0 +1,67 @@
+//! Passes the frames that arrive from other nodes to the gateway and the partitions.
+
+use crate::encoding::decode_sequence;
+use crate::frames::FrameHeader;
+use crate::gateway::Gateway;
+use crate::partition::Partition;
+use lotus_cluster::{NodeId, PeerHandler};
+use lotus_types::PartitionId;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// A process that is down misses its frames. It has closed its streams, so none is still valid.
+pub(crate) struct Dispatcher {
+    pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
+    pub gateway: Option<Rc<Gateway>>,
+}
+
+impl Dispatcher {
+    fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
+        let header = match postcard::from_bytes(frame) {
+            Ok(header) => header,
+            Err(error) => return Some(Err(error)),
+        };
+        match header {
+            FrameHeader::Upstream(stream) => (self.partitions.get(&stream.partition)?.applier)
+                .call(|applier, _| {
+                    visit_items(frame, |item| applier.handle_upstream(from, stream.nonce, item))
+                }),
+            FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
+                visit_items(frame, |item| router.handle_downstream(from, stream, item))
+            }),
+            FrameHeader::SkipVote(partition, position) => {
+                (self.partitions.get(&partition)?.applier)
+                    .call(|applier, _| applier.handle_skip_vote(from, position))
+                    .map(Ok)
+            }
+        }
+        .ok()
+    }
+}
+
+#[inline]
+fn visit_items<T: DeserializeOwned>(
+    frame: &[u8],
+    mut visit: impl FnMut(T),
+) -> postcard::Result<()> {
+    decode_sequence::<FrameHeader, T>(frame)?.1.try_for_each(|item| item.map(&mut visit))
+}
+
+impl PeerHandler for Dispatcher {
+    fn handle_frame(&self, from: NodeId, frame: &[u8]) {
+        if let Some(Err(error)) = self.dispatch_frame(from, frame) {
+            // The exit of the link's process resets the link, which ends every stream on it.
+            panic!("node {from} sent a malformed frame: {error}");
+        }
+    }
+
+    fn handle_link_change(&self, node: NodeId) {
+        for partition in self.partitions.values() {
+            let _ = partition.applier.call(|applier, _| applier.handle_link_change(node));
+        }
+        if let Some(gateway) = &self.gateway {
+            let _ = gateway.router.call(|router, _| router.handle_link_change(node));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Encodes a channel's books for a subscriber, in a background job.
+
+use crate::history::{History, HistoryError};
+use lotus_protocol::ServerMessage;
+use lotus_types::{PartitionId, Symbol};
+use std::collections::VecDeque;
+
+const CHUNK_BYTES: usize = 32 << 10;
+
+/// Whole encoded messages, in pieces that the scheduler can copy without a stall.
+#[derive(Default)]
+pub(super) struct Chunks(pub VecDeque<Vec<u8>>);
+
+impl Chunks {
+    fn push(&mut self, message: &ServerMessage) {
+        match self.0.back_mut().filter(|chunk| chunk.len() < CHUNK_BYTES) {
+            Some(chunk) => message.encode(chunk),
+            None => message.encode(self.0.push_back_mut(Vec::new())),
+        }
+    }
+}
+
+/// Encodes the books at the end of `history`, or only the book of `symbol`.
+pub(super) fn encode_snapshot(
+    history: &History,
+    partition: PartitionId,
+    symbol: Option<Symbol>,
+) -> Result<Chunks, HistoryError> {
+    let state = history.compute_state()?;
+    let mut chunks = Chunks::default();
+    for book in &state.books.books {
+        let instrument = book.get_instrument();
+        if symbol.is_some_and(|symbol| symbol != instrument.symbol) {
+            continue;
+        }
+        let (last_sequence, is_halted) = (book.get_last_sequence(), book.is_halted());
+        chunks.push(&ServerMessage::SnapshotInstrument { instrument, last_sequence, is_halted });
+        for order in book.iterate_orders() {
+            chunks.push(&ServerMessage::SnapshotOrder {
+                symbol: instrument.symbol,
+                reference: order.reference,
+                side: order.side,
+                price: order.price,
+                quantity: order.open_quantity,
+            });
+        }
+    }
+    let next_number = state.ledger.feed_number + 1;
+    chunks.push(&ServerMessage::SnapshotComplete { partition, next_number });
+    Ok(chunks)
+}

@@ -1,0 +1,276 @@
+//! The process behind one connection to the feed port.
+//!
+//! It pulls from the publishers only while its socket has room, and runs at most one background job
+//! of each kind, so a slow or greedy subscriber costs the venue a bounded amount.
+
+use super::FeedServer;
+use super::channel::{Channel, Wait};
+use super::snapshot::{Chunks, encode_snapshot};
+use crate::connection::{Connection, Logout, authenticate};
+use crate::history::HistoryError;
+use crate::partition::Partition;
+use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage, SubscribeRejectReason};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
+use lotus_types::{PartitionId, Symbol};
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How often an idle channel gets a heartbeat.
+const CHANNEL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+/// Nothing more is pulled while this much output is unsent.
+const OUTPUT_HIGH_WATER: usize = 512 << 10;
+/// A subscriber whose output does not drain for this long is disconnected.
+const SLOW_CONSUMER_TIMEOUT: Duration = Duration::from_secs(2);
+const MESSAGES_PER_ACTIVATION: usize = 64;
+/// Further snapshot requests are rejected.
+const MAX_QUEUED_SNAPSHOTS: usize = 4096;
+
+type SnapshotJob = Job<Result<Chunks, HistoryError>>;
+
+pub(super) struct Subscriber {
+    server: Rc<FeedServer>,
+    connection: Rc<Connection>,
+    is_logged_in: bool,
+    channels: BTreeMap<PartitionId, Channel>,
+    snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
+    snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
+    snapshot_chunks: Chunks,
+    blocked_since: Option<Time>,
+    next_heartbeat_time: Time,
+}
+
+impl Subscriber {
+    pub fn new(server: Rc<FeedServer>, socket: Socket, now: Time) -> Self {
+        Self {
+            connection: Rc::new(Connection::new(
+                socket,
+                now,
+                server.options.session_heartbeat_interval,
+            )),
+            server,
+            is_logged_in: false,
+            channels: BTreeMap::new(),
+            snapshot_requests: VecDeque::new(),
+            snapshot_job: None,
+            snapshot_chunks: Chunks::default(),
+            blocked_since: None,
+            next_heartbeat_time: now,
+        }
+    }
+
+    fn handle_client_message(&mut self, message: ClientMessage, now: Time) -> Result<(), Logout> {
+        match (self.is_logged_in, message) {
+            (false, ClientMessage::FeedLogin { protocol_version, session, secret }) => {
+                authenticate(&self.server.logins, protocol_version, session, &secret)?;
+                self.is_logged_in = true;
+                self.send_directory();
+            }
+            (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
+            (false, _) => return Err(Logout::for_unexpected_message("FeedLogin")),
+            (true, ClientMessage::Heartbeat { client_time }) => {
+                self.connection
+                    .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
+            }
+            (true, ClientMessage::Subscribe { partition, from_number, count }) => {
+                if let Err(reason) = self.subscribe(partition, from_number, count) {
+                    self.channels.remove(&partition);
+                    self.connection.send(&ServerMessage::SubscribeRejected { partition, reason });
+                }
+            }
+            (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
+                let has_room = self.snapshot_requests.len() < MAX_QUEUED_SNAPSHOTS;
+                let hosted = self.find_current_partition(partition);
+                match hosted.and_then(|hosted| {
+                    has_room.then_some(hosted).ok_or(SubscribeRejectReason::Unavailable)
+                }) {
+                    Ok(hosted) => self.snapshot_requests.push_back((hosted, symbol)),
+                    Err(reason) => self
+                        .connection
+                        .send(&ServerMessage::SubscribeRejected { partition, reason }),
+                }
+            }
+            (true, _) => {
+                return Err(Logout::for_unexpected_message(
+                    "Subscribe, SnapshotRequest, Heartbeat or Logout",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn send_directory(&self) {
+        let FeedServer { peers, addresses, options, .. } = &*self.server;
+        let placement = peers.get_placement();
+        self.connection.send(&ServerMessage::FeedLoginAccepted {
+            partition_count: placement.get_group_count() as u16,
+            heartbeat_interval_ms: options.session_heartbeat_interval.as_millis() as u32,
+        });
+        for group in placement.iterate_groups() {
+            let leader = peers.get_leader(group).map(|(leader, _)| leader);
+            let mut voters = placement.get_voters(group).to_vec();
+            voters.sort_by_key(|&voter| Some(voter) != leader);
+            let addresses = voters.iter().map(|voter| addresses[voter.get_index()]).collect();
+            self.connection
+                .send(&ServerMessage::ChannelInfo { partition: PartitionId(group.0), addresses });
+        }
+    }
+
+    fn find_current_partition(
+        &self,
+        id: PartitionId,
+    ) -> Result<Rc<Partition>, SubscribeRejectReason> {
+        let partition = self.server.partitions.get(&id).ok_or(SubscribeRejectReason::NotHosted)?;
+        partition.is_current().then(|| partition.clone()).ok_or(SubscribeRejectReason::Unavailable)
+    }
+
+    fn subscribe(
+        &mut self,
+        id: PartitionId,
+        from_number: u64,
+        count: u64,
+    ) -> Result<(), SubscribeRejectReason> {
+        let partition = self.find_current_partition(id)?;
+        let next_number = match from_number {
+            0 => partition.applier.call(|applier, _| applier.get_counts().1 + 1).unwrap_or(1),
+            _ => from_number,
+        };
+        let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
+        self.connection.send(&ServerMessage::Subscribed { partition: id, next_number });
+        match self.channels.get_mut(&id) {
+            Some(channel) => channel.move_to(next_number, end_number),
+            None => _ = self.channels.insert(id, Channel::new(partition, next_number, end_number)),
+        }
+        Ok(())
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.connection.socket.get_output_length() > OUTPUT_HIGH_WATER
+    }
+
+    /// Sends what is ready, and returns whether more is.
+    fn send_output(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
+        let (serial, waker) = (context.get_address().get_id().serial, context.get_waker());
+        let (mut has_more, mut needs_history) = (false, None);
+        for (&id, channel) in &mut self.channels {
+            match channel.send_messages(&self.connection, serial, &waker)? {
+                Wait::Nothing => has_more = true,
+                Wait::Wakeup => {}
+                Wait::History => needs_history = needs_history.or(Some(id)),
+            }
+        }
+        if let Some(id) = needs_history.filter(|_| !self.channels.values().any(Channel::has_job)) {
+            self.channels.entry(id).and_modify(|channel| channel.start_job(waker));
+        }
+        self.channels.retain(|_, channel| channel.next_number < channel.end_number);
+        Ok(self.send_snapshot(context)? || has_more)
+    }
+
+    fn send_snapshot(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
+        if let Some((partition, job)) = &self.snapshot_job {
+            let Some(result) = job.try_take() else { return Ok(false) };
+            self.snapshot_chunks = partition.unwrap_job_result(result)?;
+            self.snapshot_job = None;
+        }
+        if let Some(chunk) = self.snapshot_chunks.0.pop_front() {
+            let _ = self.connection.socket.write_with(|output| output.extend_from_slice(&chunk));
+            return Ok(true);
+        }
+        let Some((partition, symbol)) = self.snapshot_requests.pop_front() else {
+            return Ok(false);
+        };
+        let id = partition.id;
+        let Some(history) = partition.capture_history() else {
+            let reason = SubscribeRejectReason::Unavailable;
+            self.connection.send(&ServerMessage::SubscribeRejected { partition: id, reason });
+            return Ok(true);
+        };
+        let encode = move || encode_snapshot(&history, id, symbol);
+        let job = context.get_system().spawn_job(JobQueue::Query, context.get_waker(), encode);
+        self.snapshot_job = Some((partition, job));
+        Ok(false)
+    }
+
+    fn send_heartbeats(&mut self, now: Time) {
+        if now < self.next_heartbeat_time || self.is_blocked() {
+            return;
+        }
+        self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
+        for (&partition, channel) in &mut self.channels {
+            if !std::mem::take(&mut channel.has_sent) {
+                let (next_number, is_current) =
+                    (channel.next_number, channel.partition.is_current());
+                self.connection.send(&ServerMessage::ChannelHeartbeat {
+                    partition,
+                    next_number,
+                    is_current,
+                });
+            }
+        }
+    }
+
+    /// Returns when the connection's timeouts must be checked again.
+    fn check_timeouts(&self, now: Time) -> Result<Time, Logout> {
+        let slow_deadline =
+            self.blocked_since.map_or(Time::MAX, |since| since + SLOW_CONSUMER_TIMEOUT);
+        if now >= slow_deadline {
+            return Err(LogoutReason::SlowConsumer.into());
+        }
+        self.connection.check_limits()?;
+        Ok(self.connection.check_idle(now)?.min(slow_deadline))
+    }
+}
+
+impl Process for Subscriber {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.connection.socket.set_waker(context.get_waker());
+        self.handle_wakeup(context)
+    }
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let (connection, now) = (self.connection.clone(), context.get_time());
+        let mut has_more = connection
+            .read_messages(now, MESSAGES_PER_ACTIVATION, |message, _| {
+                self.handle_client_message(message, now)
+            })
+            .map_err(|logout| connection.log_out(logout))?;
+        if connection.socket.is_closed() {
+            return Err(ExitReason::Normal);
+        }
+        if self.is_blocked() {
+            self.blocked_since.get_or_insert(now);
+            connection.socket.wake_when_drained();
+        } else {
+            self.blocked_since = None;
+            has_more |= self.send_output(context)?;
+        }
+        context.set_timer(self.check_timeouts(now).map_err(|logout| connection.log_out(logout))?);
+        if has_more {
+            // A timer in the past fires in the next turn, after the sockets were served.
+            context.set_timer(now);
+        } else if !self.channels.is_empty() {
+            context.set_timer(self.next_heartbeat_time.max(now + CHANNEL_HEARTBEAT_INTERVAL / 4));
+        }
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)?;
+        self.send_heartbeats(context.get_time());
+        Ok(())
+    }
+
+    fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
+        let serial = context.get_address().get_id().serial;
+        for partition in self.server.partitions.values() {
+            let _ = partition.publisher.call(|publisher, _| publisher.remove_subscriber(serial));
+        }
+    }
+}

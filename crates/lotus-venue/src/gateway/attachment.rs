@@ -1,0 +1,238 @@
+//! A connection's attachment to one partition, and the in-order delivery of its reports.
+//!
+//! One rule covers logins, failovers and slow clients: a report is delivered only if it is the next
+//! one, and any gap is filled by asking the leader. Requests move only while there is no gap, so a
+//! request is never declared void while its acknowledgement could still arrive.
+
+use super::member::Member;
+use super::requests::InFlight;
+use super::route::{Route, Stream};
+use crate::connection::Logout;
+use crate::frames::{REPLAY_CHUNK_LENGTH, StreamId, Upstream, send_upstream};
+use crate::ledger::Attached;
+use lotus_protocol::{LogoutReason, ServerMessage};
+use lotus_types::{PartitionId, Report, RequestId};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Above this much unread output, reports are not queued but replayed when the client has read it.
+const REPORT_OUTPUT_LIMIT: usize = 1 << 20;
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Limits one session's replays to 250,000 reports per second.
+const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
+/// How far a session's replays may run ahead of that rate.
+const REPLAY_BURST: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    /// Nothing needs this partition yet.
+    #[default]
+    Idle,
+    Required,
+    /// The attach was sent on the stream with this nonce.
+    Attaching(u64),
+    /// Attached in this generation of the route.
+    Attached(u32),
+    /// Attached, and a replay was requested on the stream with this nonce.
+    Replaying(u32, u64),
+}
+
+#[derive(Default)]
+pub(super) struct Attachment {
+    state: State,
+    /// Whether the client waits for this partition's `ReplayComplete`.
+    pub is_urgent: bool,
+    is_announced: bool,
+    pub session_epoch: u32,
+    /// The number of the last report that the client has.
+    delivered: u64,
+    /// The number of the last report known to exist.
+    known: u64,
+    /// No order at or below this id may be sent: it would enter twice, or after a later one.
+    pub highest_request_id: RequestId,
+    /// The nonce of the stream on which all of `in_flight` was sent, if there is one.
+    pub settled_nonce: Option<u64>,
+    /// In order of request id.
+    pub in_flight: VecDeque<InFlight>,
+}
+
+impl Attachment {
+    pub fn set_delivered(&mut self, report_number: u64) {
+        (self.delivered, self.known) = (report_number, report_number);
+    }
+
+    /// Returns whether a request can be forwarded on `route` at once.
+    #[inline]
+    pub fn is_ready(&self, route: &Route, stream: Stream) -> bool {
+        self.state == State::Attached(route.generation)
+            && self.settled_nonce == Some(stream.nonce)
+            && self.delivered == self.known
+    }
+
+    pub fn has_work(&self) -> bool {
+        match self.state {
+            State::Idle => false,
+            State::Attached(_) => !self.in_flight.is_empty() || self.delivered < self.known,
+            _ => true,
+        }
+    }
+}
+
+impl Member {
+    pub fn require_attachment(&mut self, partition: PartitionId) {
+        let attachment = self.get_attachment(partition);
+        if attachment.state == State::Idle {
+            attachment.state = State::Required;
+        }
+        self.mark_active();
+        self.advance(partition);
+    }
+
+    /// Starts every attach that is outstanding, and returns their number.
+    pub fn attach_everywhere(&mut self) -> usize {
+        let mut attach_count = 0;
+        for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
+            let generation = self.get_route(partition).generation;
+            if self.get_attachment(partition).state != State::Attached(generation) {
+                self.require_attachment(partition);
+                attach_count += 1;
+            }
+        }
+        attach_count
+    }
+
+    /// Takes the next step in a partition: attach, fill a gap, or settle the requests in flight.
+    pub fn advance(&mut self, partition: PartitionId) {
+        let route = self.get_route(partition);
+        let (session, firm, login) = (self.session, self.firm, self.login);
+        let attachment = self.get_attachment(partition);
+        if let State::Attached(generation) | State::Replaying(generation, _) = attachment.state
+            && generation != route.generation
+        {
+            attachment.state = State::Required;
+        }
+        if !attachment.has_work() && (attachment.is_announced || attachment.state == State::Idle) {
+            return;
+        }
+        let Some(stream) = route.get_stream() else { return self.mark_active() };
+        match attachment.state {
+            State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
+            State::Idle | State::Required | State::Attaching(_) => {
+                attachment.state = State::Attaching(stream.nonce);
+                self.send_upstream(partition, stream, &Upstream::Attach { session, firm, login });
+                self.mark_active();
+            }
+            State::Attached(_) | State::Replaying(..) => {
+                attachment.state = State::Attached(route.generation);
+                if attachment.delivered < attachment.known {
+                    return self.request_replay(partition, stream, route.generation);
+                }
+                self.announce_replay_complete(partition);
+                self.settle_requests(partition, stream);
+            }
+        }
+    }
+
+    pub fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
+        let id = StreamId { partition, nonce: stream.nonce };
+        send_upstream(&self.gateway.peers, stream.leader, id, item);
+    }
+
+    fn request_replay(&mut self, partition: PartitionId, stream: Stream, generation: u32) {
+        let now = self.get_time();
+        self.mark_active();
+        if self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2 {
+            return self.request_timer(now + OUTPUT_POLL_INTERVAL);
+        }
+        if self.next_replay_time > now + REPLAY_BURST {
+            return self.request_timer(self.next_replay_time);
+        }
+        let attachment = self.get_attachment(partition);
+        attachment.state = State::Replaying(generation, stream.nonce);
+        let (after_number, missing_count) =
+            (attachment.delivered, attachment.known - attachment.delivered);
+        let chunk_length = missing_count.min(REPLAY_CHUNK_LENGTH as u64) as u32;
+        self.next_replay_time =
+            self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * chunk_length;
+        self.send_upstream(
+            partition,
+            stream,
+            &Upstream::Replay { session: self.session, after_number },
+        );
+    }
+
+    fn announce_replay_complete(&mut self, partition: PartitionId) {
+        let attachment = self.get_attachment(partition);
+        if std::mem::replace(&mut attachment.is_announced, true) {
+            return;
+        }
+        let is_urgent = attachment.is_urgent;
+        let message = ServerMessage::ReplayComplete {
+            partition,
+            last_report_number: attachment.delivered,
+            highest_request_id: attachment.highest_request_id,
+        };
+        self.unannounced_count -= 1;
+        match is_urgent || self.unannounced_count == 0 {
+            true => self.send(&message),
+            false => self.defer(&message),
+        }
+    }
+
+    pub fn handle_attach(
+        &mut self,
+        partition: PartitionId,
+        attached: Attached,
+    ) -> Result<(), Logout> {
+        let (generation, token) = (self.get_route(partition).generation, self.login.token);
+        let attachment = self.get_attachment(partition);
+        if attached.token != token || !matches!(attachment.state, State::Attaching(_)) {
+            return Ok(());
+        }
+        if attachment.delivered > attached.last_report_number {
+            let text = format_args!(
+                "last_report_number is {} in partition {partition}, but its last report is {}",
+                attachment.delivered, attached.last_report_number
+            );
+            return Err(Logout::with_text(LogoutReason::InvalidReportNumber, text));
+        }
+        if attachment.session_epoch == 0 {
+            attachment.highest_request_id = attached.highest_request_id;
+            attachment.session_epoch = attached.session_epoch;
+            self.reject_resent_requests(partition);
+        }
+        let attachment = self.get_attachment(partition);
+        attachment.known = attachment.known.max(attached.last_report_number);
+        attachment.state = State::Attached(generation);
+        self.advance(partition);
+        Ok(())
+    }
+
+    /// Delivers those of `reports` that are next. `is_replay` marks the answer to a replay request.
+    #[inline]
+    pub fn handle_reports(&mut self, partition: PartitionId, reports: &[Report], is_replay: bool) {
+        // Until its attach is applied, this connection is not the session's in the partition.
+        if self.get_attachment(partition).session_epoch == 0 {
+            return;
+        }
+        let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
+        let attachment = self.get_attachment(partition);
+        let had_gap = attachment.delivered < attachment.known;
+        for report in reports {
+            let attachment = self.get_attachment(partition);
+            attachment.known = attachment.known.max(report.number);
+            if has_room && report.number == attachment.delivered + 1 {
+                attachment.delivered = report.number;
+                self.send(&ServerMessage::Report(*report));
+                self.complete_request(partition, &report.kind);
+            }
+        }
+        let attachment = self.get_attachment(partition);
+        if is_replay && let State::Replaying(generation, _) = attachment.state {
+            attachment.state = State::Attached(generation);
+        }
+        if is_replay || had_gap || attachment.delivered < attachment.known {
+            self.advance(partition);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The state of one logged-in connection. `attachment.rs` and `requests.rs` hold its logic.
+
+use super::Gateway;
+use super::attachment::Attachment;
+use super::renames::Renames;
+use super::route::Route;
+use super::window::FirmWindows;
+use crate::connection::{Connection, Logout};
+use crate::ledger::Login;
+use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
+use lotus_runtime::Time;
+use lotus_types::{FirmId, PartitionId, RequestId, SessionId};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The longest that a deferred message waits for other output.
+const MAX_DEFERRAL: Duration = Duration::from_millis(20);
+
+pub(super) struct Member {
+    pub gateway: Rc<Gateway>,
+    pub connection: Rc<Connection>,
+    pub session: SessionId,
+    pub firm: FirmId,
+    pub login: Login,
+    /// Indexed by partition.
+    pub attachments: Box<[Attachment]>,
+    pub windows: FirmWindows,
+    pub renames: Renames,
+    pub last_request_id: RequestId,
+    /// The partitions that have not had their `ReplayComplete`.
+    pub unannounced_count: u16,
+    /// Paces this session's replays, over all partitions.
+    pub next_replay_time: Time,
+    /// Encoded messages that can wait, so that a login costs one send and not one per partition.
+    deferred_output: Vec<u8>,
+    /// Whether the session is in the gateway's active set.
+    is_active: bool,
+    /// The earliest time for which a timer is set or requested, and whether that is news.
+    timer: (Time, bool),
+}
+
+impl Member {
+    pub fn new(
+        gateway: Rc<Gateway>,
+        connection: Rc<Connection>,
+        session: SessionId,
+        firm: FirmId,
+        login: Login,
+    ) -> Self {
+        let partition_count = gateway.get_partition_count();
+        let create_windows = || FirmWindows::new(partition_count, gateway.options.firm_window);
+        let windows =
+            gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
+        Self {
+            gateway,
+            connection,
+            session,
+            firm,
+            login,
+            attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
+            windows,
+            renames: Renames::default(),
+            last_request_id: RequestId(0),
+            unannounced_count: partition_count,
+            next_replay_time: Time::ZERO,
+            deferred_output: Vec::new(),
+            is_active: false,
+            timer: (Time::MAX, false),
+        }
+    }
+
+    /// Attaches at once where the client has unanswered requests, and elsewhere in the background.
+    pub fn start(&mut self, positions: &[PartitionPosition]) {
+        for position in positions {
+            self.get_attachment(position.partition).set_delivered(position.last_report_number);
+        }
+        for position in positions.iter().filter(|position| position.is_urgent) {
+            self.get_attachment(position.partition).is_urgent = true;
+            self.require_attachment(position.partition);
+        }
+        self.gateway.attach_queue.borrow_mut().push(self.session);
+        self.gateway.router.wake();
+    }
+
+    /// Fails if `winner` is another connection that this one does not outrank.
+    pub fn check_superseded(&self, winner: Login) -> Result<(), Logout> {
+        match winner != self.login && winner.epoch >= self.login.epoch {
+            true => Err(Logout::with_value(LogoutReason::Superseded, winner.epoch)),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn get_attachment(&mut self, partition: PartitionId) -> &mut Attachment {
+        &mut self.attachments[usize::from(partition.0)]
+    }
+
+    #[inline]
+    pub fn get_route(&self, partition: PartitionId) -> Route {
+        self.gateway.routes[usize::from(partition.0)].get()
+    }
+
+    #[inline]
+    pub fn get_time(&self) -> Time {
+        self.gateway.system.get_time()
+    }
+
+    #[inline]
+    pub fn send(&mut self, message: &ServerMessage) {
+        self.flush_deferred();
+        self.connection.send(message);
+    }
+
+    /// Sends `message` with the next output, or soon.
+    pub fn defer(&mut self, message: &ServerMessage) {
+        message.encode(&mut self.deferred_output);
+        self.request_timer(self.get_time() + MAX_DEFERRAL);
+    }
+
+    #[inline]
+    pub fn flush_deferred(&mut self) {
+        if !self.deferred_output.is_empty() {
+            let bytes = std::mem::take(&mut self.deferred_output);
+            let _ = self.connection.socket.write_with(|output| output.extend_from_slice(&bytes));
+        }
+    }
+
+    /// Makes the router call [`advance`](Self::advance) whenever a route opens.
+    #[inline]
+    pub fn mark_active(&mut self) {
+        if !std::mem::replace(&mut self.is_active, true) {
+            self.gateway.active_sessions.borrow_mut().insert(self.session);
+            self.request_timer(self.get_time() + MAX_DEFERRAL);
+        }
+    }
+
+    #[inline]
+    pub fn request_timer(&mut self, deadline: Time) {
+        if deadline < self.timer.0 {
+            self.timer = (deadline, true);
+        }
+    }
+
+    #[inline]
+    pub fn take_timer_request(&mut self) -> Option<Time> {
+        std::mem::take(&mut self.timer.1).then_some(self.timer.0)
+    }
+
+    pub fn handle_timer(&mut self) {
+        self.timer = (Time::MAX, false);
+        self.flush_deferred();
+        if !self.is_active {
+            return;
+        }
+        let mut has_work = false;
+        for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
+            if self.get_attachment(partition).has_work() {
+                self.check_request_timeouts(partition);
+                self.advance(partition);
+                has_work = true;
+            }
+        }
+        if !has_work {
+            self.is_active = false;
+            self.gateway.active_sessions.borrow_mut().remove(&self.session);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The order port: one process per member connection, and a router that connects them to the
+//! partition leaders. A gateway keeps no durable state.
+//!
+//! ```text
+//! gateway          rest_for_one
+//! ├─ router        one stream to each partition's leader
+//! ├─ sessions      session × n, temporary
+//! └─ listener
+//! ```
+
+mod attachment;
+mod member;
+mod renames;
+mod requests;
+mod route;
+mod router;
+mod session;
+mod window;
+
+pub(crate) use router::Router;
+
+use crate::connection::Acceptor;
+use crate::options::{Logins, VenueOptions};
+use lotus_cluster::Peers;
+use lotus_runtime::{
+    Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
+};
+use lotus_types::{FirmId, SessionId};
+use requests::InFlight;
+use route::Route;
+use rustc_hash::FxHashMap;
+use session::Session;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use window::FirmWindows;
+
+/// What the processes of a gateway share. No borrow is held across a call to another process.
+pub(crate) struct Gateway {
+    pub router: Address<Router>,
+    system: System,
+    peers: Peers,
+    options: VenueOptions,
+    logins: Rc<Logins>,
+    /// Indexed by partition.
+    routes: Box<[Cell<Route>]>,
+    /// The current connection of each session that is logged in.
+    directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
+    /// The sessions that may have work for a route when it opens.
+    active_sessions: RefCell<BTreeSet<SessionId>>,
+    /// The sessions that have yet to attach to some partition, each at most once.
+    attach_queue: RefCell<AttachQueue>,
+    firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
+    /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
+    spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
+}
+
+#[derive(Default)]
+struct AttachQueue {
+    order: VecDeque<SessionId>,
+    members: BTreeSet<SessionId>,
+}
+
+impl AttachQueue {
+    fn push(&mut self, session: SessionId) {
+        if self.members.insert(session) {
+            self.order.push_back(session);
+        }
+    }
+
+    fn pop(&mut self) -> Option<SessionId> {
+        self.order.pop_front().inspect(|session| _ = self.members.remove(session))
+    }
+}
+
+impl Gateway {
+    pub fn start(
+        parent: &Supervisor,
+        address: SocketAddr,
+        peers: Peers,
+        options: VenueOptions,
+        logins: Rc<Logins>,
+    ) -> Rc<Self> {
+        let system = parent.get_system();
+        let rest_for_one = SupervisorOptions::with_strategy(Strategy::RestForOne);
+        let supervisor = parent.start_supervisor("gateway", rest_for_one);
+        let router_options = ProcessOptions {
+            timer_class: Class::Normal,
+            ..ProcessOptions::with_class(Class::Control)
+        };
+        let partition_count = peers.get_placement().get_group_count();
+        let gateway = Rc::new(Self {
+            router: system.create_address("router", router_options),
+            system: system.clone(),
+            routes: (0..partition_count).map(|_| Cell::default()).collect(),
+            directory: RefCell::default(),
+            active_sessions: RefCell::default(),
+            attach_queue: RefCell::default(),
+            firm_windows: RefCell::default(),
+            spare_queues: RefCell::default(),
+            peers,
+            options,
+            logins,
+        });
+        gateway.peers.subscribe_leaders(gateway.router.get_waker());
+        gateway.peers.subscribe_suspicion(gateway.router.get_waker());
+        let shared = gateway.clone();
+        supervisor
+            .start_child(&gateway.router, Restart::Permanent, move || Router::new(shared.clone()));
+        let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
+        let shared = gateway.clone();
+        let start_session = Rc::new(move |socket| {
+            let address = shared.system.create_address("session", ProcessOptions::default());
+            sessions.start_temporary_child(&address, Session::new(shared.clone(), socket));
+        });
+        let listener =
+            system.create_address("order-listener", ProcessOptions::with_class(Class::Background));
+        supervisor.start_child(&listener, Restart::Permanent, move || {
+            Acceptor::new(address, start_session.clone())
+        });
+        gateway
+    }
+
+    pub fn get_session_count(&self) -> usize {
+        self.directory.borrow().len()
+    }
+
+    pub fn get_open_route_count(&self) -> usize {
+        self.routes.iter().filter(|route| route.get().get_stream().is_some()).count()
+    }
+
+    fn get_partition_count(&self) -> u16 {
+        self.routes.len() as u16
+    }
+
+    #[inline]
+    fn find_session(&self, session: SessionId) -> Option<Address<Session>> {
+        self.directory.borrow().get(&session).cloned()
+    }
+
+    /// Returns the sessions that are logged in, in order.
+    fn list_sessions(&self) -> Vec<SessionId> {
+        let mut sessions: Vec<_> = self.directory.borrow().keys().copied().collect();
+        sessions.sort_unstable();
+        sessions
+    }
+}

@@ -1,0 +1,229 @@
+//! Keeps a stream open to each partition's leader, and passes what arrives to the sessions.
+//!
+//! A request in flight when a stream ends may be in the next leader's log, so it cannot be refused
+//! truthfully. The router therefore fences first: once the fence is applied, nothing from earlier
+//! streams can take effect, and the leader has sent every report before it. Only then do the
+//! sessions treat their unanswered requests as void.
+
+use super::Gateway;
+use super::member::Member;
+use super::route::{Route, RouteState, Stream};
+use crate::connection::Logout;
+use crate::frames::{Downstream, StreamId, Upstream, send_upstream};
+use lotus_cluster::{GroupId, NodeId};
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{Context, Outcome, Process, Time};
+use lotus_types::{PartitionId, SessionId};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
+const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_FENCE_DOUBLINGS: u32 = 4;
+/// Background attaches are sent in batches of about this many, this often. Attaching 30,000 logins
+/// to every partition at once would outweigh the opening burst.
+const ATTACH_BATCH_LENGTH: usize = 256;
+const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
+/// Sessions that are told to move in one activation.
+const LOGOUT_BATCH_LENGTH: usize = 64;
+
+pub(crate) struct Router {
+    gateway: Rc<Gateway>,
+    next_attach_time: Time,
+}
+
+impl Router {
+    pub(super) fn new(gateway: Rc<Gateway>) -> Self {
+        Self { gateway, next_attach_time: Time::ZERO }
+    }
+
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        for cell in &self.gateway.routes {
+            if cell.get().get_current_stream().is_some_and(|stream| stream.leader == node) {
+                cell.update(|route| Route { state: RouteState::Closed, ..route });
+            }
+        }
+        self.gateway.router.wake();
+    }
+
+    /// Handles one item that `leader` sent on the stream `id`.
+    #[inline]
+    pub fn handle_downstream(&mut self, leader: NodeId, id: StreamId, item: Downstream) {
+        let StreamId { partition, nonce } = id;
+        let Some(cell) = self.gateway.routes.get(usize::from(partition.0)) else { return };
+        let (route, stream) = (cell.get(), Stream { leader, nonce });
+        if route.get_current_stream() != Some(stream) {
+            return;
+        }
+        match item {
+            Downstream::Report { stream_number, session, report } => {
+                if route.received != Some(stream_number.wrapping_sub(1)) {
+                    return self.gateway.close_route(partition);
+                }
+                cell.set(Route { received: Some(stream_number), ..route });
+                self.visit_member(session, |member| {
+                    member.handle_reports(partition, &[report], false)
+                });
+            }
+            Downstream::Replayed { session, reports } => {
+                self.visit_member(session, |member| {
+                    member.handle_reports(partition, &reports, true)
+                });
+            }
+            Downstream::Declined { session, session_epoch, request_id, reason } => {
+                self.visit_member(session, |member| {
+                    member.handle_decline(partition, session_epoch, request_id, reason)
+                });
+            }
+            Downstream::Attached(attached) => {
+                self.call_member(attached.session, |member| {
+                    member.handle_attach(partition, attached)
+                });
+            }
+            Downstream::Superseded { session, winner } => {
+                self.call_member(session, |member| member.check_superseded(winner));
+            }
+            Downstream::Opened { stream_number, is_complete } => {
+                cell.set(Route {
+                    state: RouteState::Open(stream),
+                    received: Some(stream_number),
+                    generation: route.generation + u32::from(!is_complete),
+                    timeout_count: 0,
+                    ..route
+                });
+                self.handle_open(partition, is_complete);
+            }
+            Downstream::Closed => self.gateway.close_route(partition),
+        }
+    }
+
+    fn handle_open(&self, partition: PartitionId, is_complete: bool) {
+        let sessions: Vec<_> = self.gateway.active_sessions.borrow().iter().copied().collect();
+        for session in sessions {
+            self.visit_member(session, |member| member.advance(partition));
+        }
+        if !is_complete {
+            let mut queue = self.gateway.attach_queue.borrow_mut();
+            self.gateway.list_sessions().into_iter().for_each(|session| queue.push(session));
+            self.gateway.router.wake();
+        }
+    }
+
+    #[inline]
+    fn visit_member(&self, session: SessionId, function: impl FnOnce(&mut Member)) {
+        self.call_member(session, |member| {
+            function(member);
+            Ok(())
+        });
+    }
+
+    /// Runs `function` in the session's process, which logs out if it fails.
+    #[inline]
+    fn call_member(
+        &self,
+        session: SessionId,
+        function: impl FnOnce(&mut Member) -> Result<(), Logout>,
+    ) {
+        if let Some(address) = self.gateway.find_session(session) {
+            // A session that panics exits and closes its socket; its client then logs in again.
+            let _ = address.call(|session, context| session.run_as_member(context, function));
+        }
+    }
+
+    /// Fences every partition whose stream is closed, timed out or leads to a former leader.
+    fn update_routes(&self, context: &mut Context<Self>) {
+        let Gateway { peers, routes, system, .. } = &*self.gateway;
+        let now = context.get_time();
+        for (partition, cell) in (0..).map(PartitionId).zip(routes) {
+            let mut route = cell.get();
+            let claim = peers.get_leader(GroupId(partition.0));
+            let Some((leader, term)) =
+                claim.filter(|&(leader, _)| peers.get_link(leader).is_some())
+            else {
+                cell.set(Route { state: RouteState::Closed, ..route });
+                continue;
+            };
+            let is_current = route.term == term
+                && route.get_current_stream().is_some_and(|stream| stream.leader == leader);
+            route.timeout_count = match route.state {
+                RouteState::Open(_) if is_current => continue,
+                RouteState::Fencing { retry_time, .. } if is_current && now < retry_time => {
+                    context.set_timer(retry_time);
+                    continue;
+                }
+                RouteState::Fencing { .. } if is_current => route.timeout_count + 1,
+                _ => 0,
+            };
+            let nonce = system.generate_random();
+            let retry_time =
+                now + FENCE_TIMEOUT * (1 << route.timeout_count.min(MAX_FENCE_DOUBLINGS));
+            let state = RouteState::Fencing { stream: Stream { leader, nonce }, retry_time };
+            cell.set(Route { state, term, ..route });
+            let fence = Upstream::Fence { received: route.received };
+            send_upstream(peers, leader, StreamId { partition, nonce }, &fence);
+            context.set_timer(retry_time);
+        }
+    }
+
+    fn attach_in_background(&mut self, context: &mut Context<Self>) {
+        let now = context.get_time();
+        if now >= self.next_attach_time {
+            let mut attach_count = 0;
+            while attach_count < ATTACH_BATCH_LENGTH {
+                let Some(session) = self.gateway.attach_queue.borrow_mut().pop() else { break };
+                attach_count += 1;
+                self.visit_member(session, |member| attach_count += member.attach_everywhere());
+            }
+            self.next_attach_time =
+                now + ATTACH_INTERVAL * attach_count as u32 / ATTACH_BATCH_LENGTH as u32;
+        }
+        if !self.gateway.attach_queue.borrow().order.is_empty() {
+            context.set_timer(self.next_attach_time);
+        }
+    }
+
+    fn move_sessions_if_isolated(&self, context: &mut Context<Self>) {
+        if self.gateway.peers.is_isolated() && self.gateway.get_session_count() > 0 {
+            for session in self.gateway.list_sessions().into_iter().take(LOGOUT_BATCH_LENGTH) {
+                self.call_member(session, |_| Err(LogoutReason::Move.into()));
+            }
+            context.set_timer(context.get_time());
+        }
+    }
+}
+
+impl Gateway {
+    /// Ends the partition's stream, so that the router fences it again.
+    pub(super) fn close_route(&self, partition: PartitionId) {
+        self.routes[usize::from(partition.0)]
+            .update(|route| Route { state: RouteState::Closed, ..route });
+        self.router.wake();
+    }
+}
+
+impl Process for Router {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        // The sessions have exited with the previous router.
+        self.gateway.routes.iter().for_each(|route| route.set(Route::default()));
+        context.wake();
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.update_routes(context);
+        self.attach_in_background(context);
+        self.move_sessions_if_isolated(context);
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+}

@@ -1,0 +1,107 @@
+//! Answers about the past that the rings cannot give. These block, so they run as background jobs.
+
+use super::{HistoryError, LogView, Replay};
+use crate::ledger::{CommandPosition, Ledger, OutputSink, RoutedReport};
+use lotus_types::{FeedMessage, Report, SessionId};
+use rustc_hash::FxHashMap;
+use std::ops::Range;
+
+/// One query returns about this many reports or feed messages at most. The caller asks again.
+const MAX_RESULT_COUNT: usize = 1 << 16;
+
+/// Asks for the reports of `session` after `after_number`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReplayRequest {
+    pub session: SessionId,
+    pub after_number: u64,
+    /// The session's last report number when the history was captured.
+    pub last_number: u64,
+}
+
+/// A partition's applied log, captured for one query.
+pub(crate) struct History {
+    pub log: LogView,
+    pub skips: Vec<CommandPosition>,
+    pub hash_seed: u64,
+}
+
+impl History {
+    fn start_replay(
+        &self,
+        is_early_enough: impl Fn(&Ledger) -> bool,
+    ) -> Result<Replay, HistoryError> {
+        let mut replay = Replay::load_latest(&self.log, self.hash_seed, is_early_enough);
+        replay.ledger.set_skips(&self.skips)?;
+        Ok(replay)
+    }
+
+    /// Recomputes the requested reports in one pass over the log. If the result is cut short, it
+    /// holds a prefix, possibly empty, of each session's reports.
+    pub fn find_reports(
+        &self,
+        requests: &[ReplayRequest],
+    ) -> Result<FxHashMap<SessionId, Vec<Report>>, HistoryError> {
+        struct Collector {
+            reports: FxHashMap<SessionId, (u64, Vec<Report>)>,
+            remaining_count: usize,
+        }
+        impl OutputSink for Collector {
+            fn handle_report(&mut self, routed: &RoutedReport) {
+                if let Some((after_number, reports)) = self.reports.get_mut(&routed.session)
+                    && routed.report.number > *after_number
+                {
+                    reports.push(routed.report);
+                    self.remaining_count = self.remaining_count.saturating_sub(1);
+                }
+            }
+        }
+        let mut replay = self.start_replay(|ledger| {
+            requests.iter().all(|request| {
+                ledger.sessions.get_last_report_number(request.session) <= request.after_number
+            })
+        })?;
+        let missing_count: u64 =
+            requests.iter().map(|request| request.last_number - request.after_number).sum();
+        let mut collector = Collector {
+            reports: requests
+                .iter()
+                .map(|request| (request.session, (request.after_number, Vec::new())))
+                .collect(),
+            remaining_count: MAX_RESULT_COUNT.min(missing_count as usize),
+        };
+        replay.run(&self.log, &mut collector, |_, collector| Ok(collector.remaining_count > 0))?;
+        Ok(collector
+            .reports
+            .into_iter()
+            .map(|(session, (_, reports))| (session, reports))
+            .collect())
+    }
+
+    /// Recomputes a prefix of the feed messages numbered in `numbers`.
+    pub fn find_feed_messages(
+        &self,
+        numbers: Range<u64>,
+    ) -> Result<Vec<FeedMessage>, HistoryError> {
+        struct Collector(Range<u64>, Vec<FeedMessage>);
+        impl OutputSink for Collector {
+            fn handle_feed_message(&mut self, message: &FeedMessage) {
+                if self.0.contains(&message.number) {
+                    self.1.push(*message);
+                }
+            }
+        }
+        let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
+        let mut replay = self.start_replay(|ledger| ledger.feed_number < numbers.start)?;
+        let mut collector = Collector(numbers.start..end, Vec::new());
+        replay
+            .run(&self.log, &mut collector, |replay, _| Ok(replay.ledger.feed_number + 1 < end))?;
+        Ok(collector.1)
+    }
+
+    /// Recomputes the state at the end of the captured log.
+    pub fn compute_state(&self) -> Result<Replay, HistoryError> {
+        let mut replay = self.start_replay(|_| true)?;
+        replay.run(&self.log, &mut (), |_, _| Ok(true))?;
+        Ok(replay)
+    }
+}

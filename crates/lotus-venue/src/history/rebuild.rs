@@ -1,0 +1,99 @@
+//! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
+
+use super::{HistoryError, LogView, Replay, Ring};
+use crate::ledger::{CommandPosition, OutputSink, RoutedReport};
+use crate::options::VenueOptions;
+use lotus_types::FeedMessage;
+
+/// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
+/// the share of the disk that snapshots take and the replay that follows one.
+const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
+
+/// When the next snapshot is due. It depends on the log alone, so all replicas agree.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SnapshotSchedule {
+    /// The snapshot follows the entry that brings the ledger's `applied_bytes` to this value.
+    pub due_bytes: u64,
+}
+
+impl SnapshotSchedule {
+    fn compute(applied_bytes: u64, snapshot_length: usize, options: &VenueOptions) -> Self {
+        let interval = snapshot_length as u64 * LOG_BYTES_PER_SNAPSHOT_BYTE;
+        Self { due_bytes: applied_bytes + interval.max(options.snapshot_interval_bytes) }
+    }
+}
+
+/// A partition's state, ready to be handed to its processes.
+pub(crate) struct Rebuilt {
+    pub replay: Replay,
+    pub reports: Ring<RoutedReport>,
+    pub feed: Ring<FeedMessage>,
+    pub schedule: SnapshotSchedule,
+}
+
+impl OutputSink for (Ring<RoutedReport>, Ring<FeedMessage>) {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.0.push(routed.position, *routed);
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.1.push(message.number, *message);
+    }
+}
+
+/// Computes the state at the end of `log`, and writes the snapshots that fall due on the way.
+pub(crate) fn rebuild_partition(
+    log: &LogView,
+    options: &VenueOptions,
+    hash_seed: u64,
+    login_count: usize,
+) -> Result<Rebuilt, HistoryError> {
+    let mut replay = Replay::load_latest(log, hash_seed, |_| true);
+    let skips = log.find_skips(replay.ledger.applied_index + 1)?;
+    while replay.ledger.set_skips(&skips).is_err() {
+        // The snapshot contains the effect of a command that was skipped afterwards.
+        log.archive.remove_snapshot(replay.ledger.applied_index)?;
+        replay = Replay::load_latest(log, hash_seed, |_| true);
+    }
+    let mut rings = (Ring::new(options.ring_capacity), Ring::new(options.ring_capacity));
+    rings.0.reset(replay.ledger.sessions.get_report_count() + 1);
+    rings.1.reset(replay.ledger.feed_number + 1);
+    let schedule = run_with_snapshots(&mut replay, log, options, &mut rings)?;
+    replay.ledger.sessions.reserve(login_count);
+    Ok(Rebuilt { replay, reports: rings.0, feed: rings.1, schedule })
+}
+
+/// Writes the snapshots that are due within `log`, from a copy of the state that is recomputed
+/// here. The live state is never copied or locked.
+pub(crate) fn write_due_snapshots(
+    log: &LogView,
+    skips: &[CommandPosition],
+    options: &VenueOptions,
+    hash_seed: u64,
+) -> Result<SnapshotSchedule, HistoryError> {
+    let mut replay = Replay::load_latest(log, hash_seed, |_| true);
+    replay.ledger.set_skips(skips)?;
+    run_with_snapshots(&mut replay, log, options, &mut ())
+}
+
+fn run_with_snapshots<S: OutputSink>(
+    replay: &mut Replay,
+    log: &LogView,
+    options: &VenueOptions,
+    sink: &mut S,
+) -> Result<SnapshotSchedule, HistoryError> {
+    let mut schedule =
+        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    replay.run(log, sink, |replay, _| {
+        let ledger = &replay.ledger;
+        // A snapshot beyond the archive could outlive the entries that it needs to be verified.
+        if ledger.applied_bytes >= schedule.due_bytes && ledger.applied_index <= log.archived_index
+        {
+            let snapshot = replay.encode_snapshot();
+            log.archive.write_snapshot(ledger.applied_index, &snapshot)?;
+            schedule = SnapshotSchedule::compute(ledger.applied_bytes, snapshot.len(), options);
+        }
+        Ok(true)
+    })?;
+    Ok(schedule)
+}

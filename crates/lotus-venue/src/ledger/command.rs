@@ -1,0 +1,75 @@
+//! The content of log entries: an [`EntryHeader`] followed by [`Command`]s.
+//!
+//! The order of fields and variants is part of the journal format. New variants go last.
+
+use lotus_cluster::NodeId;
+use lotus_types::{Action, FirmId, Instrument, OrderId, RequestId, SessionId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Index of an instrument within its partition, in order of listing.
+pub(crate) type InstrumentIndex = u32;
+
+/// Where a command is in a partition's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommandPosition {
+    /// Log index of the entry.
+    pub index: u64,
+    /// Number of commands before it in that entry.
+    pub offset: u32,
+}
+
+/// The start of every non-empty entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum EntryHeader {
+    /// Commands follow.
+    Commands { timestamp: Timestamp },
+    /// Every voter failed twice on the command at this earlier position. Nothing follows.
+    Skip(CommandPosition),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Request(RequestCommand),
+    Attach(Attach),
+    /// Starts a new gateway epoch, which voids the gateway's requests from earlier epochs.
+    Fence {
+        gateway: NodeId,
+        nonce: u64,
+    },
+    /// Lists an instrument, or changes its tick and lot size.
+    List(Instrument),
+    /// Fault injection: panics in the instrument's owner on every replica.
+    Poison(InstrumentIndex),
+}
+
+/// A member request. It takes effect only if both epochs are current when it is applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RequestCommand {
+    pub session: SessionId,
+    pub session_epoch: u32,
+    pub gateway_epoch: u32,
+    pub request_id: RequestId,
+    pub instrument: InstrumentIndex,
+    pub action: Action,
+    /// For a cancel: the order's earlier ids, newest first, where the replace that renamed it
+    /// had failed or had no outcome yet. The cancel removes the first live one.
+    pub previous_order_ids: Box<[OrderId]>,
+}
+
+/// Makes one client connection the only one through which a session trades in the partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attach {
+    pub session: SessionId,
+    pub firm: FirmId,
+    pub gateway: NodeId,
+    pub login: Login,
+}
+
+/// Identifies one client connection of a session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Login {
+    /// Chosen by the client. The highest wins.
+    pub epoch: u64,
+    /// Chosen by the gateway, to distinguish connections that present the same epoch.
+    pub token: u64,
+}

@@ -1,0 +1,291 @@
+//! The replicated state machine of one partition.
+//!
+//! A [`Ledger`] and its books are a pure function of the committed log. The same code runs on the
+//! scheduler, where each book belongs to an instrument process, and in background jobs and offline
+//! tools, where the books are a plain vector.
+
+mod command;
+mod output;
+mod sessions;
+
+pub use command::CommandPosition;
+pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
+pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
+#[cfg(feature = "planted-bugs")]
+pub(crate) use sessions::PLANTED_BUG;
+
+use crate::encoding::decode_sequence;
+use lotus_book::{Book, Event};
+use lotus_journal::Entry;
+use lotus_types::{
+    Action, AppliedRequest, FeedMessage, Instrument, RejectReason, ReportKind, Request, RequestId,
+    Symbol, Timestamp,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sessions::SessionTable;
+
+/// The books of one partition, by [`InstrumentIndex`].
+pub(crate) trait Books {
+    /// Adds an empty book with the next index.
+    fn add_book(&mut self, instrument: Instrument);
+
+    /// Runs `operation` on a book. Returns `None` if it panicked or the book's owner is down.
+    fn access_book<R>(
+        &mut self,
+        index: InstrumentIndex,
+        operation: impl FnOnce(&mut Book) -> R,
+    ) -> Option<R>;
+}
+
+/// Why an entry was not applied completely. The ledger and its books must be discarded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    /// The book panicked. None of that command's output was released.
+    #[error("the book failed on command {} of entry {}", .0.offset, .0.index)]
+    BookFailed(CommandPosition),
+    /// The log skips a command that this ledger has applied.
+    #[error("command {} of entry {} was applied, but the log skips it", .0.offset, .0.index)]
+    SkipMissed(CommandPosition),
+    /// The entry is not in this version's format.
+    #[error("entry {0} cannot be decoded")]
+    Malformed(u64),
+}
+
+/// Everything in a partition's state except the books.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub applied_index: u64,
+    /// Total length of the applied entries, which determines when snapshots are taken.
+    pub applied_bytes: u64,
+    /// Number of the last feed message.
+    pub feed_number: u64,
+    pub sessions: SessionTable,
+    instruments: Vec<Instrument>,
+    #[serde(skip)]
+    instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
+    /// Commands that were skipped.
+    skipped: Vec<CommandPosition>,
+    /// Commands that later entries skip, found by looking ahead.
+    #[serde(skip)]
+    pending_skips: Vec<CommandPosition>,
+    #[serde(skip)]
+    events: Vec<Event>,
+}
+
+impl Ledger {
+    /// Rebuilds the lookup indexes after decoding.
+    pub fn rebuild_indexes(&mut self) {
+        self.instrument_indexes =
+            self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
+        self.sessions.rebuild_index();
+    }
+
+    pub fn get_instruments(&self) -> &[Instrument] {
+        &self.instruments
+    }
+
+    pub fn find_instrument(&self, symbol: Symbol) -> Option<InstrumentIndex> {
+        self.instrument_indexes.get(&symbol).copied()
+    }
+
+    pub fn get_skipped(&self) -> &[CommandPosition] {
+        &self.skipped
+    }
+
+    /// Declares the commands that the log skips. Fails if one of them has already been applied.
+    pub fn set_skips(&mut self, skips: &[CommandPosition]) -> Result<(), ApplyError> {
+        let (past, future): (Vec<_>, _) =
+            skips.iter().partition(|skip| skip.index <= self.applied_index);
+        self.pending_skips = future;
+        past.into_iter().try_for_each(|skip| self.check_skipped(skip))
+    }
+
+    fn check_skipped(&self, position: CommandPosition) -> Result<(), ApplyError> {
+        self.skipped.contains(&position).then_some(()).ok_or(ApplyError::SkipMissed(position))
+    }
+
+    /// Applies the next committed entry and returns the number of commands in it.
+    pub fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        books: &mut impl Books,
+        sink: &mut impl OutputSink,
+    ) -> Result<u32, ApplyError> {
+        let index = entry.index;
+        assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
+        let mut offset = 0;
+        if !entry.data.is_empty() {
+            let malformed = |_| ApplyError::Malformed(index);
+            match decode_sequence(&entry.data).map_err(malformed)? {
+                (EntryHeader::Skip(position), _) => self.check_skipped(position)?,
+                (EntryHeader::Commands { timestamp }, commands) => {
+                    for command in commands {
+                        let position = CommandPosition { index, offset };
+                        let mut step = Step { position, timestamp, books, sink };
+                        self.apply_command(command.map_err(malformed)?, &mut step)?;
+                        offset += 1;
+                    }
+                }
+            }
+        }
+        self.applied_index = index;
+        self.applied_bytes += entry.data.len() as u64;
+        Ok(offset)
+    }
+
+    fn apply_command(
+        &mut self,
+        command: Command,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        match command {
+            Command::Request(request) => return self.apply_request(&request, step),
+            Command::Attach(attach) => self.sessions.apply_attach(attach, step.sink),
+            Command::Fence { gateway, nonce } => {
+                let state = self.sessions.apply_fence(gateway);
+                step.sink.handle_fence(gateway, nonce, state);
+            }
+            Command::List(instrument) => self.apply_listing(instrument, step)?,
+            Command::Poison(index) => {
+                if !self.skip_if_declared(index, step)? {
+                    step.access_book(index, |_| panic!("fault injection: poisoned command"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_listing(
+        &mut self,
+        instrument: Instrument,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let next_index = self.instruments.len() as InstrumentIndex;
+        let index = *self.instrument_indexes.entry(instrument.symbol).or_insert(next_index);
+        if index == next_index {
+            self.instruments.push(instrument);
+            step.books.add_book(instrument);
+        } else {
+            self.instruments[index as usize] = instrument;
+            step.access_book(index, |book| book.set_instrument(instrument))?;
+        }
+        step.sink.handle_listing(instrument);
+        Ok(())
+    }
+
+    fn apply_request(
+        &mut self,
+        command: &RequestCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let Some(firm) = self.sessions.admit_request(command) else {
+            return Ok(());
+        };
+        let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
+        let symbol = self.get_symbol(instrument, step.position)?;
+        let is_skipped = self.pending_skips.contains(&step.position);
+        self.events.clear();
+        let result = if is_skipped {
+            Err(RejectReason::InternalError)
+        } else {
+            step.access_book(instrument, |book| {
+                if let Action::Cancel { order_id, .. } = &mut action
+                    && !command.previous_order_ids.is_empty()
+                {
+                    let mut candidates = std::iter::once(*order_id)
+                        .chain(command.previous_order_ids.iter().copied());
+                    *order_id = candidates
+                        .find(|&candidate| book.contains_order(session, candidate))
+                        .unwrap_or(*order_id);
+                }
+                book.apply(session, &action, &mut self.events)
+            })?
+        };
+        step.sink.handle_request(&AppliedRequest {
+            timestamp: step.timestamp,
+            session,
+            firm,
+            request: Request { request_id, symbol, action },
+            outcome: result.map(|()| self.events[0].sequence),
+        });
+        if let Err(reason) = result {
+            let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
+            let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
+            step.sink.handle_report(&report);
+        }
+        self.publish_events(symbol, request_id, step);
+        if is_skipped {
+            self.skip_if_declared(instrument, step)?;
+        }
+        Ok(())
+    }
+
+    /// Halts the instrument and returns true if the log skips the current command.
+    fn skip_if_declared(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let symbol = self.get_symbol(instrument, step.position)?;
+        if !self.pending_skips.contains(&step.position) {
+            return Ok(false);
+        }
+        self.skipped.push(step.position);
+        self.events.clear();
+        self.events.push(step.access_book(instrument, Book::halt)?);
+        self.publish_events(symbol, RequestId(0), step);
+        Ok(true)
+    }
+
+    fn get_symbol(
+        &self,
+        instrument: InstrumentIndex,
+        position: CommandPosition,
+    ) -> Result<Symbol, ApplyError> {
+        let instrument = self.instruments.get(instrument as usize);
+        Ok(instrument.ok_or(ApplyError::Malformed(position.index))?.symbol)
+    }
+
+    fn publish_events(
+        &mut self,
+        symbol: Symbol,
+        request_id: RequestId,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let timestamp = step.timestamp;
+        for event in &self.events {
+            event.for_each_report(request_id, |session, kind| {
+                let report = self.sessions.number_report(session, timestamp, symbol, kind);
+                step.sink.handle_report(&report);
+            });
+            self.feed_number += 1;
+            step.sink.handle_feed_message(&FeedMessage {
+                number: self.feed_number,
+                timestamp,
+                symbol,
+                sequence: event.sequence,
+                event: event.get_feed_event(),
+            });
+        }
+    }
+}
+
+/// The context in which one command is applied.
+struct Step<'a, B, S> {
+    position: CommandPosition,
+    timestamp: Timestamp,
+    books: &'a mut B,
+    sink: &'a mut S,
+}
+
+impl<B: Books, S> Step<'_, B, S> {
+    #[inline]
+    fn access_book<R>(
+        &mut self,
+        index: InstrumentIndex,
+        operation: impl FnOnce(&mut Book) -> R,
+    ) -> Result<R, ApplyError> {
+        self.books.access_book(index, operation).ok_or(ApplyError::BookFailed(self.position))
+    }
+}

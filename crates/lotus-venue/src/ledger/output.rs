@@ -1,0 +1,55 @@
+//! What applying a command produces.
+
+use super::Login;
+use lotus_cluster::NodeId;
+use lotus_types::{AppliedRequest, FeedMessage, Instrument, Report, RequestId, SessionId};
+use serde::{Deserialize, Serialize};
+
+/// Receives the output of a [`Ledger`](super::Ledger), in log order.
+pub(crate) trait OutputSink {
+    fn handle_listing(&mut self, _instrument: Instrument) {}
+    fn handle_request(&mut self, _request: &AppliedRequest) {}
+    fn handle_report(&mut self, _report: &RoutedReport) {}
+    fn handle_feed_message(&mut self, _message: &FeedMessage) {}
+    fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}
+    /// Any connection of `session` at `gateway` that `winner` outranks must close.
+    fn handle_supersede(&mut self, _gateway: NodeId, _session: SessionId, _winner: Login) {}
+    fn handle_fence(&mut self, _gateway: NodeId, _nonce: u64, _state: GatewayState) {}
+}
+
+/// Discards all output.
+impl OutputSink for () {}
+
+/// A report with its destination and its positions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RoutedReport {
+    pub session: SessionId,
+    /// The gateway through which the session was attached.
+    pub gateway: NodeId,
+    /// Position among the partition's reports for `gateway`, starting at 1.
+    pub stream_number: u64,
+    /// Position among all of the partition's reports, starting at 1.
+    pub position: u64,
+    /// `position` of the session's previous report, or 0.
+    pub previous_position: u64,
+    pub report: Report,
+}
+
+/// The result of a successful attach.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attached {
+    pub session: SessionId,
+    pub token: u64,
+    pub session_epoch: u32,
+    pub last_report_number: u64,
+    pub highest_request_id: RequestId,
+}
+
+/// What a partition knows about one gateway.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GatewayState {
+    /// Number of fences applied.
+    pub epoch: u32,
+    /// Number of reports routed to the gateway.
+    pub stream_number: u64,
+}

@@ -1,0 +1,179 @@
+//! A partition's table of sessions and gateways: who may send, and where reports go.
+
+use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
+use lotus_cluster::NodeId;
+use lotus_types::{FirmId, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SessionRecord {
+    session: SessionId,
+    firm: FirmId,
+    gateway: NodeId,
+    /// Number of different connections that have attached.
+    epoch: u32,
+    login: Login,
+    highest_request_id: RequestId,
+    pub last_report_number: u64,
+    /// [`RoutedReport::position`] of the last report, or 0.
+    pub last_report_position: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SessionTable {
+    /// In order of first attach, so that equal tables encode to equal bytes.
+    records: Vec<SessionRecord>,
+    #[serde(skip)]
+    indexes: FxHashMap<SessionId, u32>,
+    gateways: Vec<GatewayState>,
+    report_count: u64,
+}
+
+impl SessionTable {
+    /// Rebuilds the lookup index after decoding.
+    pub fn rebuild_index(&mut self) {
+        self.indexes = self.records.iter().map(|record| record.session).zip(0..).collect();
+    }
+
+    /// Allocates for `session_count` sessions, so that logins cause no rehash.
+    pub fn reserve(&mut self, session_count: usize) {
+        let additional = session_count.saturating_sub(self.records.len());
+        self.records.reserve(additional);
+        self.indexes.reserve(additional);
+    }
+
+    pub fn get(&self, session: SessionId) -> Option<&SessionRecord> {
+        self.indexes.get(&session).map(|&index| &self.records[index as usize])
+    }
+
+    pub fn get_last_report_number(&self, session: SessionId) -> u64 {
+        self.get(session).map_or(0, |record| record.last_report_number)
+    }
+
+    pub fn get_report_count(&self) -> u64 {
+        self.report_count
+    }
+
+    fn get_gateway_mut(gateways: &mut Vec<GatewayState>, gateway: NodeId) -> &mut GatewayState {
+        let index = usize::from(gateway.0);
+        if gateways.len() <= index {
+            gateways.resize(index + 1, GatewayState::default());
+        }
+        &mut gateways[index]
+    }
+
+    pub fn apply_fence(&mut self, gateway: NodeId) -> GatewayState {
+        let state = Self::get_gateway_mut(&mut self.gateways, gateway);
+        state.epoch = state.epoch.wrapping_add(1);
+        *state
+    }
+
+    /// Attaches a login with a higher epoch. Repeating the current attach changes nothing.
+    pub fn apply_attach(&mut self, attach: Attach, sink: &mut impl OutputSink) {
+        let Attach { session, firm, gateway, login } = attach;
+        let index = *self.indexes.entry(session).or_insert_with(|| {
+            self.records.push(SessionRecord {
+                session,
+                firm,
+                gateway,
+                epoch: 1,
+                login,
+                highest_request_id: RequestId(0),
+                last_report_number: 0,
+                last_report_position: 0,
+            });
+            self.records.len() as u32 - 1
+        });
+        let record = &mut self.records[index as usize];
+        if (record.gateway, record.login) != (gateway, login) {
+            if login.epoch <= record.login.epoch {
+                return sink.handle_supersede(gateway, session, record.login);
+            }
+            if record.gateway != gateway {
+                sink.handle_supersede(record.gateway, session, login);
+            }
+            *record = SessionRecord {
+                firm,
+                gateway,
+                login,
+                epoch: record.epoch.wrapping_add(1),
+                ..*record
+            };
+        }
+        let attached = Attached {
+            session,
+            token: login.token,
+            session_epoch: record.epoch,
+            last_report_number: record.last_report_number,
+            highest_request_id: record.highest_request_id,
+        };
+        sink.handle_attach(gateway, attached);
+    }
+
+    /// Returns the sender's firm if the command's session and gateway epochs are both current.
+    pub fn admit_request(&mut self, command: &RequestCommand) -> Option<FirmId> {
+        let record = &mut self.records[*self.indexes.get(&command.session)? as usize];
+        let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
+        let is_current =
+            record.epoch == command.session_epoch && gateway.epoch == command.gateway_epoch;
+        if !is_current && !is_accepted_by_planted_bug(command, record.epoch, gateway.epoch) {
+            return None;
+        }
+        record.highest_request_id = record.highest_request_id.max(command.request_id);
+        Some(record.firm)
+    }
+
+    /// Numbers a report for a session that has attached at some time.
+    #[inline]
+    pub fn number_report(
+        &mut self,
+        session: SessionId,
+        timestamp: Timestamp,
+        symbol: Symbol,
+        kind: ReportKind,
+    ) -> RoutedReport {
+        let record = &mut self.records[self.indexes[&session] as usize];
+        let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
+        gateway.stream_number += 1;
+        record.last_report_number += 1;
+        self.report_count += 1;
+        RoutedReport {
+            session,
+            gateway: record.gateway,
+            stream_number: gateway.stream_number,
+            position: self.report_count,
+            previous_position: std::mem::replace(
+                &mut record.last_report_position,
+                self.report_count,
+            ),
+            report: Report { number: record.last_report_number, timestamp, symbol, kind },
+        }
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    /// The ledger has no options. A simulation runs its nodes and their jobs on one thread.
+    pub(crate) static PLANTED_BUG: std::cell::Cell<Option<crate::PlantedBug>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "planted-bugs")]
+fn is_accepted_by_planted_bug(
+    command: &RequestCommand,
+    session_epoch: u32,
+    gateway_epoch: u32,
+) -> bool {
+    match PLANTED_BUG.get() {
+        Some(crate::PlantedBug::IgnoreGatewayEpoch) => session_epoch == command.session_epoch,
+        Some(crate::PlantedBug::IgnoreSessionEpoch) => {
+            gateway_epoch == command.gateway_epoch || session_epoch != command.session_epoch
+        }
+        _ => false,
+    }
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+fn is_accepted_by_planted_bug(_: &RequestCommand, _: u32, _: u32) -> bool {
+    false
+}

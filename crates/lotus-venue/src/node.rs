@@ -1,0 +1,117 @@
+//! The supervision tree of a node.
+
+use crate::dispatch::Dispatcher;
+use crate::feed::FeedServer;
+use crate::gateway::Gateway;
+use crate::options::NodeOptions;
+use crate::partition::{Partition, PartitionOptions};
+use crate::status::{GatewayStatus, NodeStatus};
+use lotus_cluster::replica::Replicas;
+use lotus_cluster::{Cluster, Peers, Service};
+use lotus_journal::{Journal, Store};
+use lotus_runtime::{ExitReason, Supervisor, SupervisorOptions};
+use lotus_types::{PartitionId, Symbol};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// A running node. The real driver and the simulator both run it.
+pub struct Node {
+    root: Supervisor,
+    peers: Peers,
+    dispatcher: Rc<Dispatcher>,
+}
+
+impl Node {
+    /// Starts every process of the node under `root`. The caller completes the writes of the
+    /// store's log device, and then drops `store`.
+    pub fn start(root: &Supervisor, options: NodeOptions, store: &mut Store) -> Self {
+        let NodeOptions {
+            cluster,
+            replica,
+            venue,
+            order_address,
+            feed_addresses,
+            instruments,
+            logins,
+        } = options;
+        #[cfg(feature = "planted-bugs")]
+        crate::ledger::PLANTED_BUG.set(venue.planted_bug);
+        let system = root.get_system();
+        let journal = Journal::start(system, root, store);
+        let peers = Cluster::start(
+            system,
+            &root.start_supervisor("cluster", SupervisorOptions::default()),
+            cluster,
+        );
+        let replicas = Replicas::new(system, peers.clone(), journal, replica);
+
+        let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
+        let partition_count = peers.get_placement().get_group_count() as u16;
+        let options =
+            PartitionOptions { peers: peers.clone(), venue, login_count: logins.get_count() };
+        let partitions: BTreeMap<_, _> = (peers
+            .get_placement()
+            .iterate_hosted_groups(peers.get_local_node()))
+        .map(|group| {
+            let id = PartitionId(group.0);
+            let mut instruments = instruments.clone();
+            instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
+            let stored = (store.get_group(group), store.get_archive(group));
+            (id, Partition::start(&supervisor, &replicas, id, stored, instruments, options.clone()))
+        })
+        .collect();
+
+        let logins = Rc::new(logins);
+        let gateway = order_address
+            .map(|address| Gateway::start(root, address, peers.clone(), venue, logins.clone()));
+        let addresses = feed_addresses;
+        FeedServer {
+            peers: peers.clone(),
+            options: venue,
+            logins,
+            addresses,
+            partitions: partitions.clone(),
+        }
+        .start(root);
+        let dispatcher = Rc::new(Dispatcher { partitions, gateway });
+        peers.register(Service::Application, dispatcher.clone());
+        Self { root: root.clone(), peers, dispatcher }
+    }
+
+    /// Returns the state of the node, for operators.
+    pub fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            node: self.peers.get_local_node(),
+            membership: self.peers.get_status(),
+            partitions: self
+                .dispatcher
+                .partitions
+                .values()
+                .map(|partition| partition.get_status())
+                .collect(),
+            gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
+                session_count: gateway.get_session_count(),
+                open_partition_count: gateway.get_open_route_count(),
+            }),
+        }
+    }
+
+    /// Fault injection: ends the process registered as `name` as a panic would. The owner of an
+    /// instrument is named `instrument-<symbol>`. Returns whether such a process was running.
+    pub fn crash_process(&self, name: &str) -> bool {
+        let process =
+            self.root.get_system().find_process(name).filter(|process| process.is_running());
+        process
+            .map(|process| process.exit(ExitReason::Panic("fault injection".to_owned())))
+            .is_some()
+    }
+
+    /// Fault injection: sequences a command that panics in the instrument's owner on every
+    /// replica. Returns false unless this node is trading the instrument.
+    pub fn poison_instrument(&self, symbol: Symbol) -> bool {
+        let id = symbol.get_partition(self.peers.get_placement().get_group_count() as u16);
+        self.dispatcher.partitions.get(&id).is_some_and(|partition| {
+            partition.applier.call(|applier, _| applier.poison_instrument(symbol)) == Ok(true)
+        })
+    }
+}

@@ -1,0 +1,357 @@
+//! The process that follows a partition's committed log and, on the leader, serves the gateways.
+
+use super::Partition;
+use super::admission::Submission;
+use super::replays::{ReplayQuery, Replays};
+use super::sequencer::Sequencer;
+use super::skip::{SkipVotes, SkipWait};
+use super::state::{PartitionState, Progress};
+use super::streams::Streams;
+use crate::frames::{
+    DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
+};
+use crate::history::{History, HistoryError, LogView, Rebuilt, rebuild_partition};
+use crate::ledger::{ApplyError, Attach, Command, CommandPosition, RequestCommand};
+use crate::status::PartitionPhase;
+use lotus_cluster::NodeId;
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
+use lotus_types::{RejectReason, Symbol};
+use std::rc::Rc;
+use std::time::Duration;
+
+const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
+/// Limits one partition's replays to 250,000 reports per second.
+const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
+
+enum Phase {
+    /// Before the start, and between a book's failure and the restart that follows it.
+    Stopped,
+    /// The index is the end of the log that the job replays.
+    Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
+    AwaitingSkip(SkipWait),
+    Running(Box<PartitionState>),
+}
+
+pub(crate) struct Applier {
+    partition: Rc<Partition>,
+    phase: Phase,
+    /// Whether the state has reached the commit index since it was rebuilt.
+    has_caught_up: bool,
+    /// The term in which this replica serves the gateways.
+    serving_term: Option<u64>,
+    streams: Streams,
+    replays: Replays,
+    /// Until then, replay queries wait in the mailbox.
+    next_replay_time: Time,
+    skip_votes: SkipVotes,
+}
+
+impl Applier {
+    pub(super) fn new(partition: Rc<Partition>) -> Self {
+        Self {
+            phase: Phase::Stopped,
+            has_caught_up: false,
+            serving_term: None,
+            streams: Streams::new(partition.id, partition.peers.clone()),
+            replays: Replays::default(),
+            next_replay_time: Time::ZERO,
+            skip_votes: SkipVotes::default(),
+            partition,
+        }
+    }
+
+    fn get_state(&self) -> Option<&PartitionState> {
+        match &self.phase {
+            Phase::Running(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    pub fn get_phase(&self) -> PartitionPhase {
+        match &self.phase {
+            Phase::Running(_) if self.serving_term.is_some() => PartitionPhase::Trading,
+            Phase::Running(_) if self.has_caught_up => PartitionPhase::Standby,
+            Phase::AwaitingSkip(_) => PartitionPhase::AwaitingSkip,
+            _ => PartitionPhase::Rebuilding,
+        }
+    }
+
+    /// Returns the number of instruments and the number of the last feed message.
+    pub fn get_counts(&self) -> (usize, u64) {
+        let ledger = self.get_state().map(|state| &state.ledger);
+        ledger.map_or((0, 0), |ledger| (ledger.get_instruments().len(), ledger.feed_number))
+    }
+
+    pub fn capture_history(&self) -> Option<History> {
+        Some(self.get_state()?.capture_history(&self.partition))
+    }
+
+    /// Fault injection: sequences a command that panics on every replica, if this one serves.
+    pub fn poison_instrument(&mut self, symbol: Symbol) -> bool {
+        let instrument = self.get_state().and_then(|state| state.ledger.find_instrument(symbol));
+        let command = instrument.filter(|_| self.serving_term.is_some()).map(Command::Poison);
+        command
+            .map(|command| self.call_sequencer(|sequencer| sequencer.append_command(&command)))
+            .is_some()
+    }
+
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        self.streams.handle_link_change(node);
+    }
+
+    pub fn handle_skip_vote(&mut self, voter: NodeId, position: CommandPosition) {
+        self.skip_votes.handle_vote(voter, position, &self.partition);
+    }
+
+    #[inline]
+    pub fn handle_upstream(&mut self, gateway: NodeId, nonce: u64, item: Upstream) {
+        match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
+            (Upstream::Fence { received }, _) => {
+                self.streams.handle_request(gateway, nonce, received);
+                self.propose_fences();
+            }
+            (_, None) => self.send_at_once(gateway, nonce, &Downstream::Closed),
+            (Upstream::Request(request), Some(gateway_epoch)) => {
+                self.submit_request(request, (gateway, nonce), gateway_epoch);
+            }
+            (Upstream::Attach { session, firm, login }, Some(_)) => {
+                let command = Command::Attach(Attach { session, firm, gateway, login });
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
+            (Upstream::Replay { session, after_number }, Some(_)) => {
+                self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
+            }
+        }
+    }
+
+    #[inline]
+    fn submit_request(
+        &self,
+        forwarded: ForwardedRequest,
+        origin: (NodeId, u64),
+        gateway_epoch: u32,
+    ) {
+        let ForwardedRequest {
+            session,
+            session_epoch,
+            firm,
+            deadline,
+            request,
+            previous_order_ids,
+        } = forwarded;
+        let (request_id, action) = (request.request_id, request.action);
+        let instrument =
+            self.get_state().and_then(|state| state.ledger.find_instrument(request.symbol));
+        let Some(instrument) = instrument else {
+            let reason = DeclineReason::Invalid(RejectReason::UnknownSymbol);
+            let declined = Downstream::Declined { session, session_epoch, request_id, reason };
+            return self.send_at_once(origin.0, origin.1, &declined);
+        };
+        let command = RequestCommand {
+            session,
+            session_epoch,
+            gateway_epoch,
+            request_id,
+            instrument,
+            action,
+            previous_order_ids,
+        };
+        let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
+        let now = self.partition.system.get_time();
+        self.call_sequencer(|sequencer| {
+            sequencer.enqueue(Submission { command, firm, origin, deadline }, now);
+        });
+    }
+
+    fn send_at_once(&self, gateway: NodeId, nonce: u64, item: &Downstream) {
+        let stream = StreamId { partition: self.partition.id, nonce };
+        send_downstream(&self.partition.peers, gateway, stream, item);
+    }
+
+    fn queue_replay(&mut self, query: ReplayQuery) {
+        if self.partition.applier.send(Lane::Normal, query).is_err() {
+            self.streams.close(query.gateway);
+        }
+    }
+
+    /// If the sequencer is down, this process is about to be restarted with it.
+    #[inline]
+    fn call_sequencer<R>(&self, function: impl FnOnce(&mut Sequencer) -> R) -> Option<R> {
+        self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
+    }
+
+    fn propose_fences(&mut self) {
+        if self.serving_term.is_some() {
+            let sequencer = &self.partition.sequencer;
+            self.streams.propose_fences(|fence| {
+                let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
+            });
+        }
+    }
+
+    fn stop_serving(&mut self) {
+        if self.serving_term.take().is_some() {
+            self.call_sequencer(|sequencer| sequencer.set_term(None));
+            self.streams.close_all();
+        }
+    }
+
+    /// Follows the replica's leadership. Serving starts only with everything committed applied.
+    fn update_serving(&mut self, progress: Progress, now: Time) {
+        let (term, commit_index) =
+            (self.partition.group.get_serving_term(), self.partition.group.get_commit_index());
+        if self.serving_term.is_some() {
+            let sequencer_term = self.call_sequencer(|sequencer| {
+                sequencer.handle_commit(commit_index, now);
+                sequencer.get_term()
+            });
+            if term != self.serving_term || sequencer_term != Some(term) {
+                self.stop_serving();
+            }
+        }
+        if let (None, Some(_), Progress::CaughtUp) = (self.serving_term, term, progress)
+            && let Some(PartitionState { ledger, .. }) = self.get_state()
+        {
+            self.call_sequencer(|sequencer| {
+                sequencer.set_term(term);
+                for instrument in &self.partition.instruments {
+                    let index = ledger.find_instrument(instrument.symbol);
+                    if index
+                        .is_none_or(|index| ledger.get_instruments()[index as usize] != *instrument)
+                    {
+                        sequencer.append_command(&Command::List(*instrument));
+                    }
+                }
+            });
+            self.serving_term = term;
+            self.propose_fences();
+        }
+    }
+
+    fn start_rebuild(&mut self) {
+        self.stop_serving();
+        self.has_caught_up = false;
+        self.replays = Replays::default();
+        let Partition {
+            group, system, applier, publisher, options, hash_seed, login_count, ..
+        } = &*self.partition;
+        group.set_eligible(false);
+        let _ = publisher.call(|publisher, _| publisher.set_ring(None));
+        let log = LogView::capture(group, group.get_commit_index());
+        let (last_index, options, hash_seed, login_count) =
+            (log.get_last_index(), *options, *hash_seed, *login_count);
+        let discarded = match std::mem::replace(&mut self.phase, Phase::Stopped) {
+            Phase::Running(state) => Some((state.ledger, state.reports)),
+            _ => None,
+        };
+        let job = system.spawn_job(JobQueue::Compute, applier.get_waker(), move || {
+            drop(discarded);
+            rebuild_partition(&log, &options, hash_seed, login_count)
+        });
+        self.phase = Phase::Rebuilding(job, last_index);
+    }
+
+    fn poll_rebuild(&mut self, context: &mut Context<Self>) -> Outcome {
+        let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
+        let Some(result) = job.try_take() else { return Ok(()) };
+        let partition = &self.partition;
+        match result.map_err(ExitReason::from_error)? {
+            Ok(rebuilt) => {
+                partition.last_failure.set(None);
+                self.phase = Phase::Running(Box::new(PartitionState::install(rebuilt, partition)));
+            }
+            Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
+                if partition.last_failure.replace(Some(position)) == Some(position) {
+                    tracing::error!(partition = %partition.id, ?position, "failed twice on a command; voting to skip it");
+                    self.phase =
+                        Phase::AwaitingSkip(SkipWait { position, scanned_index: *last_index });
+                    context.set_timer(context.get_time());
+                } else {
+                    self.start_rebuild();
+                }
+            }
+            Err(error) => return Err(partition.stop_node(&error)),
+        }
+        Ok(())
+    }
+
+    fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
+        let Phase::Running(state) = &mut self.phase else { return Ok(()) };
+        let partition = &self.partition;
+        match state.apply_slice(partition, &mut self.streams) {
+            Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_)) => self.start_rebuild(),
+            Ok(progress) => {
+                state.snapshotter.poll(&state.ledger, partition)?;
+                let queries = self.replays.poll_job(state, partition)?;
+                if progress == Progress::Behind {
+                    // A timer in the past fires in the next turn, after the sockets were served.
+                    context.set_timer(context.get_time());
+                } else if !std::mem::replace(&mut self.has_caught_up, true) {
+                    partition.group.set_eligible(true);
+                }
+                queries.into_iter().for_each(|query| self.queue_replay(query));
+                self.update_serving(progress, context.get_time());
+            }
+            Err(ApplyError::BookFailed(position)) => {
+                // The owner has exited, and the supervisor restarts this process with it.
+                partition.last_failure.set(Some(position));
+                self.stop_serving();
+                self.phase = Phase::Stopped;
+            }
+            Err(error @ ApplyError::Malformed(_)) => return Err(partition.stop_node(&error.into())),
+        }
+        Ok(())
+    }
+}
+
+impl Process for Applier {
+    type Message = ReplayQuery;
+
+    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
+        self.start_rebuild();
+        Ok(())
+    }
+
+    fn handle_message(&mut self, query: ReplayQuery, context: &mut Context<Self>) -> Outcome {
+        if let Phase::Running(state) = &self.phase
+            && self.streams.get_gateway_epoch(query.gateway, query.nonce).is_some()
+            && let Some(reports) = self.replays.find_chunk(query, state, &self.partition)
+        {
+            let now = context.get_time();
+            self.next_replay_time =
+                self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * reports.len() as u32;
+            self.streams
+                .send(query.gateway, &Downstream::Replayed { session: query.session, reports });
+            self.streams.flush();
+            if self.next_replay_time - now > Duration::from_micros(500) {
+                context.set_lane_open(Lane::Normal, false);
+                context.set_timer(self.next_replay_time);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.poll_rebuild(context)?;
+        self.apply_committed(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        context.set_lane_open(Lane::Normal, now >= self.next_replay_time);
+        if now < self.next_replay_time {
+            context.set_timer(self.next_replay_time);
+        }
+        if let Phase::AwaitingSkip(wait) = &mut self.phase {
+            match wait.poll(&self.partition) {
+                true => self.start_rebuild(),
+                false => context.set_timer(now + SKIP_VOTE_INTERVAL),
+            }
+        }
+        self.apply_committed(context)
+    }
+
+    fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
+        self.streams.abort_all();
+    }
+}

@@ -1,0 +1,172 @@
+//! The processes of one replica of a partition.
+//!
+//! ```text
+//! partition        rest_for_one
+//! ├─ replica       the replicated log
+//! └─ state         one_for_all: everything that is a function of the log
+//!    ├─ sequencer      admits requests and proposes batches (leader only)
+//!    ├─ publisher      holds the recent feed messages
+//!    ├─ applier        applies committed entries and delivers reports
+//!    └─ instrument × n owns one book and the mailbox in which its requests queue
+//! ```
+//!
+//! Reports and feed messages are numbered across instruments, so a crash of any `state` process
+//! restarts them all. Nobody waits for that: the restarted applier declares the replica
+//! ineligible, which hands leadership to a standby, and rebuilds in a background job.
+
+mod admission;
+mod applier;
+mod instrument;
+mod publisher;
+mod replays;
+mod sequencer;
+mod skip;
+mod snapshots;
+mod state;
+mod streams;
+
+pub(crate) use applier::Applier;
+pub(crate) use publisher::Publisher;
+
+use crate::history::{History, HistoryError};
+use crate::ledger::CommandPosition;
+use crate::options::VenueOptions;
+use crate::status::{PartitionPhase, PartitionStatus};
+use instrument::Owners;
+use lotus_cluster::replica::{Group, Replicas};
+use lotus_cluster::{GroupId, Peers};
+use lotus_journal::{Archive, StoredGroup};
+use lotus_runtime::{
+    Address, Class, ExitReason, JobPanic, ProcessOptions, Restart, Strategy, Supervisor,
+    SupervisorOptions, System,
+};
+use lotus_types::{Instrument, PartitionId};
+use sequencer::Sequencer;
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// What all partitions of a node have in common.
+#[derive(Clone)]
+pub(crate) struct PartitionOptions {
+    pub peers: Peers,
+    pub venue: VenueOptions,
+    pub login_count: usize,
+}
+
+/// What the processes of one replica share, and what survives their restarts.
+pub(crate) struct Partition {
+    pub id: PartitionId,
+    pub group: Group,
+    pub applier: Address<Applier>,
+    pub publisher: Address<Publisher>,
+    pub owners: Owners,
+    sequencer: Address<Sequencer>,
+    pub system: System,
+    peers: Peers,
+    options: VenueOptions,
+    login_count: usize,
+    hash_seed: u64,
+    /// The configured instruments of this partition.
+    instruments: Vec<Instrument>,
+    /// The command on which a book failed last, until a rebuild gets past it.
+    last_failure: Cell<Option<CommandPosition>>,
+}
+
+impl Partition {
+    pub fn start(
+        parent: &Supervisor,
+        replicas: &Replicas,
+        id: PartitionId,
+        (stored, archive): (StoredGroup, Archive),
+        instruments: Vec<Instrument>,
+        options: PartitionOptions,
+    ) -> Rc<Self> {
+        let system = parent.get_system();
+        let start_supervisor = |parent: &Supervisor, name: &str, strategy| {
+            parent.start_supervisor(
+                format!("{name}-{id}"),
+                SupervisorOptions::with_strategy(strategy),
+            )
+        };
+        let supervisor = start_supervisor(parent, "partition", Strategy::RestForOne);
+        let group = replicas.start_group(&supervisor, GroupId(id.0), stored, archive);
+        let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
+        let applier_options = ProcessOptions {
+            // Replay requests. A gateway has at most one for each of its sessions.
+            normal_capacity: 1 << 18,
+            normal_class: Class::Background,
+            ..ProcessOptions::with_class(Class::Urgent)
+        };
+        let flush_options = ProcessOptions::with_class(Class::Flush);
+        let partition = Rc::new(Self {
+            id,
+            group,
+            applier: system.create_address(format!("applier-{id}"), applier_options),
+            publisher: system.create_address(format!("publisher-{id}"), flush_options),
+            sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
+            owners: Owners::new(supervisor.clone()),
+            system: system.clone(),
+            peers: options.peers,
+            options: options.venue,
+            login_count: options.login_count,
+            hash_seed: system.generate_random(),
+            instruments,
+            last_failure: Cell::new(None),
+        });
+        partition.group.subscribe(partition.applier.get_waker());
+        let shared = partition.clone();
+        supervisor.start_child(&partition.sequencer, Restart::Permanent, move || {
+            Sequencer::new(shared.clone())
+        });
+        supervisor.start_child(&partition.publisher, Restart::Permanent, Publisher::default);
+        let shared = partition.clone();
+        supervisor.start_child(&partition.applier, Restart::Permanent, move || {
+            Applier::new(shared.clone())
+        });
+        partition
+    }
+
+    pub fn get_status(&self) -> PartitionStatus {
+        let (instrument_count, feed_number) =
+            self.applier.call(|applier, _| applier.get_counts()).unwrap_or_default();
+        let replica = self.group.get_status();
+        PartitionStatus {
+            partition: self.id,
+            phase: self.get_phase(),
+            instrument_count,
+            feed_number,
+            replica,
+        }
+    }
+
+    fn get_phase(&self) -> PartitionPhase {
+        self.applier.call(|applier, _| applier.get_phase()).unwrap_or(PartitionPhase::Rebuilding)
+    }
+
+    /// Returns whether this replica follows a live leader and has applied what it committed.
+    pub fn is_current(&self) -> bool {
+        matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
+            && !self.group.is_recovering()
+            && self.group.get_leader().is_some_and(|leader| !self.peers.is_suspected(leader))
+    }
+
+    /// Captures the applied log for a background query, unless the replica is rebuilding.
+    pub fn capture_history(&self) -> Option<History> {
+        self.applier.call(|applier, _| applier.capture_history()).ok()?
+    }
+
+    /// Returns the value of a job that replayed entries which this replica has already applied.
+    /// Such a job fails only if the disk does, which stops the node.
+    pub fn unwrap_job_result<T>(
+        &self,
+        result: Result<Result<T, HistoryError>, JobPanic>,
+    ) -> Result<T, ExitReason> {
+        result.map_err(ExitReason::from_error)?.map_err(|error| self.stop_node(&error))
+    }
+
+    fn stop_node(&self, error: &HistoryError) -> ExitReason {
+        let reason = ExitReason::from_error(format_args!("partition {}: {error}", self.id));
+        self.system.stop_node(reason.clone());
+        reason
+    }
+}

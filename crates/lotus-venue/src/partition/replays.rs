@@ -1,0 +1,134 @@
+//! Finds the reports that a session has missed: in the ring, or else by a background job.
+
+use super::Partition;
+use super::state::PartitionState;
+use crate::frames::REPLAY_CHUNK_LENGTH;
+use crate::history::{HistoryError, ReplayRequest, Ring};
+use crate::ledger::RoutedReport;
+use lotus_cluster::NodeId;
+use lotus_runtime::{ExitReason, Job, JobQueue};
+use lotus_types::{Report, SessionId};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// The most reports kept for later chunks. Overflow discards them all; they can be found again.
+const CACHE_CAPACITY: usize = 1 << 17;
+
+/// A gateway's request for the next reports of a session.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplayQuery {
+    pub gateway: NodeId,
+    pub nonce: u64,
+    pub session: SessionId,
+    pub after_number: u64,
+}
+
+type FoundReports = FxHashMap<SessionId, Vec<Report>>;
+
+#[derive(Default)]
+pub(super) struct Replays {
+    /// Consecutive reports of each session.
+    cache: FoundReports,
+    cached_count: usize,
+    waiting: BTreeMap<(SessionId, NodeId), ReplayQuery>,
+    job: Option<Job<Result<FoundReports, HistoryError>>>,
+}
+
+impl Replays {
+    /// Returns the next reports, or `None` if the query waits for a job.
+    pub fn find_chunk(
+        &mut self,
+        query: ReplayQuery,
+        state: &PartitionState,
+        partition: &Partition,
+    ) -> Option<Vec<Report>> {
+        let ReplayQuery { session, after_number, .. } = query;
+        let record = state.ledger.sessions.get(session);
+        let Some(record) = record.filter(|record| record.last_report_number > after_number) else {
+            return Some(Vec::new());
+        };
+        if let Some(chunk) = self.take_cached_chunk(query) {
+            return Some(chunk);
+        }
+        if let Some(reports) =
+            find_in_ring(&state.reports, record.last_report_position, after_number)
+        {
+            self.insert_into_cache([(session, reports)]);
+            return self.take_cached_chunk(query);
+        }
+        self.waiting.insert((session, query.gateway), query);
+        if self.job.is_none() {
+            // The job starts at the next wakeup, so that one pass serves a burst of queries.
+            partition.applier.wake();
+        }
+        None
+    }
+
+    /// Starts a job for the waiting queries, or returns them once their job has finished.
+    pub fn poll_job(
+        &mut self,
+        state: &PartitionState,
+        partition: &Partition,
+    ) -> Result<Vec<ReplayQuery>, ExitReason> {
+        if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
+            self.job = None;
+            self.insert_into_cache(partition.unwrap_job_result(result)?);
+            return Ok(std::mem::take(&mut self.waiting).into_values().collect());
+        }
+        if self.job.is_none() && !self.waiting.is_empty() {
+            let mut requests: Vec<_> = (self.waiting.values())
+                .map(|query| ReplayRequest {
+                    session: query.session,
+                    after_number: query.after_number,
+                    last_number: state.ledger.sessions.get_last_report_number(query.session),
+                })
+                .collect();
+            requests.dedup_by_key(|request| request.session);
+            let (history, waker) =
+                (state.capture_history(partition), partition.applier.get_waker());
+            let find_reports = move || history.find_reports(&requests);
+            self.job = Some(partition.system.spawn_job(JobQueue::Query, waker, find_reports));
+        }
+        Ok(Vec::new())
+    }
+
+    fn insert_into_cache(&mut self, found: impl IntoIterator<Item = (SessionId, Vec<Report>)>) {
+        if self.cached_count > CACHE_CAPACITY {
+            (self.cache, self.cached_count) = Default::default();
+        }
+        for (session, reports) in found.into_iter().filter(|(_, reports)| !reports.is_empty()) {
+            self.cached_count += reports.len();
+            self.cached_count -= self.cache.insert(session, reports).map_or(0, |old| old.len());
+        }
+    }
+
+    fn take_cached_chunk(&mut self, query: ReplayQuery) -> Option<Vec<Report>> {
+        let reports = self.cache.get(&query.session)?;
+        let start = (query.after_number + 1).checked_sub(reports[0].number)? as usize;
+        let remaining = reports.get(start..).filter(|remaining| !remaining.is_empty())?;
+        let chunk = remaining[..remaining.len().min(REPLAY_CHUNK_LENGTH)].to_vec();
+        if chunk.len() == remaining.len() {
+            self.cached_count -= reports.len();
+            self.cache.remove(&query.session);
+        }
+        Some(chunk)
+    }
+}
+
+/// Follows a session's reports backwards from `position` to the one after `after_number`.
+fn find_in_ring(
+    ring: &Ring<RoutedReport>,
+    mut position: u64,
+    after_number: u64,
+) -> Option<Vec<Report>> {
+    let mut reports = Vec::new();
+    loop {
+        let routed = ring.get(position)?;
+        reports.push(routed.report);
+        if routed.report.number == after_number + 1 {
+            reports.reverse();
+            return Some(reports);
+        }
+        position = routed.previous_position;
+    }
+}

@@ -1,0 +1,232 @@
+//! Admits requests and gathers the commands of one scheduler turn into one log entry.
+//!
+//! Priority and expiry apply only before the log. So when too much is uncommitted, the sequencer
+//! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
+
+use super::Partition;
+use super::admission::{CommitWindow, QueuedOrders, Submission};
+use super::instrument::InstrumentOwner;
+use crate::encoding::append_encoded;
+use crate::frames::{DeclineReason, Downstream, StreamId, send_downstream};
+use crate::ledger::{Command, EntryHeader};
+use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
+use bytes::Bytes;
+use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
+use lotus_types::{RefuseReason, Timestamp};
+use rustc_hash::FxHashSet;
+use std::convert::Infallible;
+use std::rc::Rc;
+
+/// A batch of this size is proposed without waiting for the end of the turn.
+const MAX_BATCH_BYTES: usize = 32 << 10;
+
+pub(super) struct Sequencer {
+    partition: Rc<Partition>,
+    /// The term in which commands are proposed. While `None` they are dropped, which the next
+    /// fence of each gateway resolves.
+    term: Option<u64>,
+    batch: Vec<u8>,
+    batch_command_count: u32,
+    window: CommitWindow,
+    queued: QueuedOrders,
+    /// The owners whose order lane is closed, and their serial numbers.
+    blocked_owners: Vec<Address<InstrumentOwner>>,
+    blocked_serials: FxHashSet<u64>,
+}
+
+impl Sequencer {
+    pub fn new(partition: Rc<Partition>) -> Self {
+        Self {
+            term: None,
+            batch: Vec::new(),
+            batch_command_count: 0,
+            window: CommitWindow::default(),
+            queued: QueuedOrders::new(partition.hash_seed),
+            blocked_owners: Vec::new(),
+            blocked_serials: FxHashSet::default(),
+            partition,
+        }
+    }
+
+    pub fn get_term(&self) -> Option<u64> {
+        self.term
+    }
+
+    pub fn set_term(&mut self, term: Option<u64>) {
+        self.term = term;
+        self.batch.clear();
+        self.batch_command_count = 0;
+        self.window = CommitWindow::default();
+        self.unblock_owners();
+    }
+
+    pub fn handle_commit(&mut self, commit_index: u64, now: Time) {
+        self.window.handle_commit(commit_index, now, self.partition.options.order_deadline / 4);
+        if !self.is_window_full(now) {
+            self.unblock_owners();
+        }
+    }
+
+    /// Puts a request into its owner's mailbox, or refuses it.
+    #[inline]
+    pub fn enqueue(&mut self, mut submission: Submission, now: Time) {
+        let options = &self.partition.options;
+        if options.has_bug(PlantedBug::IgnoreDeadline) {
+            submission.deadline = Time::MAX;
+        }
+        let Some(order_id) = submission.command.action.get_created_order_id() else {
+            return self.enqueue_cancel(submission);
+        };
+        let owner = self.partition.owners.get(submission.command.instrument).clone();
+        if !self.queued.has_share(submission.firm, options.mailbox_capacity)
+            || owner.get_depth(Lane::Normal) >= options.mailbox_capacity
+        {
+            return self.refuse(&submission, RefuseReason::Overloaded);
+        }
+        // The order is sequenced only while the time left covers a typical commit.
+        let deadline = submission.deadline - self.window.get_typical_latency();
+        submission.deadline = deadline;
+        self.queued.insert_order(&submission, order_id);
+        self.block_if_full(&owner, now);
+        // This fails only if the owner is down, and then the sequencer restarts with it.
+        let _ = owner.send_with_deadline(Lane::Normal, submission, deadline);
+    }
+
+    fn enqueue_cancel(&mut self, cancel: Submission) {
+        let options = &self.partition.options;
+        let target = self.queued.find_target(&cancel);
+        let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
+        {
+            None => {
+                let owner = self.partition.owners.get(cancel.command.instrument);
+                owner.send(Lane::Urgent, cancel).err().map(|error| error.into_message())
+            }
+            Some(target) => {
+                let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
+                if self.queued.get_waiting_cancel_count() < capacity {
+                    return self.queued.insert_cancel(cancel, target);
+                }
+                Some(cancel)
+            }
+        };
+        if let Some(cancel) = rejected {
+            self.refuse(&cancel, RefuseReason::Overloaded);
+        }
+    }
+
+    /// Sequences or refuses a request that `owner` has taken from its mailbox.
+    #[inline]
+    pub fn handle_dequeue(
+        &mut self,
+        submission: Submission,
+        owner: &Address<InstrumentOwner>,
+        now: Time,
+    ) {
+        let Some(order_id) = submission.command.action.get_created_order_id() else {
+            return self.sequence(submission, now);
+        };
+        let cancels = self.queued.remove_order(&submission, order_id);
+        self.sequence(submission, now);
+        for cancel in cancels {
+            self.sequence(cancel, now);
+        }
+        self.block_if_full(owner, now);
+    }
+
+    #[inline]
+    fn sequence(&mut self, submission: Submission, now: Time) {
+        let max_count = self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR);
+        if now >= submission.deadline {
+            self.refuse(&submission, RefuseReason::DeadlineExpired);
+        } else if self.get_uncommitted_count() >= max_count {
+            self.refuse(&submission, RefuseReason::Overloaded);
+        } else {
+            self.append_command(&Command::Request(submission.command));
+        }
+    }
+
+    fn refuse(&self, submission: &Submission, reason: RefuseReason) {
+        let (gateway, nonce) = submission.origin;
+        let declined = Downstream::Declined {
+            session: submission.command.session,
+            session_epoch: submission.command.session_epoch,
+            request_id: submission.command.request_id,
+            reason: DeclineReason::Refused(reason),
+        };
+        let stream = StreamId { partition: self.partition.id, nonce };
+        send_downstream(&self.partition.peers, gateway, stream, &declined);
+    }
+
+    /// Adds a command to the batch, whatever the state of the window.
+    #[inline]
+    pub fn append_command(&mut self, command: &Command) {
+        if self.term.is_none() {
+            return;
+        }
+        if self.batch.is_empty() {
+            // Taken at the first command, so it precedes the deadline of every command.
+            let timestamp = Timestamp(self.partition.system.get_wall_time());
+            append_encoded(&mut self.batch, &EntryHeader::Commands { timestamp });
+            self.partition.sequencer.wake();
+        }
+        append_encoded(&mut self.batch, command);
+        self.batch_command_count += 1;
+        if self.batch.len() >= MAX_BATCH_BYTES {
+            self.propose_batch();
+        }
+    }
+
+    fn propose_batch(&mut self) {
+        let Partition { group, system, applier, .. } = &*self.partition;
+        let proposed = (group.get_serving_term() == self.term)
+            .then(|| group.propose(Bytes::copy_from_slice(&self.batch)).ok());
+        let Some(Some(index)) = proposed else {
+            // The applier closes the streams, so that the gateways fence the dropped commands.
+            applier.wake();
+            return self.set_term(None);
+        };
+        self.window.handle_proposal(index, system.get_time(), self.batch_command_count);
+        self.batch.clear();
+        self.batch_command_count = 0;
+    }
+
+    fn get_uncommitted_count(&self) -> u32 {
+        self.window.get_command_count() + self.batch_command_count
+    }
+
+    fn is_window_full(&self, now: Time) -> bool {
+        let options = &self.partition.options;
+        self.get_uncommitted_count() >= options.commit_window
+            || self.window.get_oldest_age(now) >= options.order_deadline
+    }
+
+    #[inline]
+    fn block_if_full(&mut self, owner: &Address<InstrumentOwner>, now: Time) {
+        if self.is_window_full(now) && self.blocked_serials.insert(owner.get_id().serial) {
+            owner.set_lane_open(Lane::Normal, false);
+            self.blocked_owners.push(owner.clone());
+        }
+    }
+
+    fn unblock_owners(&mut self) {
+        self.blocked_serials.clear();
+        for owner in self.blocked_owners.drain(..) {
+            owner.set_lane_open(Lane::Normal, true);
+        }
+    }
+}
+
+impl Process for Sequencer {
+    type Message = Infallible;
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
+        if !self.batch.is_empty() {
+            self.propose_batch();
+        }
+        Ok(())
+    }
+}

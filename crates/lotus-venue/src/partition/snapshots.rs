@@ -1,0 +1,38 @@
+//! Starts the background job that writes a snapshot when one is due.
+
+use super::Partition;
+use crate::history::{HistoryError, LogView, SnapshotSchedule, write_due_snapshots};
+use crate::ledger::Ledger;
+use lotus_runtime::{Job, JobQueue, Outcome};
+
+pub(super) enum Snapshotter {
+    Idle(SnapshotSchedule),
+    /// A snapshot is due at or before this index, which the archive has not reached yet.
+    Due(u64),
+    Writing(Job<Result<SnapshotSchedule, HistoryError>>),
+}
+
+impl Snapshotter {
+    pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
+        match self {
+            Self::Idle(schedule) if ledger.applied_bytes >= schedule.due_bytes => {
+                *self = Self::Due(ledger.applied_index);
+            }
+            Self::Due(index) if partition.group.get_archived_index() >= *index => {
+                let log = LogView::capture(&partition.group, *index);
+                let skips = ledger.get_skipped().to_vec();
+                let (options, hash_seed) = (partition.options, partition.hash_seed);
+                let write = move || write_due_snapshots(&log, &skips, &options, hash_seed);
+                let waker = partition.applier.get_waker();
+                *self = Self::Writing(partition.system.spawn_job(JobQueue::Compute, waker, write));
+            }
+            Self::Writing(job) => {
+                if let Some(result) = job.try_take() {
+                    *self = Self::Idle(partition.unwrap_job_result(result)?);
+                }
+            }
+            Self::Idle(_) | Self::Due(_) => {}
+        }
+        Ok(())
+    }
+}

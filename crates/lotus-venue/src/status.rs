@@ -1,0 +1,57 @@
+//! What a node reports to its operators.
+
+use lotus_cluster::replica::GroupStatus;
+use lotus_cluster::{MembershipStatus, NodeId};
+use lotus_types::PartitionId;
+use serde::{Deserialize, Serialize};
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's id.
+    pub node: NodeId,
+    /// Its links to the other nodes.
+    pub membership: MembershipStatus,
+    /// Its replicas.
+    pub partitions: Vec<PartitionStatus>,
+    /// Its gateway, if it has that role.
+    pub gateway: Option<GatewayStatus>,
+}
+
+/// The state of one replica of a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub partition: PartitionId,
+    /// What the replica does with its log.
+    pub phase: PartitionPhase,
+    /// The number of listed instruments.
+    pub instrument_count: usize,
+    /// The number of the last feed message.
+    pub feed_number: u64,
+    /// The state of its log.
+    pub replica: GroupStatus,
+}
+
+/// What a replica does with its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartitionPhase {
+    /// It recomputes its books from a snapshot and the log.
+    Rebuilding,
+    /// It has failed twice on a command and waits for the other voters to agree to skip it.
+    AwaitingSkip,
+    /// It applies entries as they commit.
+    Standby,
+    /// It also accepts orders.
+    Trading,
+}
+
+/// The state of a gateway.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The sessions that are logged in.
+    pub session_count: usize,
+    /// The partitions to whose leader it has an open stream.
+    pub open_partition_count: usize,
+}
