@@ -65,7 +65,7 @@ impl Group {
     }
 
     /// Returns the term in which this replica accepts proposals: it leads, has committed an entry
-    /// of that term, reaches a quorum and is not handing over.
+    /// of that term, has a quorum available and is not handing over.
     ///
     /// After `None`, the same term can return. Its earlier proposals are then still in the log.
     pub fn get_serving_term(&self) -> Option<u64> {

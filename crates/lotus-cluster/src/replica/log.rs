@@ -45,6 +45,11 @@ impl Log {
         log
     }
 
+    /// Returns whether this is the default value, which belongs to no group.
+    pub fn is_placeholder(&self) -> bool {
+        self.voters.is_empty()
+    }
+
     pub fn get_base(&self) -> LogPosition {
         self.base
     }

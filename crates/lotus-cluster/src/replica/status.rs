@@ -90,7 +90,7 @@ pub struct GroupStatus {
     pub followers: Vec<FollowerStatus>,
     /// The step of Recovery, or `None` once it has ended.
     pub recovery: Option<RecoveryPhase>,
-    /// The nodes that Recovery or an election waits for, or those that lost data.
+    /// The nodes that Recovery, an election or the leader waits for, or those that lost data.
     pub waiting_for: Vec<NodeId>,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,

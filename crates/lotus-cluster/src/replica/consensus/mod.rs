@@ -128,6 +128,8 @@ impl Consensus {
     /// reports every peer again.
     pub fn restart(&mut self, now: Time) {
         let log = std::mem::take(self.raft.mut_store());
+        // Failing again escalates to a restart of the node, which reads the log from the disk.
+        assert!(!log.is_placeholder(), "an earlier restart panicked while it held the log");
         let restarted =
             Self::create(now, self.node, &self.voters, log, self.options, self.last_nonce);
         let old = std::mem::replace(self, restarted);

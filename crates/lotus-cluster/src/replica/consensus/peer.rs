@@ -73,6 +73,11 @@ impl Peer {
         self.view.is_reachable() && self.standby.lag.is_some()
     }
 
+    /// Returns whether the peer can be reached, and is neither recovering nor catching up.
+    pub fn is_available(&self) -> bool {
+        self.view.is_reachable() && self.readiness != Readiness::Unavailable
+    }
+
     pub fn record_failure(&mut self) {
         self.has_failed |= self.readiness == Readiness::Ready;
         self.standby.stable_since = None;
@@ -97,6 +102,10 @@ impl Consensus {
 
     pub(super) fn can_reach_quorum(&self) -> bool {
         self.has_quorum_with(self.peers.iter().filter(|peer| peer.view.is_reachable()).count())
+    }
+
+    pub(super) fn has_available_quorum(&self) -> bool {
+        self.has_quorum_with(self.peers.iter().filter(|peer| peer.is_available()).count())
     }
 
     /// Reports the current view of the voter `node`. A new link must be reported before any

@@ -220,7 +220,8 @@ impl Consensus {
         }
         assert!(!self.is_leader(), "the leader's log lacks the committed entry {last:?}");
         self.invalidate_writes(1);
-        self.persistence.first_unwritten_index = None;
+        // Held messages may already count on the next write.
+        self.persistence.is_write_forced |= self.persistence.first_unwritten_index.take().is_some();
         self.persistence.is_log_detached = true;
         let raft_log = &mut self.raft.raft_log;
         raft_log.store.reset_entries(last);

@@ -32,7 +32,7 @@ impl Consensus {
         self.get_claimed_term().filter(|_| {
             let log = self.get_log();
             !self.handover.is_active()
-                && self.can_reach_quorum()
+                && self.has_available_quorum()
                 && !self.is_backlogged()
                 && log.count_bytes_after(log.hard_state.commit) <= self.options.max_backlog_bytes
         })

@@ -4,8 +4,7 @@ use raft::StateRole;
 
 use super::Consensus;
 use super::peer::Peer;
-use crate::NodeId;
-use crate::replica::{FollowerStatus, GroupStatus, Readiness, Role};
+use crate::replica::{FollowerStatus, GroupStatus, Role};
 
 impl Consensus {
     pub fn get_term(&self) -> u64 {
@@ -18,8 +17,12 @@ impl Consensus {
             Some((phase, nodes)) => (Some(phase), nodes),
             None => (None, Vec::new()),
         };
-        if waiting_for.is_empty() && self.get_leader().is_none() {
-            waiting_for = self.list_unavailable_peers();
+        let is_blocked =
+            self.get_leader().is_none() || (self.is_leader() && !self.has_available_quorum());
+        if waiting_for.is_empty() && is_blocked {
+            waiting_for.extend(
+                self.peers.iter().filter(|peer| !peer.is_available()).map(|peer| peer.node),
+            );
         }
         let followers = self.peers.iter().filter(|_| self.is_leader());
         GroupStatus {
@@ -45,12 +48,6 @@ impl Consensus {
             catch_up_source: self.catch_up.as_ref().map(|catch_up| catch_up.source),
             leader_change_count: self.election.history.change_count,
         }
-    }
-
-    fn list_unavailable_peers(&self) -> Vec<NodeId> {
-        let is_unavailable =
-            |peer: &&Peer| !peer.view.is_reachable() || peer.readiness == Readiness::Unavailable;
-        self.peers.iter().filter(is_unavailable).map(|peer| peer.node).collect()
     }
 
     fn get_follower_status(&self, peer: &Peer) -> FollowerStatus {

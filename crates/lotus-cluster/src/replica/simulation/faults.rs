@@ -9,7 +9,8 @@ use rand_pcg::Pcg64Mcg;
 use super::Failure;
 use super::disk::Disk;
 use super::network::Packet;
-use super::world::{ELECTION_TIMEOUT, World};
+use super::parameters::ELECTION_TIMEOUT;
+use super::world::World;
 use crate::replica::consensus::{Consensus, PeerView};
 
 /// A change to the world. Each names the nodes that it acts on.
@@ -21,6 +22,8 @@ pub(super) enum Fault {
     Wipe(usize),
     /// Crashes the node and restores its saved disk, if that is within the promise.
     RollBack(usize),
+    /// Crashes the node and corrupts one of its entries, if that is within the promise.
+    Damage(usize),
     SaveDisk(usize),
     Start(usize),
     /// The replica process crashes and its supervisor restarts it.
@@ -47,6 +50,12 @@ impl World {
             Fault::Crash(node) => self.crash_node(node)?,
             Fault::Wipe(node) => self.replace_disk(node, Disk::default())?,
             Fault::RollBack(node) => self.replace_disk(node, self.nodes[node].old_disk.clone())?,
+            Fault::Damage(node) => {
+                let disk = &self.nodes[node].disk;
+                let index =
+                    self.random.random_range(0..=disk.open_group().get_last_position().index);
+                self.replace_disk(node, disk.copy_with_damage(index))?;
+            }
             Fault::SaveDisk(node) => self.nodes[node].old_disk = self.nodes[node].disk.clone(),
             Fault::Start(node) if self.nodes[node].running.is_none() => self.start_node(node),
             Fault::Start(_) => {}
@@ -174,6 +183,7 @@ enum FaultKind {
     CrashAll,
     Wipe,
     RollBack,
+    Damage,
     SaveDisk,
     RestartProcess,
     Pause,
@@ -194,11 +204,12 @@ enum FaultKind {
 }
 
 /// Each kind with its weight when it is enabled.
-const FAULT_WEIGHTS: [(FaultKind, u32); 21] = [
+const FAULT_WEIGHTS: [(FaultKind, u32); 22] = [
     (FaultKind::Crash, 3),
     (FaultKind::CrashAll, 1),
     (FaultKind::Wipe, 3),
     (FaultKind::RollBack, 5),
+    (FaultKind::Damage, 1),
     (FaultKind::SaveDisk, 3),
     (FaultKind::RestartProcess, 1),
     (FaultKind::Pause, 2),
@@ -254,6 +265,9 @@ impl FaultPlan {
                 ordinary
             }) {
                 world.summary.fault_count += 1;
+                // Entries in flight at a fault leave the logs different.
+                let count = world.random.random_range(0..=3);
+                (0..world.nodes.len()).try_for_each(|node| world.propose_entries(node, count))?;
                 // Durations range over three orders of magnitude.
                 let divisor = 1 << world.random.random_range(0..4u32).pow(2);
                 let duration = self.max_fault_duration.mul_f64(world.random.random()) / divisor;
@@ -287,6 +301,7 @@ impl FaultPlan {
             (FaultKind::CrashAll, _) => (0..node_count).map(|n| stop(Fault::Crash(n), n)).collect(),
             (FaultKind::Wipe, _) => vec![stop(Fault::Wipe(node), node)],
             (FaultKind::RollBack, _) => vec![stop(Fault::RollBack(node), node)],
+            (FaultKind::Damage, _) => vec![stop(Fault::Damage(node), node)],
             (FaultKind::SaveDisk, _) => vec![(Fault::SaveDisk(node), None)],
             (FaultKind::RestartProcess, _) => vec![(Fault::RestartProcess(node), None)],
             (FaultKind::Pause, _) => vec![toggle(&|is_on| Fault::SetPaused(node, is_on))],

@@ -2,13 +2,14 @@
 //!
 //! It runs the production state machine and wire encoding against modelled links and disks. Each
 //! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
-//! and then requires progress. Disks are emptied or rolled back only within the promise: never
+//! and then requires progress. Disks are emptied, damaged or rolled back only within the promise: never
 //! while that would leave a majority with data loss that Recovery has not yet repaired.
 
 mod checker;
 mod disk;
 mod faults;
 mod network;
+mod parameters;
 #[cfg(test)]
 mod tests;
 mod world;
@@ -20,7 +21,8 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use self::faults::FaultPlan;
-use self::world::{Parameters, World};
+use self::parameters::Parameters;
+use self::world::World;
 
 /// The settings of [`run_seed`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,7 +41,7 @@ pub struct Summary {
     pub event_count: u64,
     /// The injected faults.
     pub fault_count: u64,
-    /// The disks that were emptied or rolled back.
+    /// The disks that were emptied, damaged or rolled back.
     pub lost_disk_count: u64,
     /// The committed entries.
     pub committed_count: u64,

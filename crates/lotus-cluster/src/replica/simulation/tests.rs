@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::faults::Fault::{self, *};
-use super::world::ELECTION_TIMEOUT;
+use super::parameters::ELECTION_TIMEOUT;
 use super::*;
 use crate::NodeId;
 use crate::replica::consensus::tests::CHECKED_BUGS;
@@ -84,6 +84,7 @@ impl Scenario {
             job_delay: MILLISECOND,
             detection_delay: MILLISECOND,
             proposal_interval: MILLISECOND,
+            batching_percent: 0,
         };
         configure(&mut parameters);
         let mut scenario = Self(World::new(parameters, Pcg64Mcg::seed_from_u64(1), false));
@@ -356,6 +357,17 @@ fn waits_for_cut_off_leader_when_old_disk_returns() {
     assert_eq!(scenario.count_leaderships(), 1);
     scenario.finish();
     assert!(scenario.0.nodes[1].disk.entries.contains(&entry));
+}
+
+#[test]
+fn refuses_proposals_while_only_reachable_standby_recovers() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2), Crash(1), Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT / 2);
+    let status = scenario.get_status(0);
+    assert_eq!((status.is_serving, status.waiting_for), (false, vec![NodeId(1), NodeId(2)]));
+    assert_eq!(scenario.get_status(1).waiting_for, [NodeId(2)]);
+    scenario.finish();
 }
 
 #[test]

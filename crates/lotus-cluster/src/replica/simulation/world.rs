@@ -5,74 +5,26 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lotus_journal::{GroupId, LogPosition};
+use lotus_journal::GroupId;
 use lotus_runtime::Time;
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use rand_pcg::Pcg64Mcg;
 
 use super::checker::{Checker, Cursor};
 use super::disk::Disk;
 use super::network::{Network, Packet};
+use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::NodeId;
-use crate::replica::ReplicaOptions;
-use crate::replica::codec::{decode_entries, decode_frame, encode_entries, encode_frame};
+use crate::replica::codec::encode_frame;
 use crate::replica::consensus::{Consensus, Effect, PeerView, Write};
-use crate::replica::log::Log;
 use crate::replica::message::Message;
-
-pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long the group may take to recover completely once the faults have ended.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The size that the log counts for a simulated proposal.
-const ENTRY_BYTES: u64 = Log::ENTRY_OVERHEAD + 8;
-
-/// What is fixed for one run. Each delay is drawn between half of its value and its value.
-#[derive(Clone, Copy)]
-pub(super) struct Parameters {
-    pub node_count: usize,
-    pub options: ReplicaOptions,
-    pub network_delay: Duration,
-    pub sync_delay: Duration,
-    pub job_delay: Duration,
-    pub detection_delay: Duration,
-    pub proposal_interval: Duration,
-}
-
-impl Parameters {
-    pub fn generate(random: &mut Pcg64Mcg) -> Self {
-        let mut choose = |values: &[u64]| *values.choose(random).expect("there are values");
-        let archive_batch_bytes = choose(&[2, 8, 1000]) * ENTRY_BYTES;
-        let min_retained_bytes = choose(&[1, 4, 16, 1000]) * ENTRY_BYTES;
-        Self {
-            node_count: choose(&[1, 2, 5, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]) as _,
-            options: ReplicaOptions {
-                election_timeout: ELECTION_TIMEOUT,
-                leader_return_delay: ELECTION_TIMEOUT * choose(&[0, 1, 2]) as u32,
-                handover_timeout: Duration::from_millis(10),
-                max_message_bytes: choose(&[1, 3, 100]) * ENTRY_BYTES,
-                window_bytes: choose(&[4, 100]) * ENTRY_BYTES,
-                archive_batch_bytes,
-                min_retained_bytes,
-                max_retained_bytes: min_retained_bytes + choose(&[40, 100]) * ENTRY_BYTES,
-                max_backlog_bytes: archive_batch_bytes + choose(&[20, 1000]) * ENTRY_BYTES,
-                catch_up_chunk_bytes: (choose(&[4, 100]) * ENTRY_BYTES) as usize,
-                ..ReplicaOptions::default()
-            },
-            network_delay: Duration::from_micros(choose(&[100, 500, 2000])),
-            sync_delay: Duration::from_micros(choose(&[200, 1000, 4000])),
-            job_delay: Duration::from_micros(choose(&[500, 3000])),
-            detection_delay: Duration::from_millis(choose(&[1, 20, 300])),
-            proposal_interval: Duration::from_millis(choose(&[6, 20, 80])),
-        }
-    }
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Event {
+pub(super) enum Event {
     Timer(usize),
     Sync(usize),
     Job(usize),
@@ -87,7 +39,7 @@ pub(super) struct Running {
     pub consensus: Consensus,
     pub views: Vec<PeerView>,
     cursor: Cursor,
-    claimed_term: Option<u64>,
+    pub claimed_term: Option<u64>,
     timer: Time,
     /// Writes and jobs with their completion times, and whether the replica still awaits them.
     pub writes: VecDeque<(Time, Write, bool)>,
@@ -99,7 +51,7 @@ pub(super) struct Node {
     pub running: Option<Running>,
     pub disk: Disk,
     pub old_disk: Disk,
-    /// Whether the disk was emptied or rolled back and Recovery has not ended since.
+    /// Whether the disk was emptied, damaged or rolled back and Recovery has not ended since.
     pub has_lost_data: bool,
     pub is_paused: bool,
     pub is_disk_hung: bool,
@@ -177,12 +129,12 @@ impl World {
         (0..self.nodes.len()).filter_map(get_term).max().map(|(_, node)| node)
     }
 
-    fn draw_time(&mut self, max_delay: Duration) -> Time {
+    pub fn draw_time(&mut self, max_delay: Duration) -> Time {
         let nanoseconds = max_delay.as_nanos() as u64;
         Time(self.now.0 + self.random.random_range(nanoseconds / 2..=nanoseconds))
     }
 
-    fn schedule_event(&mut self, time: Time, event: Event) {
+    pub fn schedule_event(&mut self, time: Time, event: Event) {
         self.events.push(Reverse((time.max(self.now), event)));
     }
 
@@ -220,36 +172,6 @@ impl World {
         }
     }
 
-    pub fn schedule_detection(&mut self, observer: usize, subject: usize) {
-        let time = self.draw_time(self.parameters.detection_delay);
-        self.schedule_event(time, Event::Detect { observer, subject });
-    }
-
-    fn schedule_delivery(&mut self, from: usize, to: usize) {
-        let channel = self.network.get_channel(from, to);
-        if let Some(&(time, _)) = channel.packets.front()
-            && !std::mem::replace(&mut channel.is_delivery_scheduled, true)
-        {
-            self.schedule_event(time, Event::Deliver { from, to });
-        }
-    }
-
-    pub fn send_packet(&mut self, from: usize, to: usize, packet: Packet) {
-        let delay = self.parameters.network_delay + self.nodes[from].extra_network_delay;
-        let time = self.draw_time(delay);
-        self.network.get_channel(from, to).packets.push_back((time, packet));
-        self.schedule_delivery(from, to);
-    }
-
-    /// Sends a packet on the link that `from` believes to have, unless that link has been reset.
-    fn send_on_link(&mut self, from: usize, to: usize, create_packet: impl FnOnce(u64) -> Packet) {
-        let own_link = self.nodes[from].running.as_ref().and_then(|running| running.views[to].link);
-        if let Some(link) = self.network.get_channel(from, to).link.filter(|&l| Some(l) == own_link)
-        {
-            self.send_packet(from, to, create_packet(link));
-        }
-    }
-
     /// Runs the next event.
     pub fn step(&mut self) -> Result<(), Failure> {
         let Reverse((time, event)) = self.events.pop().expect("proposals never end");
@@ -260,7 +182,7 @@ impl World {
             Event::Timer(node) => match &mut self.nodes[node].running {
                 Some(running) if running.timer == time => {
                     running.timer = Time::MAX;
-                    self.apply_input(node, |_, _| {})
+                    self.flush_replica(node)
                 }
                 _ => Ok(()),
             },
@@ -321,37 +243,62 @@ impl World {
         self.nodes[node].running.is_some() && !self.nodes[node].is_paused
     }
 
-    /// Gives an input to the replica on `node`, if it is active, and executes the effects.
+    /// Runs `function` on the replica of `node`, which must be running, and checks the result.
+    fn run_checked(
+        &mut self,
+        node: usize,
+        function: impl FnOnce(&mut Consensus, Time),
+    ) -> Result<(), Failure> {
+        let node_count = self.nodes.len();
+        let Node { running, has_lost_data, .. } = &mut self.nodes[node];
+        let Running { consensus, cursor, .. } = running.as_mut().expect("the node is running");
+        let get_state = |c: &Consensus| (c.get_term(), c.get_leader(), c.is_recovering());
+        let old_state = get_state(consensus);
+        function(consensus, self.now);
+        self.checker.check_replica(node, consensus, cursor, node_count)?;
+        consensus.set_applied_index(consensus.get_log().hard_state.commit);
+        *has_lost_data &= consensus.is_recovering();
+        self.is_in_transition |= get_state(consensus) != old_state;
+        Ok(())
+    }
+
+    /// Gives an input to the replica on `node`, if it is active, and flushes now or soon.
     pub fn apply_input(
         &mut self,
         node: usize,
         input: impl FnOnce(&mut Consensus, Time),
     ) -> Result<(), Failure> {
-        let (now, node_count) = (self.now, self.nodes.len());
-        let Node { running: Some(running), is_paused: false, has_lost_data, .. } =
-            &mut self.nodes[node]
-        else {
+        if !self.is_active(node) {
             return Ok(());
-        };
-        let consensus = &mut running.consensus;
-        let get_state = |c: &Consensus| (c.get_term(), c.get_leader(), c.is_recovering());
-        let old_state = get_state(consensus);
-        input(consensus, now);
-        self.checker.check_replica(node, consensus, &mut running.cursor, node_count)?;
-        consensus.set_applied_index(consensus.get_log().hard_state.commit);
-        let mut effects = std::mem::take(&mut self.effects);
-        consensus.flush(now, &mut effects);
-        self.checker.check_replica(node, consensus, &mut running.cursor, node_count)?;
-        *has_lost_data &= consensus.is_recovering();
-        self.is_in_transition |= get_state(consensus) != old_state;
+        }
+        self.run_checked(node, input)?;
+        if !self.random.random_ratio(self.parameters.batching_percent, 100) {
+            return self.flush_replica(node);
+        }
+        let time = self.draw_time(self.parameters.network_delay);
+        self.set_timer(node, time);
+        Ok(())
+    }
 
+    fn set_timer(&mut self, node: usize, time: Time) {
+        if time < self.get_running(node).timer {
+            self.get_running(node).timer = time;
+            self.schedule_event(time, Event::Timer(node));
+        }
+    }
+
+    fn flush_replica(&mut self, node: usize) -> Result<(), Failure> {
+        if !self.is_active(node) {
+            return Ok(());
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        self.run_checked(node, |consensus, now| consensus.flush(now, &mut effects))?;
+        let (now, running) = (self.now, self.get_running(node));
+        let consensus = &running.consensus;
         let (claim, deadline) = (consensus.get_claimed_term(), consensus.get_next_deadline());
         assert!(deadline > now, "node {node} has a deadline that its flush left due");
         let is_claim_changed = std::mem::replace(&mut running.claimed_term, claim) != claim;
-        if deadline < running.timer {
-            running.timer = deadline;
-            self.schedule_event(deadline, Event::Timer(node));
-        }
+        self.set_timer(node, deadline);
         effects.drain(..).for_each(|effect| self.execute_effect(node, effect));
         self.effects = effects;
         for other in self.iterate_others(node).filter(|_| is_claim_changed) {
@@ -384,145 +331,8 @@ impl World {
         }
     }
 
-    fn get_running(&mut self, node: usize) -> &mut Running {
+    pub fn get_running(&mut self, node: usize) -> &mut Running {
         self.nodes[node].running.as_mut().expect("the node is running")
-    }
-
-    fn is_disk_active(&self, node: usize) -> bool {
-        self.is_active(node) && !self.nodes[node].is_disk_hung
-    }
-
-    fn complete_writes(&mut self, node: usize) -> Result<(), Failure> {
-        let now = self.now;
-        while self.is_disk_active(node)
-            && let Some((_, write, is_awaited)) =
-                self.get_running(node).writes.pop_front_if(|(time, ..)| *time <= now)
-        {
-            let number = write.number;
-            self.nodes[node].disk.apply_write(write);
-            if is_awaited {
-                self.apply_input(node, |consensus, now| consensus.handle_durable(now, number))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn complete_jobs(&mut self, node: usize) -> Result<(), Failure> {
-        let now = self.now;
-        while self.is_disk_active(node)
-            && let Some((_, job, is_awaited)) =
-                self.get_running(node).jobs.pop_front_if(|(time, ..)| *time <= now)
-        {
-            let payload = self.run_job(node, &job)?;
-            let last = self.nodes[node].disk.get_archive_end();
-            self.apply_input(node, |consensus, now| match job {
-                _ if !is_awaited => {}
-                Effect::ArchiveBatch(_) => consensus.handle_batch_archived(now, last),
-                Effect::ArchiveChunk { .. } => consensus.handle_chunk_archived(now, last),
-                Effect::ReadChunk { to, previous_index } => {
-                    consensus.handle_chunk_read(to, previous_index, payload);
-                }
-                other => unreachable!("{other:?} is not a job"),
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Applies `job` to the disk and returns the bytes that it read.
-    pub fn run_job(&mut self, node: usize, job: &Effect) -> Result<Bytes, Failure> {
-        let entries = match job {
-            Effect::ArchiveBatch(entries) => entries.clone(),
-            Effect::ArchiveChunk { chunk, .. } => {
-                self.summary.archive_chunk_count += 1;
-                let previous = LogPosition { term: 0, index: chunk.previous_index };
-                decode_entries(&chunk.payload, previous, chunk.max_term).expect("a valid chunk")
-            }
-            Effect::ReadChunk { previous_index, .. } => {
-                let entries = &self.nodes[node].disk.archive[*previous_index as usize..];
-                let count = self.parameters.options.catch_up_chunk_bytes / ENTRY_BYTES as usize;
-                let mut payload = Vec::new();
-                encode_entries(&entries[..count.min(entries.len())], &mut payload);
-                return Ok(payload.into());
-            }
-            other => unreachable!("{other:?} is not a job"),
-        };
-        entries.iter().try_for_each(|entry| self.checker.check_entry(node, u64::MAX, entry))?;
-        self.nodes[node].disk.append_to_archive(entries);
-        Ok(Bytes::new())
-    }
-
-    fn connect_nodes(&mut self, first: usize, second: usize) {
-        let directions = [(first, second), (second, first)];
-        let can_connect = directions.into_iter().all(|(from, to)| {
-            let channel = self.network.get_channel(from, to);
-            channel.link.is_none() && !channel.is_cut && self.is_active(from)
-        });
-        if can_connect {
-            let link = self.network.allocate_link();
-            for (from, to) in directions {
-                self.network.get_channel(from, to).link = Some(link);
-                self.send_packet(from, to, Packet::Open(link));
-            }
-        }
-    }
-
-    pub fn update_view(
-        &mut self,
-        observer: usize,
-        subject: usize,
-        update: impl FnOnce(&mut PeerView),
-    ) -> Result<(), Failure> {
-        if !self.is_active(observer) {
-            return Ok(());
-        }
-        let view = &mut self.get_running(observer).views[subject];
-        let old_view = *view;
-        update(view);
-        let view = *view;
-        if view == old_view {
-            return Ok(());
-        }
-        self.trace(format_args!("node {observer} sees node {subject}: {view:?}"));
-        let subject = NodeId(subject as u16);
-        self.apply_input(observer, |consensus, now| consensus.update_peer(now, subject, view))
-    }
-
-    fn deliver_packet(&mut self, from: usize, to: usize) -> Result<(), Failure> {
-        let (now, is_active) = (self.now, self.is_active(to));
-        let channel = self.network.get_channel(from, to);
-        channel.is_delivery_scheduled = false;
-        if channel.is_cut || !is_active {
-            return Ok(());
-        }
-        let packet = channel.packets.pop_front_if(|(time, _)| *time <= now);
-        self.schedule_delivery(from, to);
-        let own_link = self.get_running(to).views[from].link;
-        match packet.map(|(_, packet)| packet) {
-            Some(Packet::Open(link)) => {
-                let new_view = PeerView { link: Some(link), ..PeerView::default() };
-                self.update_view(to, from, |view| *view = new_view)?;
-                self.schedule_detection(to, from);
-                let claim = self.get_running(to).claimed_term;
-                self.send_on_link(to, from, |link| Packet::Claim(link, claim));
-                Ok(())
-            }
-            Some(Packet::Close(link)) if own_link == Some(link) => {
-                self.update_view(to, from, |view| *view = PeerView::default())
-            }
-            Some(Packet::Claim(link, term)) if own_link == Some(link) => {
-                self.update_view(to, from, |view| view.claimed_term = term)
-            }
-            Some(Packet::Frame(link, frame)) if own_link == Some(link) => {
-                self.update_view(to, from, |view| view.is_suspected = false)?;
-                let (_, message) = decode_frame(&frame).expect("a replica sent a valid frame");
-                self.trace(format_args!("node {to} receives from node {from}: {message:?}"));
-                self.is_in_transition |=
-                    matches!(message, Message::ProbeAnswer(_) | Message::CopyChunk(_));
-                let from = NodeId(from as u16);
-                self.apply_input(to, |consensus, now| consensus.handle_message(now, from, message))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Requires that every replica recovers, the preferred leader serves, and every replica

@@ -1,0 +1,58 @@
+//! The timing and size limits of one simulated group.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand_pcg::Pcg64Mcg;
+
+use crate::replica::ReplicaOptions;
+use crate::replica::log::Log;
+
+pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The size that the log counts for a simulated proposal.
+pub(super) const ENTRY_BYTES: u64 = Log::ENTRY_OVERHEAD + 8;
+
+/// What is fixed for one run. Each delay is drawn between half of its value and its value.
+#[derive(Clone, Copy)]
+pub(super) struct Parameters {
+    pub node_count: usize,
+    pub options: ReplicaOptions,
+    pub network_delay: Duration,
+    pub sync_delay: Duration,
+    pub job_delay: Duration,
+    pub detection_delay: Duration,
+    pub proposal_interval: Duration,
+    /// The percentage of inputs whose flush is delayed, so that later inputs share it.
+    pub batching_percent: u32,
+}
+
+impl Parameters {
+    pub fn generate(random: &mut Pcg64Mcg) -> Self {
+        let mut choose = |values: &[u64]| *values.choose(random).expect("there are values");
+        let archive_batch_bytes = choose(&[2, 8, 1000]) * ENTRY_BYTES;
+        let min_retained_bytes = choose(&[1, 4, 16, 1000]) * ENTRY_BYTES;
+        Self {
+            node_count: choose(&[1, 2, 5, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]) as _,
+            options: ReplicaOptions {
+                election_timeout: ELECTION_TIMEOUT,
+                leader_return_delay: ELECTION_TIMEOUT * choose(&[0, 1, 2]) as u32,
+                handover_timeout: Duration::from_millis(10),
+                max_message_bytes: choose(&[1, 3, 100]) * ENTRY_BYTES,
+                window_bytes: choose(&[4, 100]) * ENTRY_BYTES,
+                archive_batch_bytes,
+                min_retained_bytes,
+                max_retained_bytes: min_retained_bytes + choose(&[40, 100]) * ENTRY_BYTES,
+                max_backlog_bytes: archive_batch_bytes + choose(&[20, 1000]) * ENTRY_BYTES,
+                catch_up_chunk_bytes: (choose(&[4, 100]) * ENTRY_BYTES) as usize,
+                ..ReplicaOptions::default()
+            },
+            network_delay: Duration::from_micros(choose(&[100, 500, 2000])),
+            sync_delay: Duration::from_micros(choose(&[200, 1000, 4000])),
+            job_delay: Duration::from_micros(choose(&[500, 3000])),
+            detection_delay: Duration::from_millis(choose(&[1, 20, 300])),
+            proposal_interval: Duration::from_millis(choose(&[6, 20, 80])),
+            batching_percent: choose(&[0, 50]) as u32,
+        }
+    }
+}
