@@ -1,1 +1,17 @@
-//! Runs a node on real sockets, disks and threads.
+//! Runs a [`Runtime`](lotus_runtime::Runtime) on real sockets, disks and threads.
+//!
+//! The [`Driver`] is one event loop on the scheduler thread. Each iteration reads a bounded amount
+//! of input, runs one turn, starts the journal's write and sends a bounded amount of output, so
+//! neither a flood nor a login storm delays peer traffic or timers for long.
+
+mod clock;
+mod descriptors;
+mod driver;
+mod jobs;
+mod network;
+mod slow_disk;
+mod spin;
+
+pub use driver::{Driver, DriverOptions};
+pub use network::PeerFaults;
+pub use slow_disk::SlowFileSystem;

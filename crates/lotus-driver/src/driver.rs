@@ -1,0 +1,184 @@
+//! The event loop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use lotus_journal::{LogDevice, OsLogBackend};
+use lotus_runtime::{Runtime, RuntimeOptions, Time};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+
+use crate::PeerFaults;
+use crate::clock::OsClock;
+use crate::descriptors::prepare_descriptor_table;
+use crate::jobs::JobThreads;
+use crate::network::OsNetwork;
+use crate::spin::SpinPolicy;
+
+/// Input is dated to the last poll that did not report it, so this bounds how much older than its
+/// true age a request can appear on an idle node. The kernel adds up to 50 µs of timer slack.
+const MAX_SLEEP: Duration = Duration::from_micros(450);
+const EVENT_CAPACITY: usize = 1024;
+/// For events that only end a sleep: job and log completions are checked in every iteration.
+const WAKEUP_TOKEN: Token = Token(usize::MAX);
+
+/// The parameters of a [`Driver`].
+#[derive(Clone, Debug, Default)]
+pub struct DriverOptions {
+    /// The options of the runtime that the driver creates.
+    pub runtime: RuntimeOptions,
+    /// Whether to spin instead of sleeping while requests are frequent and the core is uncontended.
+    pub busy_poll: bool,
+    /// The number of open connections at which listeners close new ones at once.
+    /// By default it is the descriptor limit less a reserve for files and peers.
+    pub max_connections: Option<usize>,
+    /// The listener that is exempt from `max_connections`.
+    pub peer_address: Option<SocketAddr>,
+}
+
+/// Owns a runtime and serves its ports on the calling thread.
+pub struct Driver {
+    runtime: Runtime,
+    poll: Poll,
+    events: Events,
+    /// All input that had arrived by this time has been reported by `poll`.
+    last_poll_time: Time,
+    network: OsNetwork,
+    jobs: JobThreads,
+    log_backend: Option<OsLogBackend>,
+    /// `None` without `busy_poll`.
+    spin_policy: Option<SpinPolicy>,
+}
+
+impl Driver {
+    /// Creates a runtime on the real clock, starts the job threads and raises the process's soft
+    /// limit of open files.
+    pub fn new(options: DriverOptions) -> io::Result<Driver> {
+        let poll = Poll::new()?;
+        let descriptor_budget = prepare_descriptor_table(poll.registry().as_fd());
+        let runtime = Runtime::new(OsClock::new(), options.runtime);
+        let network = OsNetwork::new(
+            runtime.get_system().clone(),
+            poll.registry().try_clone()?,
+            options.max_connections.unwrap_or(descriptor_budget),
+            options.peer_address,
+        );
+        Ok(Driver {
+            last_poll_time: runtime.get_system().get_time(),
+            jobs: JobThreads::spawn(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?)?,
+            runtime,
+            poll,
+            events: Events::with_capacity(EVENT_CAPACITY),
+            network,
+            log_backend: None,
+            spin_policy: options.busy_poll.then(SpinPolicy::default),
+        })
+    }
+
+    /// Returns the runtime, to start processes and to read its exit reason.
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Completes the writes of `device` from now on.
+    ///
+    /// # Panics
+    /// If a device is already attached.
+    pub fn attach_log_device(&mut self, device: LogDevice) -> io::Result<()> {
+        assert!(self.log_backend.is_none(), "a log device is already attached");
+        let backend = OsLogBackend::new(device)?;
+        let source = &mut SourceFd(&backend.as_raw_fd());
+        self.poll.registry().register(source, WAKEUP_TOKEN, Interest::READABLE)?;
+        self.log_backend = Some(backend);
+        Ok(())
+    }
+
+    /// Changes the faults that apply to sockets with a peer tag.
+    pub fn update_peer_faults(&mut self, update: impl FnOnce(&mut PeerFaults)) {
+        self.network.update_faults(update);
+    }
+
+    /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
+    /// within about 0.5 ms when idle, so the caller can poll its own flags and queues in the loop.
+    pub fn run_iteration(&mut self) -> io::Result<()> {
+        self.poll_events()?;
+        let now = self.last_poll_time;
+        let mut activity_count = self.network.read_input(now);
+        self.jobs.complete_jobs();
+        if let Some(backend) = &mut self.log_backend {
+            activity_count += u32::from(backend.poll_completions());
+        }
+        let deadlines = [self.runtime.get_next_deadline(), self.network.get_next_deadline()];
+        let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
+        let is_idle = deadline > now && !self.runtime.has_work() && !self.network.has_work();
+        if !is_idle {
+            self.runtime.run_turn();
+        }
+        // After a failure, such as that of the disk, nothing more may leave the node.
+        if self.runtime.get_exit_reason().is_some() {
+            return Ok(());
+        }
+        self.submit_background_work();
+        if is_idle && !self.runtime.has_work() {
+            return self.wait_for_event(deadline);
+        }
+        self.network.write_output();
+        if let Some(spin_policy) = &mut self.spin_policy {
+            spin_policy.record_work(now, activity_count);
+        }
+        Ok(())
+    }
+
+    /// Terminates all processes and sends what they wrote, as far as that needs no waiting.
+    pub fn shut_down(mut self) {
+        self.runtime.shut_down();
+        while self.network.write_output() {}
+    }
+
+    /// Collects all readiness events without blocking.
+    fn poll_events(&mut self) -> io::Result<()> {
+        // The clock is read first: a pause before the poll then makes input older, never newer.
+        let poll_time = self.runtime.get_system().get_time();
+        loop {
+            match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            for event in self.events.iter().filter(|event| event.token() != WAKEUP_TOKEN) {
+                self.network.handle_event(event, self.last_poll_time);
+            }
+            if self.events.iter().count() < EVENT_CAPACITY {
+                self.last_poll_time = poll_time;
+                return Ok(());
+            }
+        }
+    }
+
+    fn submit_background_work(&mut self) {
+        if let Some(backend) = &mut self.log_backend {
+            backend.submit_writes();
+        }
+        while let Some(request) = self.runtime.pop_job() {
+            self.jobs.submit_job(request);
+        }
+    }
+
+    fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
+        let now = self.runtime.get_system().get_time();
+        if self.spin_policy.as_mut().is_some_and(|policy| policy.should_spin(now)) {
+            return Ok(());
+        }
+        // `epoll_wait` rounds its timeout up to milliseconds; `ppoll` on its descriptor does not.
+        let timeout = (deadline - now).min(MAX_SLEEP);
+        let timeout = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
+        let descriptors = &mut [PollFd::new(self.poll.registry(), PollFlags::IN)];
+        match rustix::event::poll(descriptors, Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

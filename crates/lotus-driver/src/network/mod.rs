@@ -1,0 +1,307 @@
+//! Serves a runtime's network port with TCP sockets.
+//!
+//! Sockets with a peer tag are read and written in every iteration. All other sockets, called
+//! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
+//! connection, or of a newer one that reuses it; serving a connection needlessly is harmless.
+
+mod connection;
+mod faults;
+mod listener;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+pub use faults::PeerFaults;
+use lotus_runtime::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time};
+use mio::event::Event;
+use mio::{Registry, Token};
+use slab::Slab;
+
+use connection::{Connection, ReadResult, WriteResult};
+use listener::Listener;
+
+/// The most bytes read from one socket in an iteration.
+const PEER_READ_SIZE: usize = 256 << 10;
+const CLIENT_READ_SIZE: usize = 16 << 10;
+/// The budgets of one iteration for all clients together.
+const MAX_CLIENT_READS: u32 = 128;
+const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
+const MAX_CLIENT_WRITES: usize = 48;
+const MAX_ACCEPTS_PER_LISTENER: usize = 16;
+/// While client output is backlogged, clients are read only in one of this many iterations. The
+/// write budget then exceeds the read budget, so responses cannot fall ever further behind.
+const BACKLOG_READ_INTERVAL: usize = 4;
+/// A connection's token is its key; a listener's is its key plus this offset.
+const LISTENER_TOKEN_OFFSET: usize = 1 << 30;
+
+pub(crate) struct OsNetwork {
+    system: System,
+    registry: Registry,
+    max_connections: usize,
+    peer_address: Option<SocketAddr>,
+    listeners: Slab<Listener>,
+    connections: Slab<Connection>,
+    peer_reads: VecDeque<usize>,
+    client_reads: VecDeque<usize>,
+    /// Clients that are closing or whose send buffer has capacity again.
+    client_writes: VecDeque<usize>,
+    /// When each connection with an injected delay can send next.
+    delayed_writes: BTreeMap<usize, Time>,
+    /// How many consecutive iterations have exhausted the client write budget.
+    backlogged_iteration_count: usize,
+    faults: PeerFaults,
+    read_buffer: Box<[u8]>,
+}
+
+impl OsNetwork {
+    pub fn new(
+        system: System,
+        registry: Registry,
+        max_connections: usize,
+        peer_address: Option<SocketAddr>,
+    ) -> OsNetwork {
+        OsNetwork {
+            system,
+            registry,
+            max_connections,
+            peer_address,
+            listeners: Slab::new(),
+            connections: Slab::new(),
+            peer_reads: VecDeque::new(),
+            client_reads: VecDeque::new(),
+            client_writes: VecDeque::new(),
+            delayed_writes: BTreeMap::new(),
+            backlogged_iteration_count: 0,
+            faults: PeerFaults::default(),
+            read_buffer: vec![0; PEER_READ_SIZE].into(),
+        }
+    }
+
+    /// Returns whether a socket can be served without waiting for an event or a deadline.
+    pub fn has_work(&self) -> bool {
+        let queues = [&self.peer_reads, &self.client_reads, &self.client_writes];
+        queues.iter().any(|queue| !queue.is_empty()) || self.system.get_network().has_work()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        let accept_times = self.listeners.iter().filter_map(|(_, entry)| entry.get_accept_time());
+        accept_times.chain(self.delayed_writes.values().copied()).min()
+    }
+
+    /// Records `event`, which reports nothing that had arrived by `earliest_time`.
+    pub fn handle_event(&mut self, event: &Event, earliest_time: Time) {
+        let key = event.token().0;
+        if let Some(listener_key) = key.checked_sub(LISTENER_TOKEN_OFFSET) {
+            if let Some(listener) = self.listeners.get_mut(listener_key) {
+                listener.backlog_time.get_or_insert(earliest_time);
+            }
+            return;
+        }
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.is_hung_up |= event.is_read_closed() || event.is_error();
+        let is_writable = event.is_writable() || connection.is_hung_up;
+        let was_full = is_writable && std::mem::take(&mut connection.is_send_buffer_full);
+        let is_closing = connection.is_closing;
+        if event.is_readable() || connection.is_hung_up || connection.is_connecting {
+            connection.input_time.get_or_insert(earliest_time);
+            self.schedule_read(key);
+        }
+        if was_full || is_closing {
+            self.schedule_write(key);
+        }
+    }
+
+    /// Accepts and reads within the budgets. Returns the number of client reads.
+    pub fn read_input(&mut self, now: Time) -> u32 {
+        for _ in 0..self.peer_reads.len() {
+            let Some(key) = self.peer_reads.pop_front() else { break };
+            self.read_connection(key, PEER_READ_SIZE);
+        }
+        if !self.backlogged_iteration_count.is_multiple_of(BACKLOG_READ_INTERVAL) {
+            return 0;
+        }
+        for listener_key in 0..self.listeners.capacity() {
+            self.accept_connections(listener_key, now);
+        }
+        let (mut read_count, mut byte_count) = (0, 0);
+        let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
+        while read_count < max_read_count
+            && byte_count < MAX_CLIENT_READ_BYTES
+            && let Some(key) = self.client_reads.pop_front()
+        {
+            byte_count += self.read_connection(key, CLIENT_READ_SIZE);
+            read_count += 1;
+        }
+        read_count
+    }
+
+    /// Executes commands, writes to all peers, and writes to clients within the budget.
+    /// Returns whether the budget was exhausted.
+    pub fn write_output(&mut self) -> bool {
+        let network = self.system.get_network().clone();
+        while let Some(command) = network.pop_command() {
+            self.execute_command(command);
+        }
+        while let Some(port) = network.pop_dirty_peer_socket() {
+            port.get_token().into_iter().for_each(|key| self.write_connection(key));
+        }
+        for key in std::mem::take(&mut self.delayed_writes).into_keys() {
+            self.write_connection(key);
+        }
+        for index in 0..MAX_CLIENT_WRITES {
+            // The two sources alternate, so that thousands of closes do not delay responses.
+            let mut pop_scheduled = || self.client_writes.pop_front().map(Some);
+            let pop_dirty = || network.pop_dirty_socket().map(|port| port.get_token());
+            let next = match index % 2 {
+                0 => pop_dirty().or_else(pop_scheduled),
+                _ => pop_scheduled().or_else(pop_dirty),
+            };
+            let Some(key) = next else {
+                self.backlogged_iteration_count = 0;
+                return false;
+            };
+            key.into_iter().for_each(|key| self.write_connection(key));
+        }
+        self.backlogged_iteration_count += 1;
+        true
+    }
+
+    pub fn update_faults(&mut self, update: impl FnOnce(&mut PeerFaults)) {
+        let mut peer_keys = Vec::new();
+        for (key, connection) in self.connections.iter_mut().filter(|(_, entry)| entry.is_peer()) {
+            // Records which connections were established before the change.
+            connection.apply_faults(&self.faults);
+            peer_keys.push(key);
+        }
+        update(&mut self.faults);
+        for key in peer_keys {
+            self.dial_connection(key);
+            self.schedule_read(key);
+            self.write_connection(key);
+        }
+    }
+
+    fn execute_command(&mut self, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Listen(port) => self.open_listener(port),
+            NetworkCommand::CloseListener(port) => {
+                self.listeners.retain(|_, listener| listener.port.get_id() != port.get_id());
+            }
+            NetworkCommand::Connect(port) => {
+                let key = self.add_connection(port);
+                self.dial_connection(key);
+            }
+            NetworkCommand::ResumeInput(port) => {
+                port.get_token().into_iter().for_each(|key| self.schedule_read(key));
+            }
+            NetworkCommand::Close(port) => {
+                let Some(key) = port.get_token() else { return };
+                self.connections[key].is_closing = true;
+                self.schedule_write(key);
+            }
+        }
+    }
+
+    fn open_listener(&mut self, port: ListenerPort) {
+        let address = port.get_address();
+        let token = Token(self.listeners.vacant_key() + LISTENER_TOKEN_OFFSET);
+        match Listener::bind(port, &self.registry, token) {
+            Ok(listener) => _ = self.listeners.insert(listener),
+            Err(error) => {
+                let message = format!("cannot listen on {address}: {error}");
+                self.system.stop_node(ExitReason::Error(message));
+            }
+        }
+    }
+
+    fn accept_connections(&mut self, listener_key: usize, now: Time) {
+        for _ in 0..MAX_ACCEPTS_PER_LISTENER {
+            let Some(listener) = self.listeners.get_mut(listener_key) else { return };
+            let Some((stream, remote_address, input_time)) = listener.accept(now) else { return };
+            let (count, address) = (self.connections.len(), listener.port.get_address());
+            if count >= self.max_connections && Some(address) != self.peer_address {
+                // Closing at once lets the client move to another node without a timeout.
+                listener.log_failure(now, format_args!("the limit of {count} is reached"));
+                continue;
+            }
+            let port = listener.port.deliver_connection(remote_address);
+            let key = self.add_connection(port);
+            let connection = &mut self.connections[key];
+            if let Err(error) = connection.attach_stream(stream, &self.registry, Token(key)) {
+                self.listeners[listener_key].log_failure(now, format_args!("{error}"));
+                self.remove_connection(key);
+                continue;
+            }
+            // Input may have arrived while the connection was in the backlog.
+            connection.input_time = Some(input_time);
+            self.schedule_read(key);
+        }
+    }
+
+    fn add_connection(&mut self, port: SocketPort) -> usize {
+        port.set_token(Some(self.connections.vacant_key()));
+        self.connections.insert(Connection::new(port))
+    }
+
+    fn dial_connection(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        if let Err(error) = connection.dial(&self.faults, &self.registry, Token(key)) {
+            tracing::debug!(address = %connection.port.get_remote_address(), %error, "cannot connect");
+            self.remove_connection(key);
+        }
+    }
+
+    fn remove_connection(&mut self, key: usize) {
+        let port = self.connections.remove(key).port;
+        port.set_token(None);
+        port.set_closed();
+    }
+
+    fn schedule_read(&mut self, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        if connection.input_time.is_some() && !connection.is_in_read_queue {
+            connection.is_in_read_queue = true;
+            let queue =
+                if connection.is_peer() { &mut self.peer_reads } else { &mut self.client_reads };
+            queue.push_back(key);
+        }
+    }
+
+    fn schedule_write(&mut self, key: usize) {
+        if self.connections[key].is_peer() {
+            self.write_connection(key);
+        } else {
+            self.client_writes.push_back(key);
+        }
+    }
+
+    /// Returns the number of bytes read, at most `max_byte_count`.
+    fn read_connection(&mut self, key: usize, max_byte_count: usize) -> usize {
+        let Some(connection) = self.connections.get_mut(key) else { return 0 };
+        connection.is_in_read_queue = false;
+        let (count, result) =
+            connection.read(&mut self.read_buffer[..max_byte_count], &self.faults);
+        match result {
+            ReadResult::Waiting => {}
+            ReadResult::Incomplete => self.schedule_read(key),
+            ReadResult::Connected => {
+                self.schedule_read(key);
+                self.schedule_write(key);
+            }
+            ReadResult::Closed => self.remove_connection(key),
+        }
+        count
+    }
+
+    fn write_connection(&mut self, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        match connection.write(&self.faults, || self.system.get_time()) {
+            WriteResult::Waiting => {}
+            WriteResult::DelayedUntil(time) => _ = self.delayed_writes.insert(key, time),
+            WriteResult::Finished => {
+                connection.discard_input(&mut self.read_buffer);
+                self.remove_connection(key);
+            }
+        }
+    }
+}
