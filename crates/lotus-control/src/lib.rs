@@ -4,6 +4,7 @@
 mod admin;
 mod create;
 mod fault;
+mod journals;
 mod local_cluster;
 mod ports;
 mod process;
@@ -13,5 +14,6 @@ mod watchdog;
 pub use admin::AdminClient;
 pub use create::{LocalClusterOptions, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
+pub use journals::{OpenedJournals, open_journals};
 pub use local_cluster::LocalCluster;
 pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary};

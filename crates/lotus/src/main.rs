@@ -42,6 +42,7 @@ define_commands! {
     Order => order,
     Feed => feed,
     Book => book,
+    Journal => journal,
 }
 
 fn main() -> ExitCode {

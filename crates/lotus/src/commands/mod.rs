@@ -10,6 +10,7 @@ pub mod down;
 pub mod fault;
 pub mod feed;
 pub mod init;
+pub mod journal;
 mod member;
 pub mod order;
 pub mod status;

@@ -1,0 +1,116 @@
+//! The CSV formats of `lotus journal export`. No field needs quoting: symbols hold no separator.
+
+use anyhow::Result;
+use lotus_types::{
+    Action, AppliedRequest, JournalRecord, Liquidity, OrderId, PartitionId, Report, ReportKind,
+    SessionId, Side, TimeInForce,
+};
+use lotus_venue::audit::ClusterJournals;
+use std::fmt::{self, Display};
+use std::io::{self, BufWriter, Write};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Kind {
+    /// Every applied member request, in script format, with its sequence number.
+    Commands,
+    /// Every trade, with both orders.
+    Trades,
+}
+
+pub fn write_rows(
+    journals: &ClusterJournals,
+    partitions: impl Iterator<Item = PartitionId>,
+    kind: Kind,
+) -> Result<()> {
+    let mut output = BufWriter::with_capacity(1 << 20, io::stdout().lock());
+    let header = match kind {
+        Kind::Commands => {
+            "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence"
+        }
+        Kind::Trades => {
+            "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id"
+        }
+    };
+    writeln!(output, "{header}")?;
+    for partition in partitions {
+        let (mut written, mut maker) = (Ok(()), None);
+        journals.replay_partition(partition, |record| match (kind, record) {
+            _ if written.is_err() => {}
+            (Kind::Commands, JournalRecord::Request(applied))
+                if !applied.request.symbol.is_reserved() =>
+            {
+                written = write_command(&mut output, &applied);
+            }
+            (Kind::Trades, JournalRecord::Report(session, report))
+                if !report.symbol.is_reserved() =>
+            {
+                written = write_trade(&mut output, session, &report, &mut maker);
+            }
+            _ => {}
+        })?;
+        written?;
+    }
+    Ok(output.flush()?)
+}
+
+/// Displays `None` as an empty field.
+struct Field<T>(Option<T>);
+
+impl<T: Display> Display for Field<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.as_ref().map_or(Ok(()), |value| value.fmt(formatter))
+    }
+}
+
+fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
+    let AppliedRequest { timestamp, session, firm, request, outcome } = applied;
+    let (name, side, new_order_id, price, quantity, time_in_force) = match request.action {
+        Action::New { side, price, quantity, time_in_force, .. } => {
+            ("new", side, None, price, Some(quantity), Some(time_in_force))
+        }
+        Action::Cancel { side, .. } => ("cancel", side, None, None, None, None),
+        Action::Replace { new_order_id, side, price, quantity, .. } => {
+            ("replace", side, Some(new_order_id), Some(price), Some(quantity), None)
+        }
+    };
+    let time_in_force = time_in_force.map(|time_in_force| match time_in_force {
+        TimeInForce::Day => "day",
+        TimeInForce::ImmediateOrCancel => "ioc",
+        TimeInForce::FillOrKill => "fok",
+    });
+    writeln!(
+        output,
+        "{timestamp},{session},{firm},{name},{},{},{},{},{},{},{},{}",
+        request.action.get_order_id(),
+        Field(new_order_id),
+        request.symbol,
+        if side == Side::Buy { "B" } else { "S" },
+        Field(price),
+        Field(quantity),
+        Field(time_in_force),
+        Field(outcome.ok())
+    )
+}
+
+/// A trade is two reports in a row: the maker's, which `maker` keeps, and then the taker's.
+fn write_trade(
+    output: &mut impl Write,
+    session: SessionId,
+    report: &Report,
+    maker: &mut Option<(SessionId, OrderId)>,
+) -> io::Result<()> {
+    let ReportKind::Executed { sequence, order_id, price, quantity, liquidity, .. } = report.kind
+    else {
+        return Ok(());
+    };
+    if liquidity == Liquidity::Maker {
+        *maker = Some((session, order_id));
+        return Ok(());
+    }
+    let (maker_session, maker_order_id) = maker.take().expect("the maker's report comes first");
+    let symbol = report.symbol;
+    writeln!(
+        output,
+        "{symbol},{sequence},{price},{quantity},{maker_session},{maker_order_id},{session},{order_id}"
+    )
+}
