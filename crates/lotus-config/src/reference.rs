@@ -46,6 +46,7 @@ pub struct ReferenceData {
 
 /// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units) and `lot_size`.
 pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
+    let mut lot_size_sum = 0_u64;
     read_unique_rows(path, &INSTRUMENT_COLUMNS, |row| {
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
@@ -57,6 +58,10 @@ pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
             let cause = format!("lot_size {lot_size} is not in 1..={}", Quantity::MAX);
             return Err(row.create_error(cause));
         }
+        if row.get_bytes(0).eq_ignore_ascii_case(b"total") && lot_size.0 == lot_size_sum {
+            return Err(row.create_error("the row is the sum of the rows above; remove it, or move it to the top if it is an instrument"));
+        }
+        lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
         Ok((symbol, Instrument { symbol, tick_size, lot_size }))
     })
 }
@@ -96,7 +101,7 @@ pub fn read_logins(
 fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
     path: &Path,
     columns: &[&'static str],
-    parse_row: impl Fn(&Row) -> Result<(Key, Value), ConfigError>,
+    mut parse_row: impl FnMut(&Row) -> Result<(Key, Value), ConfigError>,
 ) -> Result<Vec<Value>, ConfigError> {
     let mut reader = TableReader::open(path, columns)?;
     let (mut values, mut lines) = (Vec::new(), HashMap::new());

@@ -122,6 +122,7 @@ fn names_the_line_and_cause_of_each_reference_data_error() {
         ("instruments.csv", "ACME", "ACME,1,1\nACME", "3: symbol ACME is already on line 2"),
         ("instruments.csv", "1.25", "0", "2: tick_size 0.00 is not in"),
         ("instruments.csv", "1000", "0", "2: lot_size 0 is not in"),
+        ("instruments.csv", "1000", "1000\nTotal,1.25,1000", "3: the row is the sum"),
         ("firms.csv", "\n7,", "\n7,A\n7,", "3: firm 7 is already on line 2"),
         ("logins.csv", "\n1,7,", "\n0,7,", "3: session 0 is already on line 2"),
         ("logins.csv", "\n1,7,", "\n1,8,", "3: firm 8 is not in the firms file"),

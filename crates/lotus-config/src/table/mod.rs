@@ -159,7 +159,7 @@ impl<'a> Row<'a> {
         &self,
         column: usize,
         is_point_decimal: bool,
-    ) -> Result<(String, &'a str), ConfigError> {
+    ) -> Result<(String, String), ConfigError> {
         number::split_number(self.get_required_text(column)?, is_point_decimal)
             .map_err(|cause| self.create_column_error(column, cause))
     }
