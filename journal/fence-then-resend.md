@@ -1,0 +1,28 @@
+# Resolving requests that are in doubt
+
+## Problem
+
+When a leader or link fails, the gateway cannot know whether the requests in flight are in the next leader's
+log, and it may have missed reports for any of its sessions.
+
+## Options
+
+1. **Attach every session again.** One mechanism for logins and failovers, but a failover of one node's four
+   partitions would log 240,000 attaches, and that of a zone 1.3 million, just when the cluster is weakest.
+2. **One fence per gateway and partition, and the leader resends what the gateway missed.** The ledger numbers
+   each gateway's reports, so the new leader finds them in its ring.
+
+## Decision
+
+Option 2, with option 1 as the fallback when the ring no longer reaches back. A first sketch used the
+partition-wide report position as the gateway's cursor. That fails for an idle gateway: its cursor is old,
+the ring cannot prove that nothing was missed, and every failover would fall back. Hence per-gateway numbers.
+
+A void request is sent again if its deadline allows, instead of being refused, so that a planned hand-over
+need not cost a refusal. That opens one reordering: order 1 is refused, the refusal is lost with the stream,
+order 2 is applied, and order 1 is sent again. A void request is therefore refused if a later order of its
+session has been answered in that partition.
+
+A cancel that follows a replace has the same race one level down: the replace may be refused while the cancel
+is already on its way with the new id. Holding such cancels until the replace's outcome would add a round trip
+to them. Instead the cancel carries the order's earlier ids, and the ledger removes the first live one.
