@@ -1,10 +1,11 @@
-//! Checks the recordings against the journals, in parallel by partition.
+//! Checks the recordings against the journals and the replicas against each other, in parallel by partition.
 
 use crate::{Interrupt, map_concurrently, plan::count_cores};
-use anyhow::{Result, bail};
+use anyhow::Result;
 use lotus_check::{CheckOptions, CheckResult, PartitionChecker, PartitionRecording};
 use lotus_config::ClusterConfig;
-use lotus_types::{JournalRecord, PartitionId};
+use lotus_control::{OpenedJournals, open_journals};
+use lotus_types::PartitionId;
 use std::sync::Mutex;
 
 /// Checks every partition. `is_fresh`: the cluster was created for this run and has stopped.
@@ -15,6 +16,7 @@ pub(crate) fn check_history(
     interrupt: &Interrupt,
 ) -> Result<CheckResult> {
     let options = CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
+    let OpenedJournals { journals, errors, .. } = open_journals(config)?;
     // The largest partition takes longest, so it starts first.
     let mut queue: Vec<_> = (0..).map(PartitionId).zip(recordings).collect();
     queue.sort_by_key(|(_, recording)| recording.get_bytes().len());
@@ -24,35 +26,37 @@ pub(crate) fn check_history(
         let mut results = Vec::new();
         while let Some((partition, recording)) = take_partition() {
             interrupt.check()?;
-            let mut checker = PartitionChecker::new(partition, &recording, options);
-            drop(recording);
-            let replay =
-                replay_partition(config, partition, |record| checker.check_record(&record));
-            results.push(match replay {
-                Ok(()) => checker.finish(),
-                Err(error) => {
-                    let violations = vec![format!("partition {partition}: {error:#}")];
-                    CheckResult { request_count: 0, violations }
-                }
+            let (mut result, verification) = std::thread::scope(|scope| {
+                let verification = scope.spawn(|| journals.verify_partition(partition));
+                let mut checker = PartitionChecker::new(partition, &recording, options);
+                drop(recording);
+                let replay =
+                    journals.replay_partition(partition, |record| checker.check_record(&record));
+                // After a failed replay, every later request would be reported as lost.
+                let result = replay.map_or_else(
+                    |error| CheckResult { request_count: 0, violations: vec![error.to_string()] },
+                    |()| checker.finish(),
+                );
+                (
+                    result,
+                    verification.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                )
             });
+            result.violations.extend(verification.err().map(|error| error.to_string()));
+            result.violations.dedup();
+            results.push(result);
         }
         anyhow::Ok(results)
     };
-    let mut total = CheckResult { request_count: 0, violations: Vec::new() };
-    for results in map_concurrently(0..count_cores(), check_partitions) {
+    let mut total = CheckResult {
+        request_count: 0,
+        violations: errors.iter().map(ToString::to_string).collect(),
+    };
+    for results in map_concurrently(0..count_cores().div_ceil(2), check_partitions) {
         for result in results? {
             total.request_count += result.request_count;
             total.violations.extend(result.violations);
         }
     }
     Ok(total)
-}
-
-/// Passes on the partition's committed history, and fails if its replicas disagree.
-fn replay_partition(
-    _config: &ClusterConfig,
-    _partition: PartitionId,
-    _visit: impl FnMut(JournalRecord),
-) -> Result<()> {
-    bail!("the history cannot be checked: lotus-venue has no offline journal reader yet")
 }

@@ -4,7 +4,7 @@ use crate::{
     Interrupt,
     fault::{FaultEvent, FaultSchedule, ScheduledFault},
     monitor::{MonitorEvent, Observations, monitor_cluster},
-    status::{ClusterStatus, wait_until_replicated},
+    status::{fetch_status, wait_until_replicated},
     worker::{Instruction, LastSequences, Notice, WorkerProcess, wait_for_notices},
 };
 use anyhow::{Result, bail};
@@ -177,7 +177,7 @@ pub(crate) fn apply_load(
     interrupt: &Interrupt,
 ) -> Result<LoadOutcome> {
     let mut schedule = FaultSchedule::new(cluster, faults)?;
-    let status = ClusterStatus::fetch(cluster, &cluster.get_node_ids().collect::<Vec<_>>());
+    let status = fetch_status(cluster, |_| true);
     let start = Instant::now() + START_DELAY;
     let start_time = (UNIX_EPOCH.elapsed()? + START_DELAY).as_nanos() as u64;
     send_all(workers.iterate(), &Instruction::Start(start_time))?;

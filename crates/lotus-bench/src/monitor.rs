@@ -1,8 +1,7 @@
 //! Watches leadership, catch-up and memory through the admin API during a run.
 
-use crate::status::ClusterStatus;
-use lotus_control::LocalCluster;
-use lotus_types::PartitionId;
+use crate::status::{fetch_status, is_caught_up};
+use lotus_control::{ClusterStatus, LocalCluster};
 use std::{
     collections::BTreeMap,
     sync::mpsc::{Receiver, RecvTimeoutError},
@@ -36,10 +35,8 @@ pub(crate) fn monitor_cluster(
     start: Instant,
     events: &Receiver<MonitorEvent>,
 ) -> Observations {
-    let partitions = || (0..cluster.get_config().partition_count).map(PartitionId);
-    let nodes: Vec<_> = cluster.get_node_ids().collect();
-    let mut leaders: Vec<_> =
-        partitions().map(|partition| previous.find_leader(partition)).collect();
+    let mut leader_terms: Vec<_> =
+        previous.partitions.iter().map(|partition| partition.term).collect();
     let mut observations = Observations::default();
     let mut restart_times = BTreeMap::new();
     let mut longest_catch_up = Duration::ZERO;
@@ -60,22 +57,21 @@ pub(crate) fn monitor_cluster(
             Err(RecvTimeoutError::Disconnected) => is_last_poll = true,
         }
         let time = Instant::now();
-        let status = ClusterStatus::fetch(cluster, &nodes);
+        let status = fetch_status(cluster, |_| true);
         let rss_bytes = observations
             .rss_bytes
             .entry(time.saturating_duration_since(start).as_secs())
             .or_default();
-        *rss_bytes = status.find_max_rss_bytes().max(*rss_bytes);
-        for (partition, known) in partitions().zip(&mut leaders) {
-            // A deposed leader that has not noticed yet has a lower term.
-            let leader = status.find_leader(partition);
-            if leader.map(|leader| leader.term) > known.map(|known| known.term) {
+        *rss_bytes =
+            status.nodes.iter().filter_map(|node| node.rss_bytes).fold(*rss_bytes, u64::max);
+        for (partition, leader_term) in status.partitions.iter().zip(&mut leader_terms) {
+            if partition.leader.is_some() && partition.term > *leader_term {
                 observations.leader_change_count += u64::from(is_counting);
-                *known = leader;
+                *leader_term = partition.term;
             }
         }
         for (_, restart_time) in
-            restart_times.extract_if(.., |&node, _| status.is_caught_up(node, &previous))
+            restart_times.extract_if(.., |&node, _| is_caught_up(&status, &previous, node))
         {
             longest_catch_up = longest_catch_up.max(time.saturating_duration_since(restart_time));
         }

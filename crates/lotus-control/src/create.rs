@@ -25,6 +25,13 @@ pub struct LocalClusterOptions {
     pub reference_data: ReferenceData,
 }
 
+impl LocalClusterOptions {
+    /// Returns `partition_count` or its default.
+    pub fn get_partition_count(&self) -> u16 {
+        self.partition_count.unwrap_or(self.node_count.saturating_mul(PARTITIONS_PER_NODE))
+    }
+}
+
 /// Writes the configuration, the secrets and every node's first records into `directory`.
 /// `addresses` has one element per node.
 pub fn create_cluster(
@@ -32,9 +39,9 @@ pub fn create_cluster(
     addresses: &[NodeAddresses],
     options: &LocalClusterOptions,
 ) -> Result<ClusterConfig> {
-    let LocalClusterOptions { node_count, partition_count, settings, reference_data } = options;
+    let LocalClusterOptions { node_count, settings, reference_data, .. } = options;
     assert_eq!(addresses.len(), usize::from(*node_count), "addresses must match node_count");
-    let partition_count = partition_count.unwrap_or(node_count.saturating_mul(PARTITIONS_PER_NODE));
+    let partition_count = options.get_partition_count();
     lotus_config::create_cluster_files(
         directory,
         partition_count,

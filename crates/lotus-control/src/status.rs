@@ -105,7 +105,17 @@ struct GroupView {
 impl ClusterStatus {
     /// Asks all nodes concurrently, and waits at most `timeout` for each.
     pub fn fetch(config: &ClusterConfig, timeout: Duration) -> Self {
+        Self::fetch_nodes(config, timeout, |_| true)
+    }
+
+    /// Asks only the nodes whose id satisfies `is_asked`. The others count as unreachable.
+    pub fn fetch_nodes(
+        config: &ClusterConfig,
+        timeout: Duration,
+        is_asked: impl Fn(u16) -> bool + Sync,
+    ) -> Self {
         let fetch_node = |node: &NodeConfig| {
+            anyhow::ensure!(is_asked(node.id), "it was not asked");
             let client = AdminClient::new(node.admin_address, config.admin_secret);
             let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
             anyhow::Ok((NodeView::deserialize(&answer)?, answer))
@@ -169,7 +179,14 @@ impl ClusterStatus {
     /// Returns whether every replica leads or could take over.
     pub fn is_replicated(&self) -> bool {
         let mut replicas = self.partitions.iter().flat_map(|partition| &partition.replicas);
-        replicas.all(|replica| ["leader", "standby"].contains(&replica.state.as_str()))
+        replicas.all(ReplicaSummary::is_ready)
+    }
+}
+
+impl ReplicaSummary {
+    /// Returns whether the replica leads or could take over.
+    pub fn is_ready(&self) -> bool {
+        ["leader", "standby"].contains(&self.state.as_str())
     }
 }
 

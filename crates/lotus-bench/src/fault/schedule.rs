@@ -4,10 +4,13 @@ use super::{
     FaultKind, FaultTarget, ScheduledFault,
     effects::{ActiveFault, Impairments, ProcessState, compute_impairments, compute_process_state},
 };
-use crate::{map_concurrently, status::ClusterStatus};
+use crate::{
+    map_concurrently,
+    status::{fetch_status, list_replicas},
+};
 use anyhow::{Context, Result};
-use lotus_control::{CrashTarget, LocalCluster, NodeFault};
-use lotus_types::PartitionId;
+use lotus_control::{ClusterStatus, CrashTarget, LocalCluster, NodeFault, PartitionSummary};
+use lotus_types::{PartitionId, Symbol};
 use std::time::{Duration, Instant};
 
 /// How long a symbolic target waits for its partition to have a leader.
@@ -60,6 +63,10 @@ fn get_end(spec: &ScheduledFault) -> Option<Duration> {
     }
 }
 
+fn find_partition(status: &ClusterStatus, symbol: Symbol) -> &PartitionSummary {
+    &status.partitions[usize::from(symbol.get_partition(status.partitions.len() as u16).0)]
+}
+
 impl<'a> FaultSchedule<'a> {
     /// Copies the data of every node that a rollback may target, and starts no fault yet.
     pub fn new(cluster: &'a LocalCluster, faults: &[ScheduledFault]) -> Result<Self> {
@@ -69,10 +76,10 @@ impl<'a> FaultSchedule<'a> {
         let nodes = vec![NodeState::default(); cluster.get_node_ids().len()];
         let schedule = Self { cluster, pending, active: Vec::new(), nodes, admin_error: None };
         for spec in faults.iter().filter(|spec| spec.fault.kind == FaultKind::Rollback) {
-            let status = schedule.fetch_status(&[*spec]);
+            let status = schedule.wait_for_leaders(&[*spec]);
             let nodes = match spec.fault.target.get_symbol() {
-                Some(symbol) => status.list_replicas(schedule.get_partition(symbol))?,
-                None => schedule.resolve_target(spec.fault.target, &status)?,
+                Some(symbol) => list_replicas(find_partition(&status, symbol)),
+                None => schedule.resolve_target(spec.fault.target, &status),
             };
             nodes.into_iter().try_for_each(|node| cluster.save_node_data(node))?;
         }
@@ -125,41 +132,35 @@ impl<'a> FaultSchedule<'a> {
         self.admin_error.take().map_or(Ok(()), Err)
     }
 
-    fn get_partition(&self, symbol: lotus_types::Symbol) -> PartitionId {
-        symbol.get_partition(self.cluster.get_config().partition_count)
-    }
-
     /// Returns the status once the partitions that `specs` name have leaders, or on a timeout.
-    fn fetch_status(&self, specs: &[ScheduledFault]) -> ClusterStatus {
-        let is_running =
-            |&node: &u16| self.nodes[usize::from(node)].process == ProcessState::Running;
-        let nodes: Vec<_> = self.cluster.get_node_ids().filter(is_running).collect();
+    fn wait_for_leaders(&self, specs: &[ScheduledFault]) -> ClusterStatus {
+        let is_running = |node| self.nodes[usize::from(node)].process == ProcessState::Running;
         let deadline = Instant::now() + LEADER_TIMEOUT;
         loop {
-            let status = ClusterStatus::fetch(self.cluster, &nodes);
+            let status = fetch_status(self.cluster, is_running);
             let mut symbols = specs.iter().filter_map(|spec| spec.fault.target.get_symbol());
-            let is_resolved =
-                symbols.all(|symbol| status.find_leader(self.get_partition(symbol)).is_some());
-            if is_resolved || Instant::now() > deadline {
+            if symbols.all(|symbol| find_partition(&status, symbol).leader.is_some())
+                || Instant::now() > deadline
+            {
                 return status;
             }
             std::thread::sleep(RETRY_INTERVAL);
         }
     }
 
-    fn resolve_target(&self, target: FaultTarget, status: &ClusterStatus) -> Result<Vec<u16>> {
-        let list_replicas = |symbol| status.list_replicas(self.get_partition(symbol));
-        let nodes = self.cluster.get_config().nodes.iter();
-        Ok(match target {
+    fn resolve_target(&self, target: FaultTarget, status: &ClusterStatus) -> Vec<u16> {
+        let list_replicas = |symbol| list_replicas(find_partition(status, symbol));
+        let nodes = status.nodes.iter();
+        match target {
             FaultTarget::Node(node) => vec![node],
             FaultTarget::Zone(zone) => {
                 nodes.filter(|node| node.zone == zone).map(|node| node.id).collect()
             }
             FaultTarget::All => self.cluster.get_node_ids().collect(),
-            FaultTarget::Owner(symbol) => list_replicas(symbol)?[..1].to_vec(),
-            FaultTarget::Standby(symbol) => list_replicas(symbol)?[1..2].to_vec(),
-            FaultTarget::Link(symbol) => list_replicas(symbol)?[..2].to_vec(),
-        })
+            FaultTarget::Owner(symbol) => list_replicas(symbol)[..1].to_vec(),
+            FaultTarget::Standby(symbol) => list_replicas(symbol)[1..2].to_vec(),
+            FaultTarget::Link(symbol) => list_replicas(symbol)[..2].to_vec(),
+        }
     }
 
     /// Starts simultaneous faults. All their targets resolve before any takes effect.
@@ -168,13 +169,12 @@ impl<'a> FaultSchedule<'a> {
         specs: &[ScheduledFault],
         observe: &mut impl FnMut(FaultEvent),
     ) -> Result<()> {
-        let status = self.fetch_status(specs);
-        let mut started = Vec::new();
-        for &spec in specs {
-            let nodes = self.resolve_target(spec.fault.target, &status);
-            started
-                .push(ActiveFault { spec, nodes: nodes.with_context(|| format!("fault {spec}"))? });
-        }
+        let status = self.wait_for_leaders(specs);
+        let resolve_fault = |&spec: &ScheduledFault| ActiveFault {
+            spec,
+            nodes: self.resolve_target(spec.fault.target, &status),
+        };
+        let started: Vec<_> = specs.iter().map(resolve_fault).collect();
         self.active.extend_from_slice(&started);
         let time = Instant::now();
         // SIGSTOP takes effect at once. Reaping a killed process can take longer than the outage.
@@ -192,9 +192,12 @@ impl<'a> FaultSchedule<'a> {
                     let target = CrashTarget::Instrument(symbol.to_string());
                     let client = self.cluster.get_admin_client(nodes[0]);
                     client.inject_fault(&NodeFault::CrashProcess { target })?;
-                    vec![self.get_partition(symbol)]
+                    vec![find_partition(&status, symbol).id]
                 }
-                _ => status.list_led_partitions(&nodes),
+                _ => (status.partitions.iter())
+                    .filter(|partition| partition.leader.is_some_and(|node| nodes.contains(&node)))
+                    .map(|partition| partition.id)
+                    .collect(),
             };
             observe(FaultEvent::Started { spec, time, nodes, partitions });
         }

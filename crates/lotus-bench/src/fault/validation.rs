@@ -20,8 +20,10 @@ pub fn validate_faults(
             FaultTarget::Zone(zone) if !zones.contains(&zone) => {
                 bail!("fault {fault}: no node is in zone {zone}")
             }
-            FaultTarget::Standby(_) | FaultTarget::Link(_) if node_count == 1 => {
-                bail!("fault {fault}: a cluster of one node has no standby")
+            FaultTarget::Standby(_) | FaultTarget::Link(_)
+                if zones.iter().all(|zone| *zone == zones[0]) =>
+            {
+                bail!("fault {fault}: a cluster with one zone has no standby")
             }
             _ => {}
         }

@@ -53,12 +53,16 @@ impl CreationArguments {
         if self.logins.is_none() {
             reference_data.logins = create_logins(&reference_data.firms);
         }
-        Ok(LocalClusterOptions {
+        let mut options = LocalClusterOptions {
             node_count,
             partition_count: self.partitions,
             settings,
             reference_data,
-        })
+        };
+        if options.settings.fault_injection {
+            list_probe_instruments(&mut options);
+        }
+        Ok(options)
     }
 
     pub fn apply_settings(&self, mut settings: Settings) -> Result<Settings> {
@@ -76,8 +80,16 @@ impl CreationArguments {
         };
         let has_same_logins = given.logins.len() == existing.logins.len()
             && given.logins.iter().zip(&existing.logins).all(is_same_login);
+        let is_tradable = |instrument: &&Instrument| !instrument.symbol.is_reserved();
         let comparisons = [
-            ("instruments", given.instruments == existing.instruments),
+            (
+                "instruments",
+                given
+                    .instruments
+                    .iter()
+                    .filter(is_tradable)
+                    .eq(existing.instruments.iter().filter(is_tradable)),
+            ),
             ("firms", given.firms == existing.firms),
             ("logins", has_same_logins),
         ];
@@ -101,6 +113,16 @@ impl CreationArguments {
         }
         Ok(data)
     }
+}
+
+/// `lotus bench --cluster` measures outages on these instruments.
+fn list_probe_instruments(options: &mut LocalClusterOptions) {
+    let symbols = lotus_bench::find_probe_symbols(options.get_partition_count());
+    let instruments = &mut options.reference_data.instruments;
+    instruments.retain(|instrument| !symbols.contains(&instrument.symbol));
+    let create_instrument =
+        |symbol| Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+    instruments.extend(symbols.into_iter().map(create_instrument));
 }
 
 pub fn create_samples() -> ReferenceData {
