@@ -58,6 +58,9 @@ pub(crate) struct Ledger {
     pub applied_index: u64,
     /// Total length of the applied entries, which determines when snapshots are taken.
     pub applied_bytes: u64,
+    /// The highest entry timestamp so far. Output carries it, so log time never decreases when a
+    /// wall clock steps back or the next leader's clock is behind.
+    log_time: Timestamp,
     /// Number of the last feed message.
     pub feed_number: u64,
     pub sessions: SessionTable,
@@ -120,6 +123,8 @@ impl Ledger {
             match decode_sequence(&entry.data).map_err(malformed)? {
                 (EntryHeader::Skip(position), _) => self.check_skipped(position)?,
                 (EntryHeader::Commands { timestamp }, commands) => {
+                    let timestamp = timestamp.max(self.log_time);
+                    self.log_time = timestamp;
                     for command in commands {
                         let position = CommandPosition { index, offset };
                         let mut step = Step { position, timestamp, books, sink };
