@@ -1,1 +1,25 @@
-//! Deterministic network, disk and clock for whole clusters.
+//! Deterministic simulation of whole clusters.
+//!
+//! The real node code and the real client state machines run on a virtual network, virtual disks
+//! and virtual clocks, in one thread. A seed determines the topology, the buffer sizes, the workload
+//! and the faults, so every failure can be replayed. `docs/simulation.md` describes the faults and
+//! the checks.
+
+mod audit;
+mod client;
+mod clock;
+mod diagnostics;
+mod fault;
+mod fault_generator;
+mod network;
+mod node;
+mod plan;
+mod random;
+mod runner;
+mod schedule;
+mod simulation;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+pub use runner::{SeedResult, run_seeds, simulate_cluster};

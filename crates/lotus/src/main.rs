@@ -37,6 +37,7 @@ define_commands! {
     Init => init,
     Bench => bench,
     BenchWorker => bench_worker,
+    Sim => sim,
     Check => check,
     Fault => fault,
     Order => order,

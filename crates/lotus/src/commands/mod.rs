@@ -13,6 +13,7 @@ pub mod init;
 pub mod journal;
 mod member;
 pub mod order;
+pub mod sim;
 pub mod status;
 pub mod up;
 

@@ -1,0 +1,206 @@
+//! A member session that sends requests open loop and records everything.
+
+use super::{ClientContext, Driver, Workload};
+use crate::clock::WALL_TIME_ORIGIN;
+use crate::network::HostIndex;
+use crate::random::{MILLISECOND, Random};
+use lotus_check::{SentRequest, SessionEvent as Recorded};
+use lotus_client::{SessionEvent, SessionOptions, SessionState};
+use lotus_types::{
+    Action, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol, Timestamp,
+};
+
+/// The traffic of one member.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemberOptions {
+    /// Mean time between bursts.
+    pub burst_interval: u64,
+    pub max_burst_size: u64,
+}
+
+pub(crate) struct Member {
+    session: SessionId,
+    driver: Driver<SessionState>,
+    options: MemberOptions,
+    workload: Workload,
+    random: Random,
+    /// `None` while the member sends only what it is told to.
+    next_burst_time: Option<u64>,
+    /// The member does not run before this time.
+    paused_until: u64,
+    login_count: u32,
+    /// The last accepted order of each partition.
+    last_accepted: Vec<Option<RequestId>>,
+    /// Every report, in order of arrival.
+    pub reports: Vec<Report>,
+}
+
+impl Member {
+    pub fn new(
+        host: HostIndex,
+        session_options: SessionOptions,
+        options: MemberOptions,
+        workload: Workload,
+        random: Random,
+    ) -> Self {
+        let session = session_options.credentials.session;
+        let mut state = SessionState::new(session_options, None, 0, Timestamp(WALL_TIME_ORIGIN));
+        state.connect(0);
+        Self {
+            session,
+            driver: Driver::new(host, state),
+            options,
+            workload,
+            random,
+            next_burst_time: None,
+            paused_until: 0,
+            login_count: 0,
+            last_accepted: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    pub fn get_session(&self) -> SessionId {
+        self.session
+    }
+
+    /// Returns whether the member has every outcome and has completed every replay.
+    pub fn is_idle(&self) -> bool {
+        self.driver.machine.is_replay_complete() && self.driver.machine.get_outstanding_count() == 0
+    }
+
+    pub fn get_last_request_id(&self) -> RequestId {
+        self.driver.machine.get_position().last_request_id
+    }
+
+    pub fn get_last_accepted(&self, partition: PartitionId) -> Option<RequestId> {
+        self.last_accepted.get(usize::from(partition.0)).copied().flatten()
+    }
+
+    pub fn set_trading(&mut self, is_trading: bool, context: &mut ClientContext<'_>) {
+        self.next_burst_time = is_trading.then_some(context.now);
+        context.network.wake_host(self.driver.host, context.now);
+    }
+
+    pub fn pause_until(&mut self, time: u64, context: &mut ClientContext<'_>) {
+        self.paused_until = time;
+        context.network.wake_host(self.driver.host, time);
+    }
+
+    /// Drops the connection, or logs out if `is_graceful`, and logs in again.
+    pub fn reconnect(&mut self, is_graceful: bool, context: &mut ClientContext<'_>) {
+        if is_graceful {
+            self.driver.machine.log_out(context.now);
+        } else {
+            self.driver.machine.disconnect();
+        }
+        self.driver.machine.connect(context.now);
+        context.network.wake_host(self.driver.host, context.now);
+    }
+
+    pub fn send_burst(&mut self, request_count: u64, context: &mut ClientContext<'_>) {
+        for _ in 0..request_count {
+            let (symbol, action) = self.workload.generate_request();
+            self.send_request(symbol, action, context);
+        }
+    }
+
+    /// Sends a request unless the member is disconnected.
+    pub fn send_request(
+        &mut self,
+        symbol: Symbol,
+        action: Action,
+        context: &mut ClientContext<'_>,
+    ) {
+        let Ok(sent) = self.driver.machine.send(context.now, symbol, action) else { return };
+        let convert_time = |time| Timestamp(WALL_TIME_ORIGIN + time);
+        let event = Recorded::Sent(SentRequest {
+            request: Request { request_id: sent.request_id, symbol, action },
+            connection: self.login_count,
+            sent_at: convert_time(context.now),
+            expiry: sent.latest_expiry.map(convert_time),
+        });
+        self.record_event(sent.partition, event, context);
+        context.network.wake_host(self.driver.host, context.now);
+    }
+
+    pub fn run(&mut self, context: &mut ClientContext<'_>) {
+        let (host, now) = (self.driver.host, context.now);
+        if now < self.paused_until {
+            return context.network.wake_host(host, self.paused_until);
+        }
+        for event in self.driver.poll_events(context.network, now) {
+            self.handle_event(event, context);
+        }
+        if self.next_burst_time.is_some_and(|time| time <= now) {
+            let request_count = self.random.draw_logarithmic(1..=self.options.max_burst_size);
+            self.send_burst(request_count, context);
+            // A short gap sends the next burst while this one is in flight.
+            let max_gap = match self.random.draw_chance(30) {
+                true => MILLISECOND,
+                false => 3 * self.options.burst_interval,
+            };
+            self.next_burst_time = Some(now + self.random.draw_uniform(1..=max_gap));
+        }
+        context.network.wake_host(host, self.next_burst_time.unwrap_or(u64::MAX));
+        self.driver.flush(context.network, now);
+    }
+
+    fn handle_event(&mut self, event: SessionEvent, context: &mut ClientContext<'_>) {
+        let (partition, recorded) = match event {
+            SessionEvent::Report { partition, report, .. } => {
+                if let ReportKind::Accepted { request_id, .. } = report.kind {
+                    self.last_accepted[usize::from(partition.0)] = Some(request_id);
+                }
+                self.reports.push(report);
+                (partition, Recorded::Report(report))
+            }
+            SessionEvent::Invalid { partition, request_id, .. } => {
+                (partition, Recorded::Invalid(request_id))
+            }
+            SessionEvent::Refused { partition, request_id, reason, .. } => {
+                tracing::debug!(%partition, %request_id, ?reason, "refused");
+                (partition, Recorded::Refused(request_id))
+            }
+            SessionEvent::Voided { partition, request_id } => {
+                (partition, Recorded::Voided(request_id))
+            }
+            SessionEvent::Pending { partition, request_id } => {
+                (partition, Recorded::Pending(request_id))
+            }
+            _ => return self.handle_connection_event(event, context),
+        };
+        self.record_event(partition, recorded, context);
+    }
+
+    fn handle_connection_event(&mut self, event: SessionEvent, context: &mut ClientContext<'_>) {
+        tracing::debug!(session = %self.session, ?event);
+        let is_violation = match &event {
+            SessionEvent::LoggedIn { partition_count, .. } => {
+                self.login_count += 1;
+                self.last_accepted.resize(usize::from(*partition_count), None);
+                false
+            }
+            SessionEvent::Disconnected { reason, .. } => super::is_protocol_violation(reason),
+            SessionEvent::Stopped(reason) => {
+                self.driver.machine.connect(context.now);
+                super::is_protocol_violation(reason)
+            }
+            SessionEvent::Anomaly(_) => true,
+            _ => false,
+        };
+        if is_violation {
+            context.violations.push(format!("session {}: {event:?}", self.session));
+        }
+    }
+
+    fn record_event(
+        &self,
+        partition: PartitionId,
+        event: Recorded,
+        context: &mut ClientContext<'_>,
+    ) {
+        tracing::debug!(session = %self.session, %partition, ?event);
+        context.recording.get_partition_mut(partition).record_session_event(self.session, event);
+    }
+}

@@ -1,0 +1,112 @@
+//! Members and subscribers: the state machines of `lotus-client` on the virtual network.
+//!
+//! Their clocks show true time.
+
+mod member;
+mod subscriber;
+mod workload;
+
+pub(crate) use member::{Member, MemberOptions};
+pub(crate) use subscriber::Subscriber;
+pub(crate) use workload::Workload;
+
+use crate::network::{EndpointId, HostIndex, Network, Segment};
+use lotus_check::Recording;
+use lotus_client::{Command, ConnectionId, DisconnectReason, StateMachine};
+use lotus_protocol::LogoutReason;
+use std::collections::BTreeMap;
+
+/// What a client can touch while it runs.
+pub(crate) struct ClientContext<'a> {
+    pub now: u64,
+    pub network: &'a mut Network,
+    pub recording: &'a mut Recording,
+    pub violations: &'a mut Vec<String>,
+}
+
+struct Connection {
+    endpoint: EndpointId,
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+/// Moves bytes between a state machine and the network.
+struct Driver<M> {
+    host: HostIndex,
+    machine: M,
+    connections: BTreeMap<ConnectionId, Connection>,
+}
+
+impl<M: StateMachine> Driver<M> {
+    fn new(host: HostIndex, machine: M) -> Self {
+        Self { host, machine, connections: BTreeMap::new() }
+    }
+
+    /// Delivers the input that has arrived, fires the timer and returns the machine's events.
+    fn poll_events(&mut self, network: &mut Network, now: u64) -> Vec<M::Event> {
+        let mut events = Vec::new();
+        self.connections.retain(|&id, Connection { endpoint, input, .. }| {
+            while let Some((_, segment)) = network.receive(*endpoint, now, || usize::MAX) {
+                match segment {
+                    Segment::Connected => {}
+                    Segment::Data(bytes) => {
+                        input.extend(bytes);
+                        let count = self.machine.handle_input(now, id, input, &mut events);
+                        input.drain(..count);
+                    }
+                    Segment::Closed => {
+                        self.machine.handle_close(now, id, &mut events);
+                        network.close(*endpoint, now);
+                        return false;
+                    }
+                }
+            }
+            true
+        });
+        self.machine.handle_timer(now, &mut events);
+        events
+    }
+
+    /// Executes the machine's commands and schedules the next wakeup.
+    fn flush(&mut self, network: &mut Network, now: u64) {
+        let Self { host, machine, connections } = self;
+        machine.drain_commands(|command| match command {
+            Command::Connect(id, address) => {
+                let endpoint = network.connect(*host, address, now);
+                connections.insert(id, Connection { endpoint, input: vec![], output: vec![] });
+            }
+            Command::Send(id, bytes) => {
+                connections.entry(id).and_modify(|connection| connection.output.extend(bytes));
+            }
+            Command::Close(id) => {
+                if let Some(Connection { endpoint, output, .. }) = connections.remove(&id) {
+                    network.send(endpoint, &output, now);
+                    network.close(endpoint, now);
+                }
+            }
+        });
+        for Connection { endpoint, output, .. } in connections.values_mut() {
+            if !output.is_empty() {
+                let count = network.send(*endpoint, output, now);
+                output.drain(..count);
+            }
+        }
+        network.wake_host(*host, machine.get_next_deadline().unwrap_or(u64::MAX).max(now + 1));
+        network.schedule_next_arrival(*host, now);
+    }
+}
+
+/// Returns whether a correct venue never ends a correct client's connection for `reason`.
+fn is_protocol_violation(reason: &DisconnectReason) -> bool {
+    use LogoutReason::{IdleTimeout, Move, Requested, SlowConsumer};
+    !matches!(
+        reason,
+        DisconnectReason::Closed
+            | DisconnectReason::LoginTimeout
+            | DisconnectReason::ResponseTimeout
+            | DisconnectReason::Logout {
+                reason: Requested | IdleTimeout | SlowConsumer | Move,
+                ..
+            }
+    )
+}

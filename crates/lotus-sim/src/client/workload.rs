@@ -1,0 +1,103 @@
+//! Generates one session's requests.
+//!
+//! The generator ignores outcomes, so it cancels and replaces orders that were filled, refused or
+//! are still in flight. Prices lie within a few ticks, so orders cross and queue priority matters.
+
+use crate::random::Random;
+use lotus_types::{Action, Instrument, OrderId, Price, Quantity, Side, Symbol, TimeInForce};
+
+const MAX_TARGET_COUNT: usize = 30;
+
+#[derive(Clone, Copy)]
+struct Target {
+    instrument: Instrument,
+    order_id: OrderId,
+    side: Side,
+    price: Price,
+}
+
+pub(crate) struct Workload {
+    random: Random,
+    instruments: Vec<Instrument>,
+    /// Orders that may be live, the newest last.
+    targets: Vec<Target>,
+    last_order_id: u64,
+    cancel_percent: u32,
+    replace_percent: u32,
+}
+
+impl Workload {
+    pub fn new(instruments: Vec<Instrument>, mut random: Random) -> Self {
+        let (cancel_percent, replace_percent) =
+            random.choose(&[(43, 14), (10, 10), (20, 70), (30, 40)]);
+        let targets = Vec::new();
+        Self { random, instruments, targets, last_order_id: 0, cancel_percent, replace_percent }
+    }
+
+    pub fn generate_request(&mut self) -> (Symbol, Action) {
+        if self.targets.is_empty() {
+            return self.generate_order();
+        }
+        let is_newest = self.random.draw_chance(50);
+        let length = self.targets.len();
+        let index = if is_newest { length - 1 } else { self.random.draw_index(length) };
+        let Target { instrument, order_id, side, price } = self.targets[index];
+        if self.random.draw_chance(self.cancel_percent) {
+            if self.random.draw_chance(90) {
+                self.targets.remove(index);
+            }
+            (instrument.symbol, Action::Cancel { order_id, side })
+        } else if self.random.draw_chance(self.replace_percent) {
+            let keeps_price = self.random.draw_chance(40);
+            let price = if keeps_price { price } else { self.draw_price(instrument, side) };
+            let (new_order_id, quantity) =
+                (self.generate_order_id(), self.draw_quantity(instrument));
+            self.targets[index] = Target { instrument, order_id: new_order_id, side, price };
+            (instrument.symbol, Action::Replace { order_id, new_order_id, side, price, quantity })
+        } else {
+            self.generate_order()
+        }
+    }
+
+    fn generate_order(&mut self) -> (Symbol, Action) {
+        let is_hot = self.random.draw_chance(40);
+        let mut instrument =
+            if is_hot { self.instruments[0] } else { self.random.choose(&self.instruments) };
+        if self.random.draw_chance(1) {
+            instrument.symbol = Symbol(*b"UNLISTED");
+        }
+        let side = self.random.choose(&[Side::Buy, Side::Sell]);
+        let (order_id, price) = (self.generate_order_id(), self.draw_price(instrument, side));
+        let time_in_force = if self.random.draw_chance(85) {
+            if self.targets.len() == MAX_TARGET_COUNT {
+                self.targets.remove(0);
+            }
+            self.targets.push(Target { instrument, order_id, side, price });
+            TimeInForce::Day
+        } else {
+            self.random.choose(&[TimeInForce::ImmediateOrCancel, TimeInForce::FillOrKill])
+        };
+        let price = self.random.draw_chance(97).then_some(price);
+        let quantity = self.draw_quantity(instrument);
+        (instrument.symbol, Action::New { order_id, side, price, quantity, time_in_force })
+    }
+
+    fn generate_order_id(&mut self) -> OrderId {
+        self.last_order_id += 1;
+        OrderId(self.last_order_id)
+    }
+
+    /// Returns a price that is occasionally off the tick.
+    fn draw_price(&mut self, instrument: Instrument, side: Side) -> Price {
+        let tick_count =
+            self.random.draw_uniform(if side == Side::Buy { 95..=101 } else { 99..=105 });
+        Price(tick_count * instrument.tick_size.0 + u64::from(self.random.draw_chance(2)))
+    }
+
+    /// Returns a quantity that is occasionally zero.
+    fn draw_quantity(&mut self, instrument: Instrument) -> Quantity {
+        let lot_count =
+            if self.random.draw_chance(2) { 0 } else { self.random.draw_uniform(1..=9) };
+        Quantity(lot_count * instrument.lot_size.0)
+    }
+}

@@ -1,0 +1,43 @@
+//! The background threads of a node: FIFO queues whose jobs run inline at a virtual time.
+//!
+//! A job's effects happen at one random time and its completion arrives at a later one, so a crash
+//! can fall between them.
+
+use lotus_runtime::{JobCompletion, JobQueue, JobRequest, JobTask};
+use std::collections::VecDeque;
+
+enum Step {
+    Run(JobTask),
+    Complete(JobCompletion),
+}
+
+#[derive(Default)]
+pub(super) struct Jobs {
+    /// Steps with their due times, which do not decrease within a queue.
+    queues: [VecDeque<(u64, Step)>; JobQueue::ALL.len()],
+}
+
+impl Jobs {
+    pub fn add_job(&mut self, job: JobRequest, now: u64, mut draw_delay: impl FnMut() -> u64) {
+        let queue = &mut self.queues[job.queue as usize];
+        for step in [Step::Run(job.task), Step::Complete(job.completion)] {
+            let start_time = queue.back().map_or(now, |(time, _)| now.max(*time));
+            queue.push_back((start_time + draw_delay(), step));
+        }
+    }
+
+    pub fn run_due_steps(&mut self, now: u64) {
+        for queue in &mut self.queues {
+            while let Some((_, step)) = queue.pop_front_if(|(time, _)| *time <= now) {
+                match step {
+                    Step::Run(task) => task.run(),
+                    Step::Complete(completion) => completion.complete(),
+                }
+            }
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        self.queues.iter().filter_map(|queue| Some(queue.front()?.0)).min()
+    }
+}

@@ -1,0 +1,330 @@
+//! One machine: a disk, a clock and, while it is up, an OS process that runs the real node code.
+//!
+//! This module plays the part of the I/O driver and of the service manager. A node that exits is
+//! restarted, but the exit is a violation unless a fault explains it.
+
+mod disk;
+mod jobs;
+mod sockets;
+
+pub(crate) use disk::Damage;
+
+use crate::clock::MachineClock;
+use crate::network::{HostIndex, Network};
+use crate::plan::{DATA_DIRECTORY, Plan};
+use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
+use disk::Disk;
+use jobs::Jobs;
+use lotus_cluster::replica::GroupStatus;
+use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store, open_store};
+use lotus_runtime::{ProcessTree, Runtime, RuntimeOptions, Time};
+use lotus_types::{PartitionId, Symbol};
+use lotus_venue::{Node, NodeStatus};
+use sockets::Sockets;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RESTART_DELAY: u64 = 50 * MILLISECOND;
+/// The cost of the system calls of one turn.
+const TURN_COST: u64 = 2 * MICROSECOND;
+/// The output of a longer turn waits for its end as an event, so that a crash can discard it.
+const MAX_ATOMIC_TURN_DURATION: u64 = MILLISECOND;
+
+/// The conditions that faults impose on a node. A count is the number of active faults of a kind.
+#[derive(Default)]
+pub(crate) struct NodeFaults {
+    pub stop_count: i32,
+    pub pause_count: i32,
+    pub hang_count: i32,
+    pub disk_delay: u64,
+    pub job_delay: u64,
+    pub activation_cost: u64,
+    pub wall_offset: i64,
+}
+
+/// One run of the node's OS process.
+struct Incarnation {
+    node: Node,
+    runtime: Runtime,
+    clock: MachineClock,
+    sockets: Sockets,
+    jobs: Jobs,
+    /// Works in true time.
+    log_backend: SimulatedLogBackend,
+    has_unflushed_output: bool,
+    /// Whether the disk was full or failing at some time during this run.
+    has_seen_disk_fault: bool,
+    injected_crash_count: u32,
+}
+
+pub(crate) struct SimulatedNode {
+    pub faults: NodeFaults,
+    host: HostIndex,
+    random: Random,
+    disk: Disk,
+    incarnation: Option<Incarnation>,
+    earliest_start_time: u64,
+    clock_origin: u64,
+    is_disk_full: bool,
+    is_disk_failing: bool,
+    /// The disk has lost data, and no Recovery had completed by the node's last stop.
+    is_data_incomplete: bool,
+}
+
+impl SimulatedNode {
+    pub fn new(host: HostIndex, plan: &Plan, mut random: Random) -> Self {
+        let (files, identity) = (MemoryFileSystem::new(), plan.get_identity(host));
+        let groups = plan.list_hosted_groups(host);
+        create_store(Arc::new(files.clone()), Path::new(DATA_DIRECTORY), identity, &groups)
+            .expect("creating a store on an empty disk succeeds");
+        Self {
+            faults: NodeFaults::default(),
+            host,
+            disk: Disk::new(files),
+            incarnation: None,
+            earliest_start_time: random.draw_uniform(0..=20 * MILLISECOND),
+            clock_origin: draw_clock_origin(&mut random),
+            is_disk_full: false,
+            is_disk_failing: false,
+            is_data_incomplete: false,
+            random,
+        }
+    }
+
+    /// Does what is due at `now` and schedules the next wakeup. Returns a violation, if any.
+    pub fn run(&mut self, plan: &Plan, network: &mut Network, now: u64) -> Result<(), String> {
+        if self.faults.stop_count > 0 || self.faults.pause_count > 0 {
+            return Ok(());
+        }
+        let ready_time = (self.incarnation.as_ref())
+            .map_or(self.earliest_start_time, |incarnation| incarnation.clock.get_true_time());
+        if now < ready_time {
+            network.wake_host(self.host, ready_time);
+            return Ok(());
+        }
+        let (failure, is_planned) = match self.incarnation.take() {
+            None => {
+                let error = self.start_process(plan, network, now).err();
+                (error.map(|error| error.to_string()), self.has_disk_fault())
+            }
+            Some(mut incarnation) => {
+                self.run_turn(&mut incarnation, plan, network, now);
+                // A supervisor may give up after repeated crashes, but not after one.
+                let is_planned =
+                    incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
+                let reason = self.incarnation.insert(incarnation).runtime.get_exit_reason();
+                (reason.map(|reason| reason.to_string()), is_planned)
+            }
+        };
+        let Some(failure) = failure else { return Ok(()) };
+        tracing::info!(failure, "node exits");
+        let is_power_loss = self.disk.files.has_failed() && plan.is_synced();
+        self.is_disk_failing &= !self.disk.files.has_failed();
+        self.stop(is_power_loss, network, now);
+        self.earliest_start_time = now + RESTART_DELAY;
+        network.wake_host(self.host, self.earliest_start_time);
+        if is_planned { Ok(()) } else { Err(format!("the node exited: {failure}")) }
+    }
+
+    fn start_process(
+        &mut self,
+        plan: &Plan,
+        network: &mut Network,
+        now: u64,
+    ) -> lotus_journal::Result<()> {
+        tracing::info!("node starts");
+        network.power_on(self.host, now);
+        let (directory, identity) = (Path::new(DATA_DIRECTORY), plan.get_identity(self.host));
+        let mut store = open_store(self.disk.share_files(), directory, identity, plan.store)?;
+        let log_backend = SimulatedLogBackend::new(store.get_log_device());
+        let clock = MachineClock::new(self.clock_origin, plan.nodes[self.host].drift_ppm);
+        clock.advance_to(now);
+        clock.set_wall_offset(self.faults.wall_offset);
+        let options = RuntimeOptions { seed: self.random.generate_seed(), ..Default::default() };
+        let runtime = Runtime::new(clock.clone(), options);
+        let options = plan.create_node_options(self.host, &mut self.random);
+        let node = Node::start(runtime.get_root_supervisor(), options, &mut store);
+        self.incarnation = Some(Incarnation {
+            node,
+            runtime,
+            clock,
+            sockets: Sockets::default(),
+            jobs: Jobs::default(),
+            log_backend,
+            has_unflushed_output: true,
+            has_seen_disk_fault: self.has_disk_fault(),
+            injected_crash_count: 0,
+        });
+        network.wake_host(self.host, now);
+        Ok(())
+    }
+
+    fn run_turn(
+        &mut self,
+        incarnation: &mut Incarnation,
+        plan: &Plan,
+        network: &mut Network,
+        now: u64,
+    ) {
+        let clock = incarnation.clock.clone();
+        clock.advance_to(now);
+        clock.set_wall_offset(self.faults.wall_offset);
+        clock.set_reading_cost(plan.activation_cost + self.faults.activation_cost);
+        incarnation.has_seen_disk_fault |= self.has_disk_fault();
+        if incarnation.has_unflushed_output {
+            self.flush_output(incarnation, plan, network);
+        }
+        incarnation.sockets.deliver_input(self.host, network, &clock, now);
+        let is_disk_hung = self.faults.hang_count > 0;
+        if !is_disk_hung {
+            incarnation.log_backend.poll_completions(Time(now));
+            incarnation.jobs.run_due_steps(now);
+        }
+        let has_work = incarnation.runtime.run_turn();
+        clock.advance_to(clock.get_true_time() + TURN_COST);
+        incarnation.has_unflushed_output = true;
+        if clock.get_true_time() - now > MAX_ATOMIC_TURN_DURATION {
+            return network.wake_host(self.host, clock.get_true_time());
+        }
+        self.flush_output(incarnation, plan, network);
+
+        let Incarnation { runtime, jobs, log_backend, .. } = incarnation;
+        let deadlines = [
+            (has_work || runtime.has_work()).then_some(now),
+            runtime.get_next_deadline().map(|time| clock.convert_to_true_time(time)),
+            jobs.get_next_deadline().filter(|_| !is_disk_hung),
+            log_backend.get_next_deadline().map(|time| time.0).filter(|_| !is_disk_hung),
+        ];
+        let deadline = deadlines.into_iter().flatten().min().unwrap_or(u64::MAX);
+        network.wake_host(self.host, deadline.max(clock.get_true_time()));
+        network.schedule_next_arrival(self.host, now);
+    }
+
+    /// Starts the I/O that the last turn requested.
+    fn flush_output(&mut self, incarnation: &mut Incarnation, plan: &Plan, network: &mut Network) {
+        let Self { faults, random, host, .. } = self;
+        let now = incarnation.clock.get_true_time();
+        incarnation.has_unflushed_output = false;
+        incarnation.sockets.flush_output(*host, network, incarnation.runtime.get_system(), now);
+        incarnation.log_backend.submit_writes(Time(now), || {
+            let latency = random.draw_uniform(plan.max_sync_latency / 4..=plan.max_sync_latency);
+            Duration::from_nanos(latency + faults.disk_delay)
+        });
+        while let Some(job) = incarnation.runtime.pop_job() {
+            let extra_delay = (faults.job_delay + faults.disk_delay) / 2;
+            let delay_range = 10 * MICROSECOND..=plan.max_job_latency;
+            incarnation
+                .jobs
+                .add_job(job, now, || random.draw_logarithmic(delay_range.clone()) + extra_delay);
+        }
+    }
+
+    /// Ends the OS process, if it is running, and optionally cuts the power.
+    pub fn stop(&mut self, is_power_loss: bool, network: &mut Network, now: u64) {
+        self.is_data_incomplete = self.has_lost_data();
+        if is_power_loss {
+            network.power_off(self.host);
+            self.disk.files.lose_power(self.random.generate_seed());
+            self.clock_origin = draw_clock_origin(&mut self.random);
+        } else {
+            network.close_host(self.host, now);
+            self.disk.files.crash_process();
+        }
+        self.incarnation = None;
+    }
+
+    /// Damages the disk of a stopped node.
+    pub fn damage_disk(&mut self, damage: Damage) {
+        self.disk.apply_damage(damage, &mut self.random);
+        self.record_data_loss();
+    }
+
+    /// Records that the stopped node may have lost data that it had acknowledged.
+    pub fn record_data_loss(&mut self) {
+        self.is_data_incomplete = true;
+    }
+
+    /// Returns whether the node has lost data and has not completed Recovery since.
+    pub fn has_lost_data(&self) -> bool {
+        let is_recovered = |status: NodeStatus| {
+            status.partitions.iter().all(|partition| partition.replica.recovery.is_none())
+        };
+        self.is_data_incomplete && !self.get_status().is_some_and(is_recovered)
+    }
+
+    pub fn back_up_disk(&mut self) {
+        self.disk.back_up();
+    }
+
+    /// Returns what an offline tool would find if the node were killed now.
+    pub fn copy_disk(&self) -> MemoryFileSystem {
+        self.disk.files.copy_disk()
+    }
+
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
+        self.disk.files.set_capacity(is_full.then(|| self.disk.files.get_used_bytes()));
+    }
+
+    /// Makes the disk fail after `operation_count` operations or, with `None`, not fail.
+    pub fn set_disk_failure(&mut self, operation_count: Option<u64>) {
+        self.is_disk_failing = operation_count.is_some();
+        self.disk.files.fail_after(operation_count.unwrap_or(u64::MAX));
+    }
+
+    fn has_disk_fault(&self) -> bool {
+        self.is_disk_full || self.is_disk_failing
+    }
+
+    pub fn schedule_pause(&mut self, reading_count: u64, duration: u64) {
+        if let Some(incarnation) = &self.incarnation {
+            incarnation.clock.schedule_pause(reading_count, duration);
+        }
+    }
+
+    /// Returns whether the OS process is running, with no pause in progress or ahead.
+    pub fn is_running(&self, now: u64) -> bool {
+        self.incarnation.as_ref().is_some_and(|Incarnation { clock, .. }| {
+            !clock.has_pending_pause() && clock.get_true_time() <= now + MAX_ATOMIC_TURN_DURATION
+        })
+    }
+
+    /// Returns the OS process, if it can handle an administrative request at `now`.
+    fn get_responsive_incarnation(&mut self, now: u64) -> Option<&mut Incarnation> {
+        let is_responsive = self.is_running(now) && self.faults.pause_count == 0;
+        let incarnation = self.incarnation.as_mut().filter(|_| is_responsive)?;
+        incarnation.clock.advance_to(now);
+        incarnation.runtime.get_system().refresh_time();
+        Some(incarnation)
+    }
+
+    pub fn crash_process(&mut self, name: &str, now: u64) {
+        let Some(incarnation) = self.get_responsive_incarnation(now) else { return };
+        incarnation.injected_crash_count += u32::from(incarnation.node.crash_process(name));
+    }
+
+    pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) {
+        if let Some(incarnation) = self.get_responsive_incarnation(now) {
+            incarnation.node.poison_instrument(symbol);
+        }
+    }
+
+    pub fn get_process_tree(&self) -> Option<ProcessTree> {
+        Some(self.incarnation.as_ref()?.runtime.get_root_supervisor().get_tree())
+    }
+
+    pub fn get_status(&self) -> Option<NodeStatus> {
+        Some(self.incarnation.as_ref()?.node.get_status())
+    }
+
+    pub fn get_group_status(&self, partition: PartitionId) -> Option<GroupStatus> {
+        let mut statuses = self.get_status()?.partitions.into_iter();
+        Some(statuses.find(|status| status.partition == partition)?.replica)
+    }
+}
+
+/// Returns the uptime of a machine, which can be less than any timeout.
+fn draw_clock_origin(random: &mut Random) -> u64 {
+    random.draw_logarithmic(1..=1_000_000 * SECOND)
+}

@@ -1,0 +1,90 @@
+//! Connects a runtime's socket ports to the virtual network.
+
+use crate::clock::MachineClock;
+use crate::network::{EndpointId, HostIndex, Network, Segment};
+use lotus_runtime::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System};
+use std::net::{Ipv4Addr, SocketAddr};
+
+/// The open sockets of one run of a node's OS process.
+#[derive(Default)]
+pub(super) struct Sockets {
+    listeners: Vec<ListenerPort>,
+    connections: Vec<(EndpointId, SocketPort)>,
+}
+
+impl Sockets {
+    /// Delivers the connections and bytes that have arrived.
+    pub fn deliver_input(
+        &mut self,
+        host: HostIndex,
+        network: &mut Network,
+        clock: &MachineClock,
+        now: u64,
+    ) {
+        while let Some((endpoint, address)) = network.accept(host, now) {
+            let listener = self.listeners.iter().find(|port| port.get_address() == address);
+            let listener = listener.expect("closing a listener closes its queued connections");
+            let port = listener.deliver_connection(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+            self.connections.push((endpoint, port));
+        }
+        for (endpoint, port) in &self.connections {
+            while let Some((time, segment)) =
+                network.receive(*endpoint, now, || port.get_input_capacity())
+            {
+                match segment {
+                    Segment::Connected => port.set_connected(),
+                    Segment::Data(bytes) => {
+                        port.deliver_input(&bytes, clock.convert_to_monotonic_time(time));
+                    }
+                    Segment::Closed => port.set_closed(),
+                }
+            }
+        }
+    }
+
+    /// Executes the runtime's commands and sends its output at time `now`.
+    pub fn flush_output(
+        &mut self,
+        host: HostIndex,
+        network: &mut Network,
+        system: &System,
+        now: u64,
+    ) {
+        let send_output = |network: &mut Network, (endpoint, port): &(EndpointId, SocketPort)| {
+            if port.get_output_length() > 0 {
+                port.drain_output(|bytes| network.send(*endpoint, bytes, now));
+            }
+        };
+        while let Some(command) = system.get_network().pop_command() {
+            match command {
+                NetworkCommand::Listen(port) if network.listen(port.get_address()) => {
+                    self.listeners.push(port);
+                }
+                NetworkCommand::Listen(port) => {
+                    system
+                        .stop_node(ExitReason::Error(format!("{} is in use", port.get_address())));
+                }
+                NetworkCommand::CloseListener(port) => {
+                    for open in self.listeners.extract_if(.., |open| open.get_id() == port.get_id())
+                    {
+                        network.close_listener(open.get_address(), now);
+                    }
+                }
+                NetworkCommand::Connect(port) => {
+                    let endpoint = network.connect(host, port.get_remote_address(), now);
+                    self.connections.push((endpoint, port));
+                }
+                NetworkCommand::ResumeInput(_) => network.wake_host(host, now),
+                NetworkCommand::Close(port) => {
+                    let is_match = |open: &mut (_, SocketPort)| open.1.get_id() == port.get_id();
+                    for connection in self.connections.extract_if(.., is_match) {
+                        send_output(network, &connection);
+                        network.close(connection.0, now);
+                    }
+                }
+            }
+        }
+        while system.get_network().pop_dirty_socket().is_some() {}
+        self.connections.iter().for_each(|connection| send_output(network, connection));
+    }
+}

@@ -1,0 +1,250 @@
+//! Everything about a simulated cluster that stays fixed during a run, drawn from the seed.
+
+use crate::client::MemberOptions;
+use crate::network::{HostIndex, NetworkOptions, Service, get_address};
+use crate::random::{MICROSECOND, MILLISECOND, Random};
+use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
+use lotus_cluster::replica::ReplicaOptions;
+use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, PlacementNode};
+use lotus_config::Settings;
+use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
+use lotus_types::{FirmId, Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
+use lotus_venue::{NodeOptions, VenueOptions};
+use std::time::Duration;
+
+pub(crate) const DATA_DIRECTORY: &str = "/data";
+const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+const SECRET: Secret = Secret([2; 32]);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NodePlan {
+    pub zone: u16,
+    pub is_matching: bool,
+    pub is_gateway: bool,
+    pub drift_ppm: i64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub nodes: Vec<NodePlan>,
+    pub partition_count: u16,
+    /// The instruments that members trade, the busiest first.
+    pub instruments: Vec<Instrument>,
+    /// One reserved symbol per partition.
+    pub probe_symbols: Vec<Symbol>,
+    pub member_count: usize,
+    pub subscriber_count: usize,
+    pub traffic: MemberOptions,
+    pub network: NetworkOptions,
+    pub max_sync_latency: u64,
+    pub max_job_latency: u64,
+    /// CPU time of one activation of a process.
+    pub activation_cost: u64,
+    pub detector: DetectorOptions,
+    pub venue: VenueOptions,
+    pub store: StoreOptions,
+    pub replica: ReplicaOptions,
+}
+
+impl Plan {
+    pub fn generate(random: &mut Random) -> Self {
+        let partition_count = random.choose(&[1, 1, 2, 2, 3, 4]);
+        let create_instrument = |index| Instrument {
+            symbol: format!("S{index}").parse().expect("the symbol is valid"),
+            tick_size: Price([5, 1, 100][index as usize % 3]),
+            lot_size: Quantity([10, 1][index as usize % 2]),
+        };
+        let settings = Settings {
+            session_heartbeat_interval: Duration::from_millis(random.choose(&[100, 10_000])),
+            leader_return_delay: Duration::from_millis(random.choose(&[100, 500, 10_000])),
+            ..Settings::default()
+        };
+        Self {
+            nodes: generate_nodes(random),
+            partition_count,
+            instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
+            probe_symbols: list_probe_symbols(partition_count),
+            member_count: random.draw_uniform(1..=4) as usize,
+            subscriber_count: random.draw_uniform(1..=2) as usize,
+            traffic: MemberOptions {
+                burst_interval: random.draw_logarithmic(8 * MILLISECOND..=60 * MILLISECOND),
+                max_burst_size: random.choose(&[1, 3, 7, 15]),
+            },
+            network: NetworkOptions {
+                latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
+                jitter: random.draw_logarithmic(MICROSECOND..=200 * MICROSECOND),
+                window_size: random.choose(&[4 << 10, 32 << 10, 256 << 10]),
+                split_percent: random.choose(&[0, 0, 5, 30]),
+            },
+            max_sync_latency: random.draw_logarithmic(100 * MICROSECOND..=1500 * MICROSECOND),
+            max_job_latency: random.draw_logarithmic(100 * MICROSECOND..=10 * MILLISECOND),
+            activation_cost: random.draw_logarithmic(10..=2 * MICROSECOND),
+            store: generate_store_options(random),
+            replica: generate_replica_options(&settings, random),
+            venue: generate_venue_options(&settings, random),
+            detector: DetectorOptions {
+                heartbeat_interval: settings.peer_heartbeat_interval,
+                failure_timeout: settings.failure_timeout,
+            },
+        }
+    }
+
+    pub fn get_member_host(&self, index: usize) -> HostIndex {
+        self.nodes.len() + index
+    }
+
+    pub fn get_subscriber_host(&self, index: usize) -> HostIndex {
+        self.get_member_host(self.member_count + 1) + index
+    }
+
+    pub fn get_host_count(&self) -> usize {
+        self.get_subscriber_host(self.subscriber_count)
+    }
+
+    pub fn get_partition(&self, symbol: Symbol) -> PartitionId {
+        symbol.get_partition(self.partition_count)
+    }
+
+    pub fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        (0..self.partition_count).map(PartitionId)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.store.durability == Durability::Synced
+    }
+
+    /// Returns the nodes in the zone of `node`.
+    pub fn list_zone_nodes(&self, node: HostIndex) -> Vec<HostIndex> {
+        let is_in_zone = |other: &usize| self.nodes[*other].zone == self.nodes[node].zone;
+        (0..self.nodes.len()).filter(is_in_zone).collect()
+    }
+
+    pub fn get_identity(&self, node: HostIndex) -> Identity {
+        Identity { cluster_id: CLUSTER_ID, node_id: node as u16 }
+    }
+
+    pub fn compute_placement(&self) -> Placement {
+        let convert =
+            |node: &NodePlan| PlacementNode { zone: node.zone, is_matching: node.is_matching };
+        let nodes: Vec<_> = self.nodes.iter().map(convert).collect();
+        Placement::new(&nodes, self.partition_count).expect("a plan has three matching zones")
+    }
+
+    pub fn list_hosted_groups(&self, node: HostIndex) -> Vec<GroupId> {
+        self.compute_placement().iterate_hosted_groups(NodeId(node as u16)).collect()
+    }
+
+    pub fn create_node_options(&self, node: HostIndex, random: &mut Random) -> NodeOptions {
+        let list_addresses =
+            |service| (0..self.nodes.len()).map(|node| get_address(node, service)).collect();
+        let create_probe_instrument =
+            |&symbol| Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+        let probe_instruments = self.probe_symbols.iter().map(create_probe_instrument);
+        let create_login = |index| (SessionId(index), FirmId(index % 3), SECRET);
+        NodeOptions {
+            cluster: ClusterOptions {
+                node: NodeId(node as u16),
+                cluster_id: CLUSTER_ID,
+                secret: SECRET.0,
+                random_seed: std::array::from_fn(|_| random.generate_seed() as u8),
+                addresses: list_addresses(Service::Peer),
+                placement: self.compute_placement(),
+                detector: self.detector,
+            },
+            replica: self.replica,
+            venue: self.venue,
+            order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
+            feed_addresses: list_addresses(Service::Feed),
+            instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
+            logins: (0..=self.member_count as u32).map(create_login).collect(),
+        }
+    }
+
+    pub fn create_session_options(&self, index: usize, random: &mut Random) -> SessionOptions {
+        let gateways = (0..self.nodes.len()).filter(|&node| self.nodes[node].is_gateway);
+        let addresses: Vec<_> = gateways.map(|node| get_address(node, Service::Order)).collect();
+        let credentials = Credentials { session: SessionId(index as u32), secret: SECRET };
+        SessionOptions {
+            first_gateway_index: random.draw_index(addresses.len()),
+            order_lifetime: match random.draw_uniform(0..=4) {
+                0 => OrderLifetime::Unlimited,
+                1 if index < self.member_count => OrderLifetime::Fixed(Duration::from_millis(3)),
+                _ => OrderLifetime::TwoDeadlines,
+            },
+            seed: random.generate_seed(),
+            ..SessionOptions::new(addresses, credentials)
+        }
+    }
+
+    pub fn create_subscriber_options(&self, random: &mut Random) -> SubscriberOptions {
+        let mut addresses: Vec<_> =
+            (0..self.nodes.len()).map(|node| get_address(node, Service::Feed)).collect();
+        addresses.rotate_left(random.draw_index(self.nodes.len()));
+        let credentials = Credentials { session: SessionId(0), secret: SECRET };
+        let seed = random.generate_seed();
+        SubscriberOptions { seed, ..SubscriberOptions::new(addresses, credentials) }
+    }
+}
+
+/// Returns three to six matching nodes in three zones, and sometimes gateway-only nodes.
+fn generate_nodes(random: &mut Random) -> Vec<NodePlan> {
+    let matching_count = random.choose(&[3, 3, 3, 3, 4, 5, 6]);
+    let gateway_only_count = random.choose(&[0, 0, 0, 1, 2]);
+    let has_separate_roles = gateway_only_count == 2 && random.draw_chance(50);
+    let max_drift_ppm = random.choose(&[0, 20, 100]);
+    let create_node = |index: u16| NodePlan {
+        zone: index % 3,
+        is_matching: index < matching_count,
+        is_gateway: index >= matching_count || !has_separate_roles,
+        drift_ppm: random.draw_uniform(0..=2 * max_drift_ppm) as i64 - max_drift_ppm as i64,
+    };
+    (0..matching_count + gateway_only_count).map(create_node).collect()
+}
+
+pub(crate) fn list_probe_symbols(partition_count: u16) -> Vec<Symbol> {
+    let find_symbol = |partition| {
+        let mut symbols = (0..).filter_map(|index: u32| format!("_{index}").parse::<Symbol>().ok());
+        symbols.find(|symbol| symbol.get_partition(partition_count).0 == partition)
+    };
+    (0..partition_count).filter_map(find_symbol).collect()
+}
+
+fn generate_store_options(random: &mut Random) -> StoreOptions {
+    StoreOptions {
+        durability: if random.draw_chance(85) { Durability::Synced } else { Durability::Written },
+        segment_size: random.choose(&[16 << 10, 32 << 10, 128 << 10]),
+        archive_file_size: random.draw_logarithmic(1 << 10..=64 << 10),
+        write_depth: random.choose(&[1, 1, 2, 4]),
+        ..StoreOptions::for_simulation()
+    }
+}
+
+fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOptions {
+    let mut options = VenueOptions::default();
+    options.order_deadline = settings.order_deadline;
+    options.cancel_deadline = settings.cancel_deadline;
+    options.session_heartbeat_interval = settings.session_heartbeat_interval;
+    options.ring_capacity = 1 << random.draw_uniform(2..=12);
+    options.snapshot_interval_bytes = random.draw_logarithmic(512..=64 << 10);
+    options.commit_window = random.draw_logarithmic(4..=4096) as u32;
+    options.mailbox_capacity = random.draw_logarithmic(8..=4096) as usize;
+    options.firm_window = random.draw_logarithmic(16..=4096) as u32;
+    options
+}
+
+fn generate_replica_options(settings: &Settings, random: &mut Random) -> ReplicaOptions {
+    let archive_batch_bytes = random.draw_logarithmic(256..=16 << 10);
+    let retained_bytes = random.draw_logarithmic(512..=64 << 10);
+    ReplicaOptions {
+        election_timeout: settings.election_timeout,
+        leader_return_delay: settings.leader_return_delay,
+        max_message_bytes: random.draw_logarithmic(128..=64 << 10),
+        window_bytes: random.draw_logarithmic(2 << 10..=1 << 20),
+        archive_batch_bytes,
+        min_retained_bytes: retained_bytes,
+        max_retained_bytes: retained_bytes * random.choose(&[1, 8, 1000]),
+        max_backlog_bytes: archive_batch_bytes * random.choose(&[32, 10_000]),
+        catch_up_chunk_bytes: random.draw_logarithmic(256..=64 << 10) as usize,
+        ..ReplicaOptions::default()
+    }
+}

@@ -1,0 +1,89 @@
+//! Runs seeds, alone or on several threads.
+
+use crate::diagnostics;
+use crate::plan::Plan;
+use crate::random::Random;
+use crate::schedule::run_schedule;
+use crate::simulation::{Simulation, Verdict};
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// The result of one seed. Every run of a seed on the same build gives the same result.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SeedResult {
+    /// Empty if every check passed.
+    pub violations: Vec<String>,
+    /// The number of member requests in the journal.
+    pub request_count: u64,
+    /// The virtual time that the run covered.
+    pub virtual_time: Duration,
+    /// The longest time without trading after a fault that the venue promises to tolerate.
+    pub longest_outage: Duration,
+    /// A hash of every byte that crossed the network and of its time.
+    pub digest: u64,
+}
+
+/// Simulates the cluster, workload and faults that `seed` determines. With `is_verbose`, prints
+/// the plan, the faults, the clients' events and the nodes' logs to standard error.
+pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
+    let _logging = is_verbose.then(diagnostics::enable_logging);
+    run_simulation(seed, |_| {}, run_schedule)
+}
+
+/// Runs `script` on the plan of `seed`, after `adjust_plan` has changed it.
+pub(crate) fn run_simulation(
+    seed: u64,
+    adjust_plan: impl FnOnce(&mut Plan),
+    script: impl FnOnce(&mut Simulation, Random) -> Verdict,
+) -> SeedResult {
+    diagnostics::set_position(0, None);
+    let (result, panics) = diagnostics::capture_panics(|| {
+        let mut random = Random::new(seed);
+        let mut plan = Plan::generate(&mut random);
+        adjust_plan(&mut plan);
+        tracing::info!(?plan);
+        let mut simulation = Simulation::new(plan, &mut random);
+        SeedResult {
+            violations: script(&mut simulation, random).err().unwrap_or_default(),
+            request_count: simulation.request_count,
+            virtual_time: Duration::from_nanos(simulation.now),
+            longest_outage: Duration::from_nanos(simulation.longest_outage),
+            digest: simulation.network.get_digest(),
+        }
+    });
+    let mut result = result.unwrap_or_else(|| SeedResult {
+        violations: vec!["a panic escaped the supervisors".to_owned()],
+        ..SeedResult::default()
+    });
+    result.violations.splice(..0, panics);
+    result
+}
+
+/// Runs `simulate` for each of `seeds` on `thread_count` threads. Passes the results to `handle`
+/// in order of completion, until it breaks.
+pub fn run_seeds<R: Send>(
+    seeds: Range<u64>,
+    thread_count: usize,
+    simulate: impl Fn(u64) -> R + Sync,
+    mut handle: impl FnMut(u64, R) -> ControlFlow<()>,
+) {
+    let next_offset = AtomicU64::new(0);
+    let take_seed = || {
+        let seed = seeds.start.checked_add(next_offset.fetch_add(1, Ordering::Relaxed));
+        seed.filter(|seed| seeds.contains(seed))
+    };
+    std::thread::scope(|scope| {
+        let (sender, receiver) = mpsc::sync_channel(1024);
+        for _ in 0..thread_count {
+            let (sender, simulate) = (sender.clone(), &simulate);
+            scope.spawn(move || {
+                std::iter::from_fn(take_seed)
+                    .try_for_each(|seed| sender.send((seed, simulate(seed))).ok())
+            });
+        }
+        drop(sender);
+        let _ = receiver.into_iter().try_for_each(|(seed, result)| handle(seed, result));
+    });
+}

@@ -1,0 +1,49 @@
+//! The phases of one seed: overlapping faults, recovery, one tolerated fault, and recovery again.
+
+use crate::fault::Fault;
+use crate::fault_generator::{FaultGenerator, generate_tolerated_fault};
+use crate::random::{MILLISECOND, Random, SECOND};
+use crate::simulation::{Simulation, Verdict};
+
+pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> Verdict {
+    // Some seeds inject faults during the first election and logins.
+    if random.draw_chance(90) {
+        simulation.wait_until_healthy()?;
+    }
+    simulation.set_trading(true);
+    run_overlapping_faults(simulation, &mut random)?;
+    simulation.wait_until_healthy()?;
+
+    let fault = generate_tolerated_fault(simulation, &mut random);
+    simulation.check_failover(&fault)?;
+    simulation.end_fault(&fault);
+    simulation.run_for(random.draw_logarithmic(MILLISECOND..=100 * MILLISECOND))?;
+    simulation.check_history()
+}
+
+/// Starts faults at random times and returns when all have ended.
+fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> Verdict {
+    let mut generator = FaultGenerator::new(random.fork());
+    let max_gap = random.choose(&[20, 100, 300]) * MILLISECOND;
+    let max_duration = random.choose(&[50 * MILLISECOND, 400 * MILLISECOND, SECOND]);
+    let mut remaining_count = random.draw_uniform(1..=16);
+    let mut next_start_time = simulation.now + random.draw_uniform(0..=max_gap);
+    let mut active_faults: Vec<(u64, Fault)> = Vec::new();
+    loop {
+        let end_times = active_faults.iter().map(|(end_time, _)| *end_time);
+        let start_time = (remaining_count > 0).then_some(next_start_time);
+        let Some(time) = end_times.chain(start_time).min() else { return Ok(()) };
+        simulation.run_for(time - simulation.now)?;
+        for (_, fault) in active_faults.extract_if(.., |(end_time, _)| *end_time == time) {
+            simulation.end_fault(&fault);
+        }
+        if start_time == Some(time) {
+            let duration = random.draw_logarithmic(max_duration / 32..=max_duration);
+            let fault = generator.generate_fault(simulation, duration);
+            simulation.start_fault(&fault);
+            active_faults.push((time + duration, fault));
+            remaining_count -= 1;
+            next_start_time += random.draw_logarithmic(max_gap / 64..=max_gap);
+        }
+    }
+}

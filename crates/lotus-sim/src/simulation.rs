@@ -1,0 +1,161 @@
+//! A cluster, its clients and the event loop that runs them.
+//!
+//! The loop always runs the host with the earliest wakeup, and ties go to the lowest index, so a
+//! [`Plan`] and a sequence of calls determine everything.
+
+use crate::client::{ClientContext, Member, Subscriber, Workload};
+use crate::diagnostics::{self, Position};
+use crate::network::{HostIndex, Network};
+use crate::node::SimulatedNode;
+use crate::plan::Plan;
+use crate::random::{MILLISECOND, Random};
+use lotus_check::Recording;
+use lotus_types::PartitionId;
+
+/// How often a condition is evaluated while waiting for it.
+const POLL_INTERVAL: u64 = 10 * MILLISECOND;
+
+/// The violations that ended a simulation, if any.
+pub(crate) type Verdict = Result<(), Vec<String>>;
+
+pub(crate) struct Simulation {
+    pub plan: Plan,
+    pub now: u64,
+    pub network: Network,
+    pub nodes: Vec<SimulatedNode>,
+    /// The trading members, then one that sends only probes.
+    pub members: Vec<Member>,
+    pub subscribers: Vec<Subscriber>,
+    pub recording: Recording,
+    /// The furthest that any wall clock has been ahead.
+    pub max_wall_offset: u64,
+    pub has_poisoned_commands: bool,
+    /// The number of requests in the journal, once it has been checked.
+    pub request_count: u64,
+    /// The longest time without trading after a tolerated fault.
+    pub longest_outage: u64,
+    violations: Vec<String>,
+}
+
+impl Simulation {
+    /// Creates the cluster's disks. The nodes start when time first advances.
+    pub fn new(plan: Plan, random: &mut Random) -> Self {
+        let create_member = |index| {
+            let workload = Workload::new(plan.instruments.clone(), random.fork());
+            let options = plan.create_session_options(index, random);
+            Member::new(plan.get_member_host(index), options, plan.traffic, workload, random.fork())
+        };
+        let members = (0..=plan.member_count).map(create_member).collect();
+        let create_subscriber = |index| {
+            let symbols = plan.instruments.iter().map(|instrument| instrument.symbol).collect();
+            let options = plan.create_subscriber_options(random);
+            Subscriber::new(plan.get_subscriber_host(index), options, symbols, random.fork())
+        };
+        let subscribers = (0..plan.subscriber_count).map(create_subscriber).collect();
+        let create_node = |host| SimulatedNode::new(host, &plan, random.fork());
+        Self {
+            now: 0,
+            nodes: (0..plan.nodes.len()).map(create_node).collect(),
+            network: Network::new(plan.get_host_count(), plan.network, random.fork()),
+            members,
+            subscribers,
+            recording: Recording::new(plan.partition_count),
+            max_wall_offset: 0,
+            has_poisoned_commands: false,
+            request_count: 0,
+            longest_outage: 0,
+            violations: Vec::new(),
+            plan,
+        }
+    }
+
+    /// Advances time by `duration`, or to the first violation.
+    pub fn run_for(&mut self, duration: u64) -> Verdict {
+        let end = self.now + duration;
+        while let Some((host, time)) = self.network.pop_wakeup(end) {
+            self.now = self.now.max(time);
+            diagnostics::set_position(self.now, Some(host));
+            self.run_host(host);
+            if !self.violations.is_empty() || diagnostics::has_panicked() {
+                let add_position = |violation| format!("{Position}: {violation}");
+                return Err(self.violations.drain(..).map(add_position).collect());
+            }
+        }
+        self.now = end;
+        diagnostics::set_position(end, None);
+        Ok(())
+    }
+
+    /// Advances time until `condition` returns `Ok`. After `timeout`, its error is a violation.
+    pub fn wait_until(
+        &mut self,
+        timeout: u64,
+        mut condition: impl FnMut(&mut Self) -> Result<(), String>,
+    ) -> Verdict {
+        let deadline = self.now + timeout;
+        while let Err(cause) = condition(self) {
+            if self.now >= deadline {
+                let timeout_ms = timeout / MILLISECOND;
+                return Err(vec![format!("{Position}: after waiting {timeout_ms} ms, {cause}")]);
+            }
+            self.run_for(POLL_INTERVAL.min(deadline - self.now))?;
+        }
+        Ok(())
+    }
+
+    fn run_host(&mut self, host: HostIndex) {
+        if let Some(index) = host.checked_sub(self.plan.get_subscriber_host(0)) {
+            self.access_subscriber(index, Subscriber::run);
+        } else if let Some(index) = host.checked_sub(self.plan.get_member_host(0)) {
+            self.access_member(index, Member::run);
+        } else if let Err(violation) = self.nodes[host].run(&self.plan, &mut self.network, self.now)
+        {
+            self.violations.push(violation);
+        }
+    }
+
+    pub fn access_member(
+        &mut self,
+        index: usize,
+        operation: impl FnOnce(&mut Member, &mut ClientContext<'_>),
+    ) {
+        let Self { now, network, recording, violations, members, .. } = self;
+        operation(
+            &mut members[index],
+            &mut ClientContext { now: *now, network, recording, violations },
+        );
+    }
+
+    pub fn access_subscriber(
+        &mut self,
+        index: usize,
+        operation: impl FnOnce(&mut Subscriber, &mut ClientContext<'_>),
+    ) {
+        let Self { now, network, recording, violations, subscribers, .. } = self;
+        let context = &mut ClientContext { now: *now, network, recording, violations };
+        operation(&mut subscribers[index], context);
+    }
+
+    /// Starts or stops the members' random requests.
+    pub fn set_trading(&mut self, is_trading: bool) {
+        for index in 0..self.plan.member_count {
+            self.access_member(index, |member, context| member.set_trading(is_trading, context));
+        }
+    }
+
+    /// Returns the node that serves `partition` in the highest term.
+    pub fn find_leader(&self, partition: PartitionId) -> Option<HostIndex> {
+        let terms = self.nodes.iter().enumerate().filter_map(|(host, node)| {
+            let status = node.get_group_status(partition)?;
+            status.is_serving.then_some((status.term, host))
+        });
+        terms.max().map(|(_, host)| host)
+    }
+
+    /// Returns whether every node outside the zone of `node` has its data.
+    pub fn may_lose_data(&self, node: HostIndex) -> bool {
+        let zone_nodes = self.plan.list_zone_nodes(node);
+        let mut nodes = self.nodes.iter().enumerate();
+        nodes.all(|(host, other)| zone_nodes.contains(&host) || !other.has_lost_data())
+    }
+}

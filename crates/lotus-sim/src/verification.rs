@@ -1,0 +1,180 @@
+//! The checks of progress, failover time and history.
+
+use crate::client::Subscriber;
+use crate::diagnostics::Position;
+use crate::fault::Fault;
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_check::{CheckOptions, PartitionChecker};
+use lotus_cluster::replica::Readiness;
+use lotus_types::{
+    Action, JournalRecord, OrderId, PartitionId, Price, Quantity, RequestId, Side, TimeInForce,
+};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long the cluster may take to recover once every fault has ended.
+const RECOVERY_TIMEOUT: u64 = 20 * SECOND;
+/// The promised failover time.
+const MAX_OUTAGE: u64 = SECOND;
+/// Trading must continue this long after a tolerated fault, which exceeds its detection time.
+const MIN_OBSERVATION: u64 = 300 * MILLISECOND;
+/// Covers the error of the clock offsets between nodes.
+const CLOCK_TOLERANCE: u64 = 10_000;
+
+/// An order that never trades or rests.
+const PROBE: Action = Action::New {
+    order_id: OrderId(1),
+    side: Side::Buy,
+    price: Some(Price(1)),
+    quantity: Quantity(1),
+    time_in_force: TimeInForce::ImmediateOrCancel,
+};
+
+impl Simulation {
+    pub fn send_probe(&mut self, partition: PartitionId) {
+        let symbol = self.plan.probe_symbols[usize::from(partition.0)];
+        self.access_member(self.plan.member_count, |member, context| {
+            member.send_request(symbol, PROBE, context);
+        });
+    }
+
+    fn get_last_accepted_probe(&self, partition: PartitionId) -> Option<RequestId> {
+        self.members[self.plan.member_count].get_last_accepted(partition)
+    }
+
+    /// Waits until every replica has recovered and is caught up, and every partition has accepted
+    /// a new order.
+    pub fn wait_until_healthy(&mut self) -> Verdict {
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_replicas(false))?;
+        let last_request_id = Some(self.members[self.plan.member_count].get_last_request_id());
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| {
+            let mut result = simulation.check_replicas(false);
+            for partition in simulation.plan.iterate_partitions() {
+                if simulation.get_last_accepted_probe(partition) <= last_request_id {
+                    simulation.send_probe(partition);
+                    result = result.and(Err(format!("partition {partition} accepts no order")));
+                }
+            }
+            result
+        })
+    }
+
+    /// Checks that every node runs and every partition has a leader and caught-up standbys. With
+    /// `requires_idle`, each replica must also have applied the leader's whole log.
+    fn check_replicas(&self, requires_idle: bool) -> Result<(), String> {
+        let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
+        for (host, node) in self.nodes.iter().enumerate() {
+            let status = node.get_status().filter(|_| node.is_running(self.now));
+            for partition in status.ok_or(format!("node {host} is not running"))?.partitions {
+                replicas.entry(partition.partition).or_default().push((host, partition));
+            }
+        }
+        for (partition, replicas) in replicas {
+            let groups = || replicas.iter().map(|(_, status)| &status.replica);
+            let is_healthy =
+                groups().find(|group| group.is_serving).is_some_and(|leader| {
+                    leader.followers.iter().all(|follower| {
+                        follower.is_caught_up && follower.readiness == Readiness::Ready
+                    }) && groups().all(|group| {
+                        group.term == leader.term
+                            && group.recovery.is_none()
+                            && group.readiness == Readiness::Ready
+                            && (!requires_idle || group.applied_index == leader.last_index)
+                    })
+                });
+            if !is_healthy {
+                return Err(format!("partition {partition} is not healthy: {replicas:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts `fault` and checks that no partition goes [`MAX_OUTAGE`] without accepting an order,
+    /// as a member sees it, until each has accepted one [`MIN_OBSERVATION`] after the start.
+    pub fn check_failover(&mut self, fault: &Fault) -> Verdict {
+        self.start_fault(fault);
+        let start_time = self.now;
+        let get_progress =
+            |partition| (partition, self.get_last_accepted_probe(partition), start_time);
+        let mut progress: Vec<_> = self.plan.iterate_partitions().map(get_progress).collect();
+        while !progress.is_empty() {
+            progress.iter().for_each(|(partition, ..)| self.send_probe(*partition));
+            self.run_for(20 * MILLISECOND)?;
+            for (partition, last_accepted, last_time) in &mut progress {
+                self.longest_outage = self.longest_outage.max(self.now - *last_time);
+                if self.now - *last_time > MAX_OUTAGE {
+                    return Err(vec![format!(
+                        "{Position}: partition {partition} accepted no order for 1 s under {fault:?}"
+                    )]);
+                }
+                let accepted = self.get_last_accepted_probe(*partition);
+                if std::mem::replace(last_accepted, accepted) != accepted {
+                    *last_time = self.now;
+                }
+            }
+            progress.retain(|(.., last_time)| *last_time < start_time + MIN_OBSERVATION);
+        }
+        Ok(())
+    }
+
+    /// Stops trading, waits for every outcome, and checks everything that was recorded. All faults
+    /// must have ended.
+    pub fn check_history(&mut self) -> Verdict {
+        self.set_trading(false);
+        self.wait_until_healthy()?;
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| {
+            match simulation.members.iter().find(|member| !member.is_idle()) {
+                Some(member) => Err(format!("session {} awaits a response", member.get_session())),
+                None => simulation.check_replicas(true),
+            }
+        })?;
+        let journals = self.read_journals().map_err(|error| vec![error.to_string()])?;
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_delivery(&journals))?;
+
+        for member in &self.members {
+            self.recording.record_session_caught_up(member.get_session());
+        }
+        for index in 0..self.subscribers.len() {
+            self.access_subscriber(index, |subscriber, context| {
+                subscriber.record_caught_up(context)
+            });
+        }
+        let options = CheckOptions {
+            has_unrecorded_history: false,
+            has_poisoned_commands: self.has_poisoned_commands,
+            clock_tolerance: Duration::from_nanos(self.max_wall_offset + CLOCK_TOLERANCE),
+        };
+        let mut violations = Vec::new();
+        for (partition, journal) in self.plan.iterate_partitions().zip(&journals) {
+            let recording = self.recording.get_partition(partition);
+            let mut checker = PartitionChecker::new(partition, recording, options);
+            journal.iter().for_each(|record| checker.check_record(record));
+            let result = checker.finish();
+            self.request_count += result.request_count;
+            violations.extend(result.violations);
+        }
+        if violations.is_empty() { Ok(()) } else { Err(violations) }
+    }
+
+    /// Checks that the clients have received as many messages as `journals` hold for them.
+    fn check_delivery(&self, journals: &[Vec<JournalRecord>]) -> Result<(), String> {
+        for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
+            let is_feed = |record: &&JournalRecord| matches!(record, JournalRecord::Feed(_));
+            let expected = Some(journal.iter().filter(is_feed).count() as u64 + 1);
+            let get_number = |subscriber: &Subscriber| subscriber.get_next_number(partition);
+            if let Some(actual) =
+                self.subscribers.iter().map(get_number).find(|number| *number < expected)
+            {
+                return Err(format!("channel {partition} is at {actual:?}, expected {expected:?}"));
+            }
+        }
+        self.members.iter().try_for_each(|member| {
+            let (session, actual) = (member.get_session(), member.reports.len());
+            let is_own = |record: &&_| matches!(record, JournalRecord::Report(owner, _) if *owner == session);
+            let expected = journals.iter().flatten().filter(is_own).count();
+            let error = || format!("session {session} has {actual} reports, expected {expected}");
+            (actual >= expected).then_some(()).ok_or_else(error)
+        })
+    }
+}
