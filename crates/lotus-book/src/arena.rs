@@ -33,7 +33,7 @@ impl<T: Slot> Arena<T> {
     }
 
     /// Stores `value` in the most recently vacated slot, which is the likeliest to be cached.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, value: T) -> u32 {
         let index = self.free_head;
         if index == NIL {
@@ -44,7 +44,7 @@ impl<T: Slot> Arena<T> {
     }
 
     /// Vacates the occupied slot `index`.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, index: u32) {
         *self[index].get_free_link() = self.free_head;
         self.free_head = index;
@@ -71,14 +71,14 @@ impl<T: Slot> Arena<T> {
 impl<T> Index<u32> for Arena<T> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: u32) -> &T {
         &self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
     }
 }
 
 impl<T> IndexMut<u32> for Arena<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
         &mut self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
     }

@@ -114,7 +114,7 @@ impl Book {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn validate_order(
         &self,
         key: OrderKey,
@@ -144,7 +144,7 @@ impl Book {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn enter_order(
         &mut self,
         order: IncomingOrder,
@@ -174,7 +174,7 @@ impl Book {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn cancel_order(&mut self, slot: u32, events: &mut Vec<Event>) {
         let RestingOrder { session, order_id, open_quantity: quantity, reference, .. } =
             self.store.get_order(slot);
@@ -269,7 +269,7 @@ impl Book {
     }
 
     /// Queues `order` with the latest event as its reference.
-    #[inline]
+    #[inline(always)]
     fn rest_order(&mut self, order: &IncomingOrder, price: Price) {
         let IncomingOrder { key, side, open_quantity, executed_quantity, .. } = *order;
         let order = RestingOrder {
@@ -290,7 +290,7 @@ impl Book {
         events.push(self.create_event(kind));
     }
 
-    #[inline]
+    #[inline(always)]
     fn create_event(&mut self, kind: EventKind) -> Event {
         self.last_sequence.0 += 1;
         Event { sequence: self.last_sequence, kind }

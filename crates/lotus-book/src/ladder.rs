@@ -14,6 +14,9 @@ use lotus_types::{Price, Side};
 
 /// Set in a link to a level (and in [`NIL`]), clear in a link to a branch.
 const LEVEL_TAG: u32 = INDEX_LIMIT;
+const RECENT_LEVEL_BITS: u32 = 6;
+/// 2^64 divided by the golden ratio, which spreads the multiples of a tick size evenly.
+const FIBONACCI_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The orders at one price.
 pub struct Level {
@@ -76,29 +79,39 @@ pub struct Ladder {
     best_level: u32,
     /// Meaningless while `best_level` is [`NIL`].
     best_key: u64,
+    /// Direct-mapped by price. An entry is a hint: its level may have been removed or reused.
+    recent_levels: [u32; 1 << RECENT_LEVEL_BITS],
 }
 
 impl Ladder {
     pub fn new(side: Side) -> Self {
         let key_mask = if side == Side::Buy { u64::MAX } else { 0 };
         let (levels, branches) = (Arena::new(), Arena::new());
-        Self { levels, branches, key_mask, root: NIL, best_level: NIL, best_key: 0 }
+        Self {
+            levels,
+            branches,
+            key_mask,
+            root: NIL,
+            best_level: NIL,
+            best_key: 0,
+            recent_levels: [NIL; _],
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_level(&self, level: u32) -> &Level {
         &self.levels[level]
     }
 
     /// Returns the best level if an incoming order with `limit` (`None`: market) can trade there.
-    #[inline]
+    #[inline(always)]
     pub fn find_crossing_level(&self, limit: Option<Price>) -> Option<u32> {
         (self.best_key <= self.get_limit_key(limit) && self.best_level != NIL)
             .then_some(self.best_level)
     }
 
     /// Changes the quantity of `level` by `delta` and returns the level.
-    #[inline]
+    #[inline(always)]
     pub fn add_quantity(&mut self, level: u32, delta: i128) -> &mut Level {
         let level = &mut self.levels[level];
         level.quantity = level.quantity.strict_add_signed(delta);
@@ -110,9 +123,20 @@ impl Ladder {
     }
 
     /// Returns the level at `price`, which is created empty if it does not exist.
-    #[inline]
+    #[inline(always)]
     pub fn find_or_insert_level(&mut self, price: Price) -> u32 {
         let key = price.0 ^ self.key_mask;
+        let index = (key.wrapping_mul(FIBONACCI_MULTIPLIER) >> (64 - RECENT_LEVEL_BITS)) as usize;
+        // A vacant slot keeps its key, but has quantity zero.
+        let is_at_key = |level: &Level| (level.key == key) & (level.quantity != 0);
+        if self.recent_levels[index] == NIL || !is_at_key(&self.levels[self.recent_levels[index]]) {
+            self.recent_levels[index] = self.descend_to_level(key);
+        }
+        self.recent_levels[index]
+    }
+
+    #[inline(always)]
+    fn descend_to_level(&mut self, key: u64) -> u32 {
         let (mut parent, mut link) = (NIL, self.root);
         while link < LEVEL_TAG {
             let branch = &self.branches[link];
@@ -212,7 +236,7 @@ impl Ladder {
     }
 
     /// Makes `link` the child of `parent` (or the root) at the position of `key`.
-    #[inline]
+    #[inline(always)]
     fn attach_child(&mut self, parent: u32, link: u32, key: u64) {
         if link < LEVEL_TAG {
             self.branches[link].parent = parent;
@@ -270,7 +294,7 @@ impl Ladder {
 }
 
 /// Discards the sums of the branch `index` and its ancestors.
-#[inline]
+#[inline(always)]
 fn invalidate_sums(branches: &mut Arena<Branch>, mut index: u32) {
     while index != NIL && branches[index].is_summed {
         branches[index].is_summed = false;

@@ -42,14 +42,14 @@ impl OrderIndex {
     }
 
     /// Returns the slot with `hash` for which `is_match` holds.
-    #[inline]
+    #[inline(always)]
     pub fn find_slot(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<u32> {
         self.shards[self.select_shard(hash)]
             .find(spread_hash(hash), |entry| entry.hash == hash && is_match(entry.slot))
             .map(|entry| entry.slot)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert_slot(&mut self, hash: u32, slot: u32) {
         let shard = self.select_shard(hash);
         insert_entry(&mut self.shards[shard], Entry { hash, slot });
@@ -59,7 +59,7 @@ impl OrderIndex {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove_slot(&mut self, hash: u32, slot: u32) {
         let shard = self.select_shard(hash);
         match self.shards[shard].find_entry(spread_hash(hash), |entry| entry.slot == slot) {
@@ -69,7 +69,7 @@ impl OrderIndex {
         self.entry_count -= 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn select_shard(&self, hash: u32) -> usize {
         let shard = hash as usize & self.shard_mask;
         let fallback = shard & (self.shard_mask >> 1);

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 
 /// A store is rebuilt when it has this many slots per order, which returns the vacant ones.
-const SPARSE_RATIO: usize = 16;
+/// A lower ratio returns memory sooner but pauses for longer (`journal/order-book.md`).
+const SPARSE_RATIO: usize = 64;
 /// Up to this many slots are always kept, so that a small book does not allocate repeatedly.
 const RETAINED_SLOT_COUNT: usize = 128;
 
@@ -43,7 +44,8 @@ pub struct OrderKey {
     hash: u32,
 }
 
-/// 64 bytes.
+/// Exactly one cache line.
+#[repr(align(64))]
 struct QueuedOrder {
     key: OrderKey,
     reference: Sequence,
@@ -55,6 +57,8 @@ struct QueuedOrder {
     next: u32,
     side: Side,
 }
+
+const _: () = assert!(size_of::<QueuedOrder>() == 64);
 
 impl Slot for QueuedOrder {
     fn get_free_link(&mut self) -> &mut u32 {
@@ -80,13 +84,13 @@ impl OrderStore {
         self.index.get_entry_count()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn create_key(&self, session: SessionId, order_id: OrderId) -> OrderKey {
         let hash = FixedState::with_seed(self.hash_seed).hash_one((order_id, session)) as u32;
         OrderKey { order_id, session, hash }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_slot(&self, key: OrderKey) -> Option<u32> {
         self.index.find_slot(key.hash, |slot| {
             let candidate = &self.orders[slot].key;
@@ -94,7 +98,7 @@ impl OrderStore {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_order(&self, slot: u32) -> RestingOrder {
         let QueuedOrder { key, reference, side, price, open_quantity, executed_quantity, .. } =
             self.orders[slot];
@@ -103,7 +107,7 @@ impl OrderStore {
     }
 
     /// Returns the first order that an incoming order on `taker_side` with `limit` trades with.
-    #[inline]
+    #[inline(always)]
     pub fn find_maker(&self, taker_side: Side, limit: Option<Price>) -> Option<u32> {
         let ladder = &self.ladders[taker_side as usize ^ 1];
         ladder.find_crossing_level(limit).map(|level| ladder.get_level(level).head)
@@ -115,7 +119,7 @@ impl OrderStore {
     }
 
     /// Appends `order` to its price level. `key` is its key, which must not be live.
-    #[inline]
+    #[inline(always)]
     pub fn insert_order(&mut self, key: OrderKey, order: RestingOrder) {
         let RestingOrder { reference, side, price, open_quantity, executed_quantity, .. } = order;
         let ladder = &mut self.ladders[side as usize];
@@ -138,7 +142,7 @@ impl OrderStore {
         self.index.insert_slot(key.hash, slot);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove_order(&mut self, slot: u32) {
         let QueuedOrder { key, open_quantity, level, previous, next, side, .. } = self.orders[slot];
         self.orders.remove(slot);
@@ -153,7 +157,7 @@ impl OrderStore {
     }
 
     /// Trades `quantity` of the order, and removes the order if that fills it.
-    #[inline]
+    #[inline(always)]
     pub fn execute_order(&mut self, slot: u32, quantity: Quantity) {
         if quantity == self.orders[slot].open_quantity {
             return self.remove_order(slot);
@@ -163,7 +167,7 @@ impl OrderStore {
     }
 
     /// Lowers the open quantity by `reduction`, which must be less than all of it.
-    #[inline]
+    #[inline(always)]
     pub fn reduce_order(&mut self, slot: u32, reduction: Quantity) {
         let order = &mut self.orders[slot];
         let open_quantity = order.open_quantity;
@@ -190,7 +194,7 @@ impl OrderStore {
     }
 
     /// Returns the memory of a book that has drained. This invalidates all slots.
-    #[inline]
+    #[inline(always)]
     pub fn shrink_if_sparse(&mut self) {
         let limit = self.get_order_count() * SPARSE_RATIO + RETAINED_SLOT_COUNT;
         if self.orders.get_slot_count() > limit {
