@@ -22,6 +22,10 @@ The midpoint estimate of the clock offset is too low when the login reply is slo
 
 Waiting for every partition's `highest_request_id` would let one unavailable partition block the session. Ids start at the Unix time in microseconds, which JSON readers still hold exactly, and rise with each `ReplayComplete`. An id can then collide with an earlier client's, so a report that precedes `ReplayComplete` never resolves a request of the current connection.
 
+## Replies to replaced subscriptions
+
+The first subscriber matched replies by message number alone. Reading the feed server showed a hole: `SubscribeRejected` has no number, so the rejection of an earlier `Subscribe` could move a channel whose snapshot was under way, and on returning the channel could take the rest of that snapshot for a whole one. Each connection now counts its unanswered `Subscribe`s per channel, and only the reply to the latest counts.
+
 ## Measurements
 
 On a shared AMD EPYC host, with 64 partitions:

@@ -98,7 +98,7 @@ pub enum ServerMessage {
     ReplayComplete {
         /// The partition.
         partition: PartitionId,
-        /// Number of the last report before this connection attached.
+        /// Number of the partition's last report that precedes this message.
         last_report_number: u64,
         /// Highest request id of the session in the partition's journal, or 0.
         highest_request_id: RequestId,
@@ -161,7 +161,7 @@ pub enum ServerMessage {
         /// Number of the channel's next message on this connection.
         next_number: u64,
     },
-    /// A subscription or snapshot request cannot be served, or a subscription ended early.
+    /// A snapshot request cannot be served, or a subscription cannot and the earlier one has ended.
     SubscribeRejected {
         /// The channel.
         partition: PartitionId,

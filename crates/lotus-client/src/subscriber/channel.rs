@@ -1,13 +1,13 @@
 //! One channel's position in its stream, independent of the replica that serves it.
 //!
 //! Invariant: the messages passed on are numbered consecutively. Every replica publishes the same
-//! message under a number, so the number alone decides whether a message is passed on, and replies
-//! to replaced subscriptions are harmless.
+//! message under a number, so a stream resumes at any of them. The caller filters out the replies
+//! to replaced requests, and the messages of a replaced stream are dropped until `Subscribed`.
 
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, ServerMessage};
-use lotus_types::{FeedMessage, PartitionId};
+use lotus_types::PartitionId;
 use std::net::SocketAddr;
 
 /// What the subscriber must do after a channel handled a message.
@@ -18,6 +18,8 @@ pub(super) enum Reaction {
     Request,
     /// Use another replica.
     Move,
+    /// The message is invalid, so the rest of the connection cannot be interpreted.
+    Disconnect,
 }
 
 /// The channel's state at its current replica.
@@ -26,8 +28,8 @@ pub(super) struct Assignment {
     pub link_index: usize,
     /// Ticks spent waiting for `Subscribed`.
     waiting_tick_count: u64,
-    /// Number of the next message on the connection, once `Subscribed` has arrived.
-    stream_number: Option<u64>,
+    /// Whether `Subscribed` has arrived.
+    is_streaming: bool,
     /// The part of the snapshot received so far.
     instruments: Vec<InstrumentSnapshot>,
 }
@@ -64,7 +66,7 @@ impl Channel {
     }
 
     pub fn is_streaming(&self) -> bool {
-        self.assignment.as_ref().is_some_and(|assignment| assignment.stream_number.is_some())
+        self.assignment.as_ref().is_some_and(|assignment| assignment.is_streaming)
     }
 
     pub fn is_awaiting_snapshot(&self) -> bool {
@@ -94,7 +96,7 @@ impl Channel {
     pub fn count_waiting_tick(&mut self) -> u64 {
         let is_awaiting_snapshot = self.is_awaiting_snapshot();
         match &mut self.assignment {
-            Some(assignment) if assignment.stream_number.is_none() && !is_awaiting_snapshot => {
+            Some(assignment) if !assignment.is_streaming && !is_awaiting_snapshot => {
                 assignment.waiting_tick_count += 1;
                 assignment.waiting_tick_count
             }
@@ -121,7 +123,7 @@ impl Channel {
     ) -> Reaction {
         if let ServerMessage::SubscribeRejected { .. } = message {
             // The replica has ended the stream itself, so it needs no stop request.
-            self.assignment.iter_mut().for_each(|assignment| assignment.stream_number = None);
+            self.assignment.iter_mut().for_each(|assignment| assignment.is_streaming = false);
             return Reaction::Move;
         }
         let reaction = if self.is_awaiting_snapshot() {
@@ -144,45 +146,40 @@ impl Channel {
         else {
             return Reaction::None;
         };
-        match (message, assignment.stream_number) {
-            (&ServerMessage::Subscribed { next_number: stream_number, .. }, _) => {
-                let next_number = match subscription.start {
-                    Start::Number(number) => number,
-                    _ => stream_number.max(1),
-                };
-                subscription.start = Start::Number(next_number);
-                // A stream that starts too late answers a replaced request.
-                let is_usable = stream_number <= next_number;
-                assignment.stream_number = is_usable.then_some(stream_number);
-                if is_usable {
-                    events.push(SubscriberEvent::Subscribed { partition, address, next_number });
+        let actual_number = match *message {
+            ServerMessage::Subscribed { next_number, .. } => {
+                assignment.is_streaming = true;
+                if subscription.start == Start::Live {
+                    subscription.start = Start::Number(next_number);
                 }
+                next_number
             }
-            (&ServerMessage::Feed(message), Some(expected_number)) => {
-                let FeedMessage { number: actual_number, .. } = message;
-                if actual_number != expected_number {
-                    let anomaly =
-                        FeedAnomaly { address, partition, expected_number, actual_number };
-                    events.push(SubscriberEvent::Anomaly(anomaly));
+            ServerMessage::Feed(message) if assignment.is_streaming => message.number,
+            ServerMessage::ChannelHeartbeat { is_current, .. } if assignment.is_streaming => {
+                if !is_current {
                     return Reaction::Move;
                 }
-                let following_number = actual_number.saturating_add(1);
-                assignment.stream_number = Some(following_number);
-                if subscription.start == Start::Number(actual_number) {
-                    subscription.start = Start::Number(following_number);
-                    subscription.count = subscription.count.map(|count| count - 1);
-                    self.failed_link_indexes.clear();
-                    events.push(SubscriberEvent::Message { partition, message });
-                }
-            }
-            (ServerMessage::ChannelHeartbeat { is_current: false, .. }, Some(_)) => {
-                return Reaction::Move;
-            }
-            (ServerMessage::ChannelHeartbeat { is_current: true, .. }, Some(_)) => {
                 self.failed_link_indexes.clear();
+                return Reaction::None;
             }
-            _ => {}
+            _ => return Reaction::None,
+        };
+        let Start::Number(expected_number) = subscription.start else {
+            unreachable!("channel {partition} is streaming with {subscription:?}");
+        };
+        if actual_number != expected_number {
+            let anomaly = FeedAnomaly { address, partition, expected_number, actual_number };
+            events.push(SubscriberEvent::Anomaly(anomaly));
+            return Reaction::Move;
         }
+        events.push(if let ServerMessage::Feed(message) = *message {
+            subscription.start = Start::Number(actual_number.saturating_add(1));
+            subscription.count = subscription.count.map(|count| count - 1);
+            self.failed_link_indexes.clear();
+            SubscriberEvent::Message { partition, message }
+        } else {
+            SubscriberEvent::Subscribed { partition, address, next_number: actual_number }
+        });
         Reaction::None
     }
 
@@ -206,7 +203,7 @@ impl Channel {
                     Some(snapshot) if snapshot.instrument.symbol == symbol => {
                         snapshot.orders.push(RestingOrder { reference, side, price, quantity });
                     }
-                    _ => return Reaction::Move,
+                    _ => return Reaction::Disconnect,
                 }
             }
             ServerMessage::SnapshotComplete { partition, next_number } => {

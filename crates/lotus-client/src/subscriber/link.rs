@@ -7,8 +7,9 @@ use crate::{
     retry::{Backoff, STEP_COUNT},
 };
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION};
+use lotus_types::PartitionId;
 use rand::Rng;
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 /// A connection without channels stays open this long, since channels visit several replicas
 /// during an election.
@@ -25,6 +26,9 @@ struct Connection {
     /// Ticks since the last input. Counting ticks instead of time makes a stall of the client cost
     /// one tick.
     silent_tick_count: u64,
+    /// The `Subscribe`s of each channel that have no reply yet. Replies come in order, and only the
+    /// one to a channel's latest request may affect it.
+    unanswered_counts: BTreeMap<PartitionId, u32>,
 }
 
 #[derive(Debug)]
@@ -69,6 +73,7 @@ impl Link {
             last_heartbeat_time: now,
             last_used_time: now,
             silent_tick_count: 0,
+            unanswered_counts: BTreeMap::new(),
         });
     }
 
@@ -76,6 +81,24 @@ impl Link {
         if let Some(connection) = &mut self.connection {
             connection.login = Some((now, u64::from(heartbeat_interval_ms) * MILLISECOND));
         }
+    }
+
+    /// Sends a channel's request, unless the link is not logged in.
+    pub fn send_request(&mut self, request: &ClientMessage, commands: &mut CommandQueue) {
+        if let Some(connection) = self.connection.as_mut().filter(|other| other.login.is_some()) {
+            if let ClientMessage::Subscribe { partition, .. } = *request {
+                *connection.unanswered_counts.entry(partition).or_default() += 1;
+            }
+            commands.send(connection.id, request);
+        }
+    }
+
+    /// Counts a reply to a `Subscribe` of `partition`. Returns how many remain unanswered, or `None`
+    /// if there was none to answer.
+    pub fn record_reply(&mut self, partition: PartitionId) -> Option<u32> {
+        let count = self.connection.as_mut()?.unanswered_counts.get_mut(&partition)?;
+        *count = count.checked_sub(1)?;
+        Some(*count)
     }
 
     pub fn record_input(&mut self) {

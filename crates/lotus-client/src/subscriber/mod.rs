@@ -151,20 +151,17 @@ impl SubscriberState {
     /// Sends the channel's request if its link is logged in. Otherwise the login will.
     fn send_request(&mut self, index: usize) {
         let channel = &self.channels[index];
-        if let Some(connection) = self.get_logged_in_connection(channel)
-            && let Some(request) = channel.create_request()
+        if let Some((link_index, request)) = channel.get_link_index().zip(channel.create_request())
         {
-            self.commands.send(connection, &request);
+            self.links[link_index].send_request(&request, &mut self.commands);
         }
     }
 
     /// Takes the channel from its replica, and ends the stream there.
     fn release_channel(&mut self, index: usize) {
         let channel = &self.channels[index];
-        if let Some(connection) = self.get_logged_in_connection(channel)
-            && channel.is_streaming()
-        {
-            self.commands.send(connection, &channel.create_stop_request());
+        if let Some(link_index) = channel.get_link_index().filter(|_| channel.is_streaming()) {
+            self.links[link_index].send_request(&channel.create_stop_request(), &mut self.commands);
         }
         self.channels[index].assignment = None;
     }
@@ -174,11 +171,6 @@ impl SubscriberState {
         channel.failed_link_indexes.extend(channel.get_link_index());
         self.release_channel(index);
         self.assign_channel(now, index);
-    }
-
-    fn get_logged_in_connection(&self, channel: &Channel) -> Option<ConnectionId> {
-        let link = &self.links[channel.get_link_index()?];
-        link.get_connection().filter(|_| link.is_logged_in())
     }
 
     fn handle_message(
@@ -229,12 +221,19 @@ impl SubscriberState {
             _ => return Err(unexpected),
         };
         let index = usize::from(partition.0);
-        let channel = self.channels.get_mut(index).ok_or(unexpected)?;
+        let Some(channel) = self.channels.get_mut(index) else { return Err(unexpected) };
+        if let ServerMessage::Subscribed { .. } | ServerMessage::SubscribeRejected { .. } = message
+            && let Some(unanswered_count) = self.links[link_index].record_reply(partition)
+            && (unanswered_count > 0 || channel.is_awaiting_snapshot())
+        {
+            return Ok(());
+        }
         if channel.get_link_index() == Some(link_index) {
             match channel.handle_message(self.links[link_index].address, &message, events) {
                 Reaction::None => {}
                 Reaction::Request => self.send_request(index),
                 Reaction::Move => self.move_channel(now, index),
+                Reaction::Disconnect => return Err(unexpected),
             }
         }
         Ok(())

@@ -217,13 +217,23 @@ fn leaves_a_replica_whose_stream_starts_too_late() {
     let mut harness = Harness::start_subscription(Start::Number(3), None);
     harness.serve_node(1);
     harness.deliver_stream(1, 4..6);
-    while !harness.connections.contains_key(&get_address(2)) {
-        assert!(harness.now < 3000 * MILLISECOND);
-        harness.advance_time(10 * MILLISECOND);
-        harness.serve_node(1);
-    }
+    assert!(matches!(harness.events[..], [SubscriberEvent::Anomaly(_)]));
     assert_eq!(harness.serve_node(2), [create_subscribe(3, 0)]);
     assert_eq!(harness.list_numbers(), [0_u64; 0]);
+}
+
+#[test]
+fn does_not_abandon_a_snapshot_when_an_earlier_request_is_rejected() {
+    let mut harness = Harness::start_subscription(Start::Live, None);
+    harness.serve_node(1);
+    harness.machine.subscribe(0, CHANNEL, Start::Snapshot(None)).unwrap();
+    let (partition, reason) = (CHANNEL, SubscribeRejectReason::Unavailable);
+
+    harness.deliver(1, ServerMessage::SubscribeRejected { partition, reason });
+    assert_eq!(harness.serve_node(2), []);
+
+    harness.deliver(1, ServerMessage::SubscribeRejected { partition, reason });
+    assert_eq!(harness.serve_node(2), [ClientMessage::SnapshotRequest { partition, symbol: None }]);
 }
 
 #[test]
