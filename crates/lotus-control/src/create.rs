@@ -53,7 +53,7 @@ pub fn create_cluster(
 }
 
 /// Returns the voters of every partition, as each node computes them.
-pub(crate) fn compute_placement(config: &ClusterConfig) -> Placement {
+pub fn compute_placement(config: &ClusterConfig) -> Placement {
     let convert_node = |node: &NodeConfig| PlacementNode {
         zone: node.zone,
         is_matching: node.has_role(Role::Matching),

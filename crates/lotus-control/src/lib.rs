@@ -12,7 +12,7 @@ mod status;
 mod watchdog;
 
 pub use admin::AdminClient;
-pub use create::{LocalClusterOptions, create_cluster};
+pub use create::{LocalClusterOptions, compute_placement, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use journals::{OpenedJournals, open_journals};
 pub use local_cluster::LocalCluster;

@@ -35,6 +35,7 @@ define_commands! {
     Down => down,
     Status => status,
     Init => init,
+    Node => node,
     Bench => bench,
     BenchWorker => bench_worker,
     Sim => sim,

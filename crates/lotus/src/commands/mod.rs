@@ -12,6 +12,7 @@ pub mod feed;
 pub mod init;
 pub mod journal;
 mod member;
+pub mod node;
 pub mod order;
 pub mod sim;
 pub mod status;

@@ -1,0 +1,75 @@
+//! `lotus node`: runs one node on the real driver.
+
+mod admin;
+mod faults;
+mod logging;
+mod options;
+
+use anyhow::{Context, Result, bail};
+use lotus_bench::Interrupt;
+use lotus_config::ClusterConfig;
+use lotus_driver::{Driver, SlowFileSystem};
+use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
+use lotus_venue::Node;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Run one node in the foreground, until SIGTERM or SIGINT
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A node file, or the cluster file together with --node
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The id of the node in the cluster file
+    #[arg(long, value_name = "N")]
+    node: Option<u16>,
+    /// The least severe level logged to standard error: error, warn, info, debug or trace
+    #[arg(long, value_name = "LEVEL", env = "LOTUS_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+}
+
+/// Everything that the scheduler thread owns.
+struct RunningNode {
+    driver: Driver,
+    node: Node,
+    log_device: LogDevice,
+    file_system: Arc<SlowFileSystem>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let interrupt = Interrupt::install()?;
+    let (config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
+    let _log_guard = logging::start_logging(arguments.log_level);
+    let mut requests = admin::start_server(&config, node_id)?;
+    let mut running = start_node(&config, node_id)?;
+    while interrupt.check().is_ok() {
+        running.driver.run_iteration().context("cannot poll for I/O")?;
+        if let Some(reason) = running.driver.get_runtime().get_exit_reason() {
+            bail!("node {node_id} stopped: {reason}");
+        }
+        if let Ok(request) = requests.try_recv() {
+            request(&mut running);
+        }
+    }
+    tracing::info!(node = node_id, "stopping on a signal");
+    running.driver.shut_down();
+    Ok(())
+}
+
+fn start_node(config: &ClusterConfig, node_id: u16) -> Result<RunningNode> {
+    let node_options = options::create_node_options(config, node_id)?;
+    let directory = &config.nodes[usize::from(node_id)].data_directory;
+    let file_system = Arc::new(SlowFileSystem::new(Arc::new(OsFileSystem)));
+    let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
+    let store_options = options::create_store_options(&config.settings);
+    let mut store = open_store(file_system.clone(), directory, identity, store_options)
+        .with_context(|| format!("cannot open the journal in {}", directory.display()))?;
+
+    let driver_options = options::create_driver_options(config, node_id)?;
+    let mut driver = Driver::new(driver_options).context("cannot start the I/O driver")?;
+    let log_device = store.get_log_device();
+    driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;
+    let node = Node::start(driver.get_runtime().get_root_supervisor(), node_options, &mut store);
+    tracing::info!(pid = std::process::id(), "started {identity}");
+    Ok(RunningNode { driver, node, log_device, file_system })
+}

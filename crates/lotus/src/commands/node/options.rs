@@ -1,0 +1,76 @@
+//! Translates the configuration into the options of each layer.
+
+use anyhow::{Context, Result};
+use lotus_cluster::{ClusterId, ClusterOptions, DetectorOptions, NodeId, ReplicaOptions};
+use lotus_config::{ClusterConfig, Durability, Role, Settings};
+use lotus_driver::DriverOptions;
+use lotus_journal::StoreOptions;
+use lotus_runtime::RuntimeOptions;
+use lotus_venue::{NodeOptions, VenueOptions};
+
+/// The log may grow to at least this many segments before the node stops.
+const MIN_SEGMENT_LIMIT: u64 = 16;
+
+fn generate_seed<const N: usize>() -> Result<[u8; N]> {
+    let mut seed = [0; N];
+    getrandom::fill(&mut seed).context("cannot read the system's random number generator")?;
+    Ok(seed)
+}
+
+pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeOptions> {
+    let (settings, node) = (&config.settings, &config.nodes[usize::from(node_id)]);
+    let reference_data = config.load_reference_data()?;
+    let logins = reference_data.logins.iter();
+    Ok(NodeOptions {
+        cluster: ClusterOptions {
+            node: NodeId(node_id),
+            cluster_id: ClusterId(config.cluster_id),
+            secret: config.peer_secret.0,
+            random_seed: generate_seed()?,
+            addresses: config.nodes.iter().map(|node| node.peer_address).collect(),
+            placement: lotus_control::compute_placement(config),
+            detector: DetectorOptions {
+                heartbeat_interval: settings.peer_heartbeat_interval,
+                failure_timeout: settings.failure_timeout,
+            },
+        },
+        replica: ReplicaOptions {
+            election_timeout: settings.election_timeout,
+            leader_return_delay: settings.leader_return_delay,
+            ..ReplicaOptions::default()
+        },
+        venue: VenueOptions {
+            order_deadline: settings.order_deadline,
+            cancel_deadline: settings.cancel_deadline,
+            session_heartbeat_interval: settings.session_heartbeat_interval,
+            ..VenueOptions::default()
+        },
+        order_address: node.has_role(Role::Gateway).then_some(node.order_address),
+        feed_addresses: config.list_feed_addresses(),
+        logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),
+        instruments: reference_data.instruments,
+    })
+}
+
+pub fn create_store_options(settings: &Settings) -> StoreOptions {
+    let (defaults, segment_size) = (StoreOptions::default(), settings.journal_segment_size);
+    StoreOptions {
+        durability: match settings.durability {
+            Durability::Synced => lotus_journal::Durability::Synced,
+            Durability::Written => lotus_journal::Durability::Written,
+        },
+        segment_size,
+        max_log_size: defaults.max_log_size.max(segment_size.saturating_mul(MIN_SEGMENT_LIMIT)),
+        ..defaults
+    }
+}
+
+pub fn create_driver_options(config: &ClusterConfig, node_id: u16) -> Result<DriverOptions> {
+    let seed = u64::from_le_bytes(generate_seed()?);
+    Ok(DriverOptions {
+        runtime: RuntimeOptions { seed, ..RuntimeOptions::default() },
+        busy_poll: config.settings.busy_poll,
+        max_connections: None,
+        peer_address: Some(config.nodes[usize::from(node_id)].peer_address),
+    })
+}
