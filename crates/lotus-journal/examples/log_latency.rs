@@ -42,6 +42,9 @@ struct Arguments {
     /// Use the writer thread instead of kernel AIO.
     #[arg(long)]
     thread: bool,
+    /// Use `io_uring` instead of kernel AIO.
+    #[arg(long)]
+    io_uring: bool,
     /// Use `written` durability.
     #[arg(long)]
     written: bool,
@@ -84,6 +87,9 @@ fn run_node(
     let journal = Journal::start(&system, runtime.get_root_supervisor(), &mut store);
     let mut backend = match arguments.thread {
         true => OsLogBackend::with_kind(store.get_log_device(), BackendKind::Thread)?,
+        false if arguments.io_uring => {
+            OsLogBackend::with_kind(store.get_log_device(), BackendKind::IoUring)?
+        }
         false => OsLogBackend::new(store.get_log_device())?,
     };
     poll.registry().register(&mut SourceFd(&backend.as_raw_fd()), Token(1), Interest::READABLE)?;
@@ -155,7 +161,10 @@ fn run_node(
             completions.push_back(job.completion);
         }
         if !has_completed {
-            poll.poll(&mut events, Some(Duration::from_millis(1)))?;
+            match poll.poll(&mut events, Some(Duration::from_millis(1))) {
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+                result => result?,
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 //! The port through which the journal's writes leave the scheduler, and its backends.
 
 #[cfg(target_os = "linux")]
+mod io_uring;
+#[cfg(target_os = "linux")]
 mod kernel_aio;
 mod os;
 mod simulated;

@@ -12,6 +12,8 @@ use crate::Durability;
 pub enum BackendKind {
     /// Direct synchronous writes, submitted from the scheduler thread with Linux's `io_submit`.
     KernelAio,
+    /// The same writes through `io_uring`.
+    IoUring,
     /// Blocking writes on a dedicated thread. It works everywhere, and costs two thread wakeups.
     Thread,
 }
@@ -53,7 +55,9 @@ impl OsLogBackend {
         let queue: Box<dyn WriteQueue> = match (kind, is_direct) {
             #[cfg(target_os = "linux")]
             (BackendKind::KernelAio, true) => Box::new(super::kernel_aio::AioQueue::new()?),
-            (BackendKind::KernelAio, _) => {
+            #[cfg(target_os = "linux")]
+            (BackendKind::IoUring, true) => Box::new(super::io_uring::UringQueue::new()?),
+            (BackendKind::KernelAio | BackendKind::IoUring, _) => {
                 let message = "the log's segments are not open with O_DIRECT";
                 return Err(io::Error::new(io::ErrorKind::Unsupported, message));
             }
