@@ -39,12 +39,9 @@ struct Arguments {
     write_depth: usize,
     #[arg(long, default_value_t = 8)]
     segment_mebibytes: u64,
-    /// Use the writer thread instead of kernel AIO.
+    /// Use the writer thread instead of `io_uring`.
     #[arg(long)]
     thread: bool,
-    /// Use `io_uring` instead of kernel AIO.
-    #[arg(long)]
-    io_uring: bool,
     /// Use `written` durability.
     #[arg(long)]
     written: bool,
@@ -87,9 +84,6 @@ fn run_node(
     let journal = Journal::start(&system, runtime.get_root_supervisor(), &mut store);
     let mut backend = match arguments.thread {
         true => OsLogBackend::with_kind(store.get_log_device(), BackendKind::Thread)?,
-        false if arguments.io_uring => {
-            OsLogBackend::with_kind(store.get_log_device(), BackendKind::IoUring)?
-        }
         false => OsLogBackend::new(store.get_log_device())?,
     };
     poll.registry().register(&mut SourceFd(&backend.as_raw_fd()), Token(1), Interest::READABLE)?;

@@ -11,7 +11,7 @@ use crate::{Error, File, FileSystem, Identity, OpenMode, Result};
 
 /// The most that background work has in the disk's queue, and so the most that a live log write
 /// waits behind for each node on the disk.
-pub(crate) const PACED_WRITE_SIZE: usize = 128 << 10;
+pub(crate) const PACED_WRITE_SIZE: usize = 32 << 10;
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 

@@ -17,7 +17,10 @@ pub struct StoreOptions {
     /// A synced block of this size is never written again. A power of two from 512 to 65,536, and
     /// at least the disk's physical sector size.
     pub block_size: usize,
-    /// Log writes in flight, from 1 to [`StoreOptions::MAX_WRITE_DEPTH`].
+    /// Log writes in flight, from 1 to [`StoreOptions::MAX_WRITE_DEPTH`]. More than 1 lets an
+    /// append start without waiting for the previous write, which can pay on a disk with long
+    /// latency and spare operations. It gained nothing on a local disk and cost 0.5 ms on a shared
+    /// one (`journal/log-write-path.md`).
     pub write_depth: usize,
 }
 

@@ -2,8 +2,6 @@
 
 #[cfg(target_os = "linux")]
 mod io_uring;
-#[cfg(target_os = "linux")]
-mod kernel_aio;
 mod os;
 mod simulated;
 mod thread;

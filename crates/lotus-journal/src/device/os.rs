@@ -1,7 +1,7 @@
 //! The backend of a real node.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 
 use super::thread::WriterThread;
 use super::{Completion, LogDevice, LogWrite};
@@ -10,16 +10,14 @@ use crate::Durability;
 /// How synced writes reach the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BackendKind {
-    /// Direct synchronous writes, submitted from the scheduler thread with Linux's `io_submit`.
-    KernelAio,
-    /// The same writes through `io_uring`.
+    /// Direct synchronous writes, submitted from the scheduler thread with Linux's `io_uring`.
     IoUring,
     /// Blocking writes on a dedicated thread. It works everywhere, and costs two thread wakeups.
     Thread,
 }
 
 /// Executes writes asynchronously. Its descriptor becomes readable when one completes.
-pub(super) trait WriteQueue: AsFd {
+pub(super) trait WriteQueue: AsRawFd {
     /// Starts `write`, or returns it if it failed at once.
     fn submit_write(&mut self, write: LogWrite) -> Option<Completion>;
     /// Returns a finished write without blocking.
@@ -28,9 +26,9 @@ pub(super) trait WriteQueue: AsFd {
 
 /// Completes the writes of a [`LogDevice`] on a real disk.
 ///
-/// The event loop registers the descriptor for **edge-triggered** readability, as `mio` does, calls
+/// The event loop registers the descriptor for readability, calls
 /// [`poll_completions`](Self::poll_completions) before each turn and
-/// [`submit_writes`](Self::submit_writes) after it.
+/// [`submit_writes`](Self::submit_writes) after it. A completion may also interrupt `epoll_wait`.
 pub struct OsLogBackend {
     device: LogDevice,
     kind: BackendKind,
@@ -41,9 +39,9 @@ pub struct OsLogBackend {
 impl OsLogBackend {
     /// Returns the fastest backend that the system and the file system support.
     pub fn new(device: LogDevice) -> io::Result<Self> {
-        Self::with_kind(device.clone(), BackendKind::KernelAio).or_else(|error| {
+        Self::with_kind(device.clone(), BackendKind::IoUring).or_else(|error| {
             if device.0.borrow().durability == Durability::Synced {
-                tracing::info!(%error, "kernel AIO is unavailable; the log uses a writer thread");
+                tracing::info!(%error, "io_uring is unavailable; the log uses a writer thread");
             }
             Self::with_kind(device, BackendKind::Thread)
         })
@@ -54,10 +52,8 @@ impl OsLogBackend {
         let is_direct = device.0.borrow().is_direct;
         let queue: Box<dyn WriteQueue> = match (kind, is_direct) {
             #[cfg(target_os = "linux")]
-            (BackendKind::KernelAio, true) => Box::new(super::kernel_aio::AioQueue::new()?),
-            #[cfg(target_os = "linux")]
             (BackendKind::IoUring, true) => Box::new(super::io_uring::UringQueue::new()?),
-            (BackendKind::KernelAio | BackendKind::IoUring, _) => {
+            (BackendKind::IoUring, _) => {
                 let message = "the log's segments are not open with O_DIRECT";
                 return Err(io::Error::new(io::ErrorKind::Unsupported, message));
             }
@@ -107,14 +103,8 @@ impl OsLogBackend {
     }
 }
 
-impl AsFd for OsLogBackend {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.queue.as_fd()
-    }
-}
-
 impl AsRawFd for OsLogBackend {
     fn as_raw_fd(&self) -> RawFd {
-        self.as_fd().as_raw_fd()
+        self.queue.as_raw_fd()
     }
 }

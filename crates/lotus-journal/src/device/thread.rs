@@ -1,7 +1,7 @@
 //! The portable write queue: one thread that writes and syncs in submission order.
 
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
@@ -52,9 +52,9 @@ impl WriteQueue for WriterThread {
     }
 }
 
-impl AsFd for WriterThread {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.notifications.as_fd()
+impl AsRawFd for WriterThread {
+    fn as_raw_fd(&self) -> RawFd {
+        self.notifications.as_raw_fd()
     }
 }
 

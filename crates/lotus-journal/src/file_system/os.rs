@@ -115,6 +115,9 @@ mod platform {
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => return Ok(None),
             result => result?,
         };
+        // An io_uring write can outlive a killed process and its directory lock. It keeps the open
+        // file description alive, and so this lock, which protects the file's next contents.
+        file.try_lock()?;
         // A direct write first evicts the cached pages of its range, on the submitting thread.
         // The advice only saves that work, so its result is irrelevant.
         // SAFETY: the call takes no pointer, and the descriptor is open.

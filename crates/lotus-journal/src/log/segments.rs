@@ -58,10 +58,13 @@ impl SegmentFactory {
         self.open_segment(generation)
     }
 
-    pub fn recycle_segment(&self, old_generation: u64, generation: u64) -> Result<Segment> {
-        self.directory
-            .rename_file(&get_segment_name(old_generation), &get_segment_name(generation))?;
-        self.open_segment(generation)
+    /// Gives an obsolete segment's file a new generation.
+    fn recycle_segment(&self, segment: Segment, generation: u64) -> Result<Segment> {
+        let name = get_segment_name(generation);
+        self.directory.rename_file(&get_segment_name(segment.generation), &name)?;
+        let file =
+            OpenFile { file: segment.file.file.clone(), path: self.directory.path.join(name) };
+        Ok(self.create_segment(file, generation))
     }
 
     fn open_segment(&self, generation: u64) -> Result<Segment> {
@@ -69,9 +72,13 @@ impl SegmentFactory {
             Durability::Synced => OpenMode::Direct,
             Durability::Written => OpenMode::Write,
         };
-        let file = Arc::new(self.directory.open_file(&get_segment_name(generation), mode)?);
+        let file = self.directory.open_file(&get_segment_name(generation), mode)?;
+        Ok(self.create_segment(file, generation))
+    }
+
+    fn create_segment(&self, file: OpenFile, generation: u64) -> Segment {
         let codec = FrameCodec::new(get_segment_label(&self.directory), generation);
-        Ok(Segment { generation, file, codec })
+        Segment { generation, file: Arc::new(file), codec }
     }
 
     /// Completes the set of segments that begins with `first`, once a durable manifest has made
@@ -91,7 +98,9 @@ impl SegmentFactory {
                 let length = self.directory.open_file(&name, OpenMode::Read)?.get_length()?;
                 if length == self.options.segment_size && segments.len() < INITIAL_SEGMENT_COUNT {
                     let generation = first_generation + segments.len() as u64;
-                    segments.push(self.recycle_segment(old_generation, generation)?);
+                    segments.push(
+                        self.recycle_segment(self.open_segment(old_generation)?, generation)?,
+                    );
                 } else {
                     self.directory.remove_file(&name)?;
                 }
@@ -118,9 +127,7 @@ impl PrepareTask {
             return Ok(vec![self.factory.allocate_segment(self.first_generation)?]);
         }
         (self.obsolete_segments.into_iter().zip(self.first_generation..))
-            .map(|(segment, generation)| {
-                self.factory.recycle_segment(segment.generation, generation)
-            })
+            .map(|(segment, generation)| self.factory.recycle_segment(segment, generation))
             .collect()
     }
 }

@@ -53,7 +53,9 @@ fn check_backend(kind: BackendKind, durability: Durability, write_depth: usize) 
                 break;
             }
             if !(backend.submit_writes() | node.run_job()) {
-                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+                while let Err(error) = poll.poll(&mut events, Some(Duration::from_secs(60))) {
+                    assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+                }
                 assert!(!events.is_empty(), "no completion event for entry {count}");
                 backend.poll_completions();
             }
@@ -67,9 +69,13 @@ fn check_backend(kind: BackendKind, durability: Durability, write_depth: usize) 
 
 #[cfg(target_os = "linux")]
 #[test]
-fn recovers_what_kernel_aio_wrote() {
-    check_backend(BackendKind::KernelAio, Durability::Synced, 1);
-    check_backend(BackendKind::KernelAio, Durability::Synced, 3);
+fn recovers_what_io_uring_wrote() {
+    // Container runtimes commonly forbid io_uring. A node then uses the writer thread.
+    if let Err(error) = io_uring::IoUring::new(1) {
+        return eprintln!("io_uring is not tested: {error}");
+    }
+    check_backend(BackendKind::IoUring, Durability::Synced, 1);
+    check_backend(BackendKind::IoUring, Durability::Synced, 3);
 }
 
 #[test]
@@ -81,6 +87,20 @@ fn recovers_what_the_writer_thread_wrote() {
 #[test]
 fn recovers_what_was_written_to_the_page_cache() {
     check_backend(BackendKind::Thread, Durability::Written, 1);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn refuses_a_segment_that_an_earlier_process_may_still_be_writing() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let options = StoreOptions { segment_size: 64 << 10, ..StoreOptions::default() };
+    drop(open_on_disk(directory.path(), options).unwrap());
+    let path = directory.path().join("log/segment-000000000001");
+
+    let file = OsFileSystem.open_file(&path, OpenMode::Direct).unwrap();
+    assert!(matches!(open_on_disk(directory.path(), options), Err(Error::Io { .. })));
+    drop(file);
+    assert!(open_on_disk(directory.path(), options).is_ok());
 }
 
 #[test]
