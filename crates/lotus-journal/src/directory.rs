@@ -1,17 +1,15 @@
 //! One directory of a store: durable file operations whose errors name the path.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::error::IoContext;
 use crate::file_system::DirectoryLock;
 use crate::format::{FILE_HEADER_SIZE, FileLabel, decode_file, encode_file_header};
+use crate::pacing::Pacing;
 use crate::{Error, File, FileSystem, Identity, OpenMode, Result};
-
-/// The most that background work has in the disk's queue, and so the most that a live log write
-/// waits behind for each node on the disk.
-pub(crate) const PACED_WRITE_SIZE: usize = 32 << 10;
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -20,15 +18,16 @@ pub(crate) struct Directory {
     file_system: Arc<dyn FileSystem>,
     pub path: PathBuf,
     pub identity: Identity,
+    pub pacing: Pacing,
 }
 
 impl Directory {
     pub fn new(file_system: Arc<dyn FileSystem>, path: &Path, identity: Identity) -> Self {
-        Self { file_system, path: path.to_owned(), identity }
+        Self { file_system, path: path.to_owned(), identity, pacing: Pacing::new() }
     }
 
     pub fn get_child(&self, name: &str) -> Self {
-        Self::new(self.file_system.clone(), &self.path.join(name), self.identity)
+        Self { path: self.path.join(name), ..self.clone() }
     }
 
     /// Creates the directory and its missing ancestors, and makes its name durable.
@@ -88,7 +87,7 @@ impl Directory {
             }
             result => result.add_context("open", &path)?,
         };
-        Ok(OpenFile { file, path })
+        Ok(OpenFile { file, path, pacing: self.pacing.clone() })
     }
 
     /// Reads a file that is expected to exist.
@@ -180,6 +179,7 @@ impl Directory {
 pub(crate) struct OpenFile {
     pub file: Arc<dyn File>,
     pub path: PathBuf,
+    pacing: Pacing,
 }
 
 impl OpenFile {
@@ -196,17 +196,32 @@ impl OpenFile {
         Ok(bytes)
     }
 
-    /// Writes `bytes`, leaving at most [`PACED_WRITE_SIZE`] of them dirty or queued at a time.
-    pub fn write_paced(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        let write_piece = |(piece, offset): (&[u8], u64)| -> io::Result<()> {
-            self.file.write_at(piece, offset)?;
-            if piece.len() == PACED_WRITE_SIZE {
-                self.file.write_back(offset, piece.len() as u64)?;
+    /// Writes `bytes` as part of a sequential write that leaves at most one piece dirty or queued.
+    pub fn write_paced(&self, mut bytes: &[u8], mut offset: u64) -> Result<()> {
+        while !bytes.is_empty() {
+            let piece_size = self.pacing.get_piece_size();
+            let length = bytes.len().min((piece_size - offset % piece_size) as usize);
+            self.file.write_at(&bytes[..length], offset).add_context("write", &self.path)?;
+            (bytes, offset) = (&bytes[length..], offset + length as u64);
+            if offset.is_multiple_of(piece_size) {
+                self.write_back_paced(offset - piece_size..offset)?;
             }
-            Ok(())
-        };
-        let mut pieces = bytes.chunks(PACED_WRITE_SIZE).zip((offset..).step_by(PACED_WRITE_SIZE));
-        pieces.try_for_each(write_piece).add_context("write", &self.path)
+        }
+        Ok(())
+    }
+
+    /// Sends a written range to the disk, one piece at a time.
+    pub fn write_back_paced(&self, mut range: Range<u64>) -> Result<()> {
+        while !range.is_empty() {
+            let length = (range.end - range.start).min(self.pacing.get_piece_size());
+            self.file.write_back(range.start, length).add_context("write back", &self.path)?;
+            range.start += length;
+        }
+        Ok(())
+    }
+
+    pub fn with_path(&self, path: PathBuf) -> Self {
+        Self { path, ..self.clone() }
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -143,9 +143,10 @@ pub struct Frame<'a> {
 }
 
 impl Frame<'_> {
-    /// Returns the file offset after the payload.
+    /// Returns the file offset at which the next frame may start.
     pub fn get_end_offset(&self) -> u64 {
-        self.offset + (FRAME_HEADER_SIZE + self.payload.len()) as u64
+        self.offset
+            + (FRAME_HEADER_SIZE + self.payload.len()).next_multiple_of(FRAME_ALIGNMENT) as u64
     }
 }
 

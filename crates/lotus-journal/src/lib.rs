@@ -19,6 +19,7 @@ pub mod format;
 mod journal;
 mod log;
 mod options;
+mod pacing;
 mod store;
 mod types;
 

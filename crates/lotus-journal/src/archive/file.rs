@@ -78,27 +78,26 @@ impl FileIndex {
         start..later_offsets.find(|offset| offset - start >= byte_count).unwrap_or(self.end_offset)
     }
 
-    /// Encodes one frame of a prefix of `entries` at the end of `output`, whose first byte belongs
-    /// at `output_offset`, and returns the number of entries in it.
+    /// Fills `frame` with a prefix of `entries` and padding, for the file offset `offset`. Returns
+    /// the number of entries in it.
     pub fn encode_frame(
         &mut self,
         codec: FrameCodec,
         entries: &[Entry],
         synced_position: u64,
-        output: &mut Vec<u8>,
-        output_offset: u64,
+        offset: u64,
+        frame: &mut Vec<u8>,
     ) -> usize {
-        let start = output.len().next_multiple_of(FRAME_ALIGNMENT);
-        output.resize(start + FRAME_HEADER_SIZE, 0);
+        frame.resize(FRAME_HEADER_SIZE, 0);
         let mut entry_count = 0;
-        while entry_count < entries.len() && output.len() - start < FRAME_SIZE {
-            encode_value(&entries[entry_count], output);
+        while entry_count < entries.len() && frame.len() < FRAME_SIZE {
+            encode_value(&entries[entry_count], frame);
             entry_count += 1;
         }
-        let offsets = output_offset + start as u64..output_offset + output.len() as u64;
         let header = FrameHeader { position: self.next_index, synced_position, replay_position: 0 };
-        codec.seal_frame(&mut output[start..], offsets.start, header);
-        self.add_frame(offsets, self.next_index + entry_count as u64);
+        codec.seal_frame(frame, offset, header);
+        frame.resize(frame.len().next_multiple_of(FRAME_ALIGNMENT), 0);
+        self.add_frame(offset..offset + frame.len() as u64, self.next_index + entry_count as u64);
         entry_count
     }
 }

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use file::{FileId, FileIndex, decode_entries, new_unreadable_entry, scan_file};
 pub(crate) use open::{ArchiveScan, scan_archive};
 
-use crate::directory::{Directory, PACED_WRITE_SIZE};
+use crate::directory::Directory;
 use crate::format::{FileKind, FileLabel, encode_file_header};
 use crate::types::assert_consecutive;
 use crate::{Entry, Error, GroupId, LogPosition, OpenMode, Result, StoreOptions};
@@ -143,20 +143,17 @@ impl Archive {
         let codec = index.id.get_codec(directory, *group);
         // A fresh block, so that a torn write cannot damage entries that were synced earlier.
         let mut offset = index.end_offset.next_multiple_of(options.block_size as u64);
-        let mut buffer = Vec::new();
+        let mut frame = Vec::new();
         let last_position = loop {
-            let entry_count = index.encode_frame(codec, entries, first_index, &mut buffer, offset);
+            let entry_count = index.encode_frame(codec, entries, first_index, offset, &mut frame);
+            file.write_paced(&frame, offset)?;
+            offset += frame.len() as u64;
             let last_position = entries[entry_count - 1].get_position();
             entries = &entries[entry_count..];
-            if entries.is_empty() || index.end_offset >= options.archive_file_size {
+            if entries.is_empty() || offset >= options.archive_file_size {
                 break last_position;
             }
-            let length = buffer.len() - buffer.len() % PACED_WRITE_SIZE;
-            file.write_paced(&buffer[..length], offset)?;
-            buffer.drain(..length);
-            offset += length as u64;
         };
-        file.write_paced(&buffer, offset)?;
         file.sync()?;
 
         let mut contents = lock(&self.0.contents);

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::directory::{Directory, OpenFile, PACED_WRITE_SIZE};
+use crate::directory::{Directory, OpenFile};
 use crate::error::IoContext;
 use crate::format::{FILE_HEADER_SIZE, FileKind, FileLabel, FrameCodec, encode_file_header};
 use crate::{Durability, OpenMode, Result, StoreOptions};
@@ -49,7 +49,7 @@ impl SegmentFactory {
     pub fn allocate_segment(&self, generation: u64) -> Result<Segment> {
         let header = encode_file_header(get_segment_label(&self.directory), &[]);
         let size = self.options.segment_size as usize;
-        let zeros = vec![0; PACED_WRITE_SIZE.min(size)];
+        let zeros = vec![0; size.min(1 << 20)];
         let pieces = (0..size).step_by(zeros.len()).map(|offset| {
             &zeros[offset.max(FILE_HEADER_SIZE) - offset..zeros.len().min(size - offset)]
         });
@@ -62,8 +62,7 @@ impl SegmentFactory {
     fn recycle_segment(&self, segment: Segment, generation: u64) -> Result<Segment> {
         let name = get_segment_name(generation);
         self.directory.rename_file(&get_segment_name(segment.generation), &name)?;
-        let file =
-            OpenFile { file: segment.file.file.clone(), path: self.directory.path.join(name) };
+        let file = segment.file.with_path(self.directory.path.join(name));
         Ok(self.create_segment(file, generation))
     }
 
@@ -140,10 +139,7 @@ pub(crate) struct SyncTask {
 impl SyncTask {
     pub fn run(self) -> Result<()> {
         for (file, range) in self.ranges {
-            for offset in range.clone().step_by(PACED_WRITE_SIZE) {
-                let length = (range.end - offset).min(PACED_WRITE_SIZE as u64);
-                file.file.write_back(offset, length).add_context("write back", &file.path)?;
-            }
+            file.write_back_paced(range.clone())?;
             let result = file.file.sync_range(range.start, range.end - range.start);
             result.add_context("sync", &file.path)?;
         }

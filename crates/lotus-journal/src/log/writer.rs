@@ -74,6 +74,7 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     pub fn new(factory: SegmentFactory, segments: Vec<Segment>, manifest: &Manifest) -> Self {
+        factory.directory.pacing.reset();
         let options = factory.options;
         let segment_size = options.segment_size as usize;
         let write_depth =
@@ -221,6 +222,7 @@ impl LogWriter {
         self.writes
             .push_back((Prefix { end_position, replay_position: header.replay_position }, false));
         self.consume_queue(payload_length);
+        self.factory.directory.pacing.add_live_write(payload_length);
 
         let append_bytes = self.queued_append_bytes.min(payload_length);
         if append_bytes > 0 {

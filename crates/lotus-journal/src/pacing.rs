@@ -1,0 +1,62 @@
+//! How much background work may have in the disk's queue.
+//!
+//! Background writers send one piece at a time and wait for it, so a live log write queues behind
+//! at most one piece per node. The piece size follows the size of the live writes: small pieces
+//! protect latency at ordinary rates, and large ones let archiving keep up at high rates.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+const MIN_PIECE_SIZE: usize = 32 << 10;
+const MAX_PIECE_SIZE: usize = 1 << 20;
+/// A piece is as large as about this many live writes.
+const WRITES_PER_PIECE: usize = 16;
+
+/// The piece size of one store, shared by its log and its background writers.
+#[derive(Clone)]
+pub(crate) struct Pacing {
+    /// An exponential moving average of the live payload length, times `WRITES_PER_PIECE`.
+    recent_bytes: Arc<AtomicUsize>,
+}
+
+impl Pacing {
+    /// Starts with the piece size for opening a store, which has no live writes of its own yet but
+    /// may share its disk.
+    pub fn new() -> Self {
+        Self { recent_bytes: Arc::new(AtomicUsize::new(4 * MIN_PIECE_SIZE)) }
+    }
+
+    /// Returns to the smallest piece size.
+    pub fn reset(&self) {
+        self.recent_bytes.store(0, Ordering::Relaxed);
+    }
+
+    /// Only the scheduler thread calls this.
+    pub fn add_live_write(&self, payload_length: usize) {
+        let bytes = self.recent_bytes.load(Ordering::Relaxed);
+        self.recent_bytes
+            .store(bytes - bytes / WRITES_PER_PIECE + payload_length, Ordering::Relaxed);
+    }
+
+    /// Returns a power of two.
+    pub fn get_piece_size(&self) -> u64 {
+        let bytes = self.recent_bytes.load(Ordering::Relaxed);
+        bytes.clamp(MIN_PIECE_SIZE, MAX_PIECE_SIZE).next_power_of_two() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn piece_size_follows_the_live_write_size_within_its_bounds() {
+        let pacing = Pacing::new();
+        for (payload_length, expected) in
+            [(200_000, 1 << 20), (6_000, 128 << 10), (1_200, 32 << 10)]
+        {
+            (0..200).for_each(|_| pacing.add_live_write(payload_length));
+            assert_eq!(pacing.get_piece_size(), expected, "payload_length {payload_length}");
+        }
+    }
+}
