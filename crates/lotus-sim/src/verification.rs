@@ -44,8 +44,12 @@ impl Simulation {
     }
 
     /// Waits until every replica has recovered and is caught up, and every partition has accepted
-    /// a new order.
+    /// a new order. Corrupted disks are scrubbed first.
     pub fn wait_until_healthy(&mut self) -> Verdict {
+        for node in &mut self.nodes {
+            let result = node.scrub_disk(&self.plan, &mut self.network, self.now);
+            result.map_err(|error| vec![error.to_string()])?;
+        }
         self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_replicas(false))?;
         let last_request_id = Some(self.members[self.plan.member_count].get_last_request_id());
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {

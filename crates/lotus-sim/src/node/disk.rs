@@ -1,7 +1,9 @@
 //! The disk of a node, which outlives its OS process, and the ways in which it loses data.
 
 use crate::random::Random;
-use lotus_journal::{FileSystem, MemoryFileSystem};
+use lotus_journal::{Identity, MemoryFileSystem, Store, StoreOptions, open_store};
+use std::path::Path;
+use crate::plan::DATA_DIRECTORY;
 use std::sync::Arc;
 
 /// What happens to the disk of a stopped node.
@@ -17,26 +19,47 @@ pub(crate) enum Damage {
 
 pub(super) struct Disk {
     pub files: MemoryFileSystem,
-    backup: MemoryFileSystem,
+    /// A byte was inverted, which the node notices only if it reads it.
+    pub has_latent_damage: bool,
+    backup: (MemoryFileSystem, bool),
 }
 
 impl Disk {
     pub fn new(files: MemoryFileSystem) -> Self {
-        Self { backup: files.copy_disk(), files }
+        Self { backup: (files.copy_disk(), false), files, has_latent_damage: false }
     }
 
-    pub fn share_files(&self) -> Arc<dyn FileSystem> {
-        Arc::new(self.files.clone())
+    pub fn open_store(&self, identity: Identity, options: StoreOptions) -> lotus_journal::Result<Store> {
+        open_store(Arc::new(self.files.clone()), Path::new(DATA_DIRECTORY), identity, options)
+    }
+
+    /// Reads every entry and snapshot of a stopped node. A failed read of entries makes the next
+    /// start repair them from peers. An unreadable snapshot is removed, as an operator would do.
+    pub fn scrub(&mut self, identity: Identity, options: StoreOptions) -> lotus_journal::Result<()> {
+        let store = self.open_store(identity, options)?;
+        for archive in store.list_groups().into_iter().map(|group| store.get_archive(group)) {
+            let mut next_index = 1;
+            while let Some(last) = archive.read(next_index, 1 << 20).unwrap_or_default().pop() {
+                next_index = last.index + 1;
+            }
+            for index in archive.list_snapshots()? {
+                if archive.read_snapshot(index).is_err() {
+                    archive.remove_snapshot(index)?;
+                }
+            }
+        }
+        self.has_latent_damage = false;
+        Ok(())
     }
 
     pub fn back_up(&mut self) {
-        self.backup = self.files.copy_disk();
+        self.backup = (self.files.copy_disk(), self.has_latent_damage);
     }
 
     pub fn apply_damage(&mut self, damage: Damage, random: &mut Random) {
         match damage {
-            Damage::Wipe => self.files = MemoryFileSystem::new(),
-            Damage::Rollback => self.files = self.backup.copy_disk(),
+            Damage::Wipe => (self.files, self.has_latent_damage) = (MemoryFileSystem::new(), false),
+            Damage::Rollback => (self.files, self.has_latent_damage) = (self.backup.0.copy_disk(), self.backup.1),
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
                 files.retain(|(_, length)| *length > 0);
@@ -49,6 +72,7 @@ impl Disk {
                     true => random.draw_logarithmic(1..=*length) - 1,
                     false => random.draw_uniform(0..=length - 1),
                 };
+                self.has_latent_damage = true;
                 tracing::info!(?path, offset, "corrupting a byte");
                 self.files.corrupt_byte(path, offset).expect("the offset is within the file");
             }

@@ -16,7 +16,7 @@ use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use disk::Disk;
 use jobs::Jobs;
 use lotus_cluster::replica::GroupStatus;
-use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store, open_store};
+use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_runtime::{ProcessTree, Runtime, RuntimeOptions, Time};
 use lotus_types::{PartitionId, Symbol};
 use lotus_venue::{Node, NodeStatus};
@@ -119,6 +119,7 @@ impl SimulatedNode {
         };
         let Some(failure) = failure else { return Ok(()) };
         tracing::info!(failure, "node exits");
+        let is_planned = is_planned || (self.disk.has_latent_damage && failure.contains("is damaged"));
         let is_power_loss = self.disk.files.has_failed() && plan.is_synced();
         self.is_disk_failing &= !self.disk.files.has_failed();
         self.stop(is_power_loss, network, now);
@@ -135,8 +136,7 @@ impl SimulatedNode {
     ) -> lotus_journal::Result<()> {
         tracing::info!("node starts");
         network.power_on(self.host, now);
-        let (directory, identity) = (Path::new(DATA_DIRECTORY), plan.get_identity(self.host));
-        let mut store = open_store(self.disk.share_files(), directory, identity, plan.store)?;
+        let mut store = self.disk.open_store(plan.get_identity(self.host), plan.store)?;
         let log_backend = SimulatedLogBackend::new(store.get_log_device());
         let clock = MachineClock::new(self.clock_origin, plan.nodes[self.host].drift_ppm);
         clock.advance_to(now);
@@ -250,7 +250,18 @@ impl SimulatedNode {
         let is_recovered = |status: NodeStatus| {
             status.partitions.iter().all(|partition| partition.replica.recovery.is_none())
         };
-        self.is_data_incomplete && !self.get_status().is_some_and(is_recovered)
+        self.disk.has_latent_damage || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
+    }
+
+    /// Restarts the node if its disk may have damage that it has not noticed, and exposes that.
+    pub fn scrub_disk(&mut self, plan: &Plan, network: &mut Network, now: u64) -> lotus_journal::Result<()> {
+        if self.disk.has_latent_damage {
+            tracing::info!(node = self.host, "scrubbing the disk");
+            self.stop(false, network, now);
+            self.disk.scrub(plan.get_identity(self.host), plan.store)?;
+            network.wake_host(self.host, now);
+        }
+        Ok(())
     }
 
     pub fn back_up_disk(&mut self) {
