@@ -25,6 +25,10 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use std::{net::SocketAddr, time::Duration};
 
+/// After losing a connection, this many attempts get a quarter of the login timeout and no backoff.
+/// The next gateways may have failed with the last one, and trading must resume within a second.
+const FAILOVER_ATTEMPT_COUNT: u32 = 6;
+
 #[derive(Debug)]
 enum Phase {
     Stopped,
@@ -45,6 +49,8 @@ pub struct SessionState {
     ledger: Ledger,
     commands: CommandQueue,
     backoff: Backoff,
+    /// How many of the [`FAILOVER_ATTEMPT_COUNT`] attempts are left since the last login.
+    remaining_failover_count: u32,
     random: Pcg32,
     gateway_index: usize,
     /// Distance to the next gateway. It differs between sessions, so that those of a failed
@@ -85,6 +91,7 @@ impl SessionState {
             ledger: Ledger::new(position),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
+            remaining_failover_count: 0,
             gateway_index: options.first_gateway_index % gateway_count,
             gateway_stride: choose_stride(gateway_count, &mut random),
             wall_time_offset: wall_time.0.wrapping_sub(now),
@@ -207,7 +214,10 @@ impl SessionState {
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);
-        let timeout_ns = self.backoff.scale_timeout(convert_to_ns(self.options.login_timeout));
+        let timeout_ns = match self.remaining_failover_count {
+            0 => self.backoff.scale_timeout(convert_to_ns(self.options.login_timeout)),
+            _ => convert_to_ns(self.options.login_timeout / 4),
+        };
         let timeout = Timeout::start(now, timeout_ns);
         self.phase = Phase::LoggingIn { connection, send_time: now, timeout };
     }
@@ -276,6 +286,7 @@ impl SessionState {
             liveness.record_outstanding(now);
         }
         self.phase = Phase::LoggedIn { connection, login_time: now, liveness };
+        self.remaining_failover_count = FAILOVER_ATTEMPT_COUNT;
         let gateway = self.get_gateway();
         events.push(SessionEvent::LoggedIn { gateway, firm, partition_count, order_deadline });
         true
@@ -303,6 +314,14 @@ impl SessionState {
             Phase::LoggedIn { login_time, .. } => now.saturating_sub(login_time),
             _ => 0,
         };
+        // Neither case can repeat at full speed, so neither waits for the accumulated backoff.
+        let is_failover = match self.phase {
+            Phase::LoggingIn { .. } if self.remaining_failover_count > 0 => {
+                self.remaining_failover_count -= 1;
+                true
+            }
+            _ => reason == DisconnectReason::ResponseTimeout,
+        };
         self.disconnect();
         if is_final {
             events.push(SessionEvent::Stopped(reason));
@@ -312,7 +331,8 @@ impl SessionState {
         self.gateway_index =
             (self.gateway_index + self.gateway_stride) % self.options.gateways.len();
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
-        let delay_ns = self.backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
+        let backoff = if is_failover { &mut Backoff::default() } else { &mut self.backoff };
+        let delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
         self.phase = Phase::Waiting { retry_time: now + delay_ns };
     }
 }

@@ -14,7 +14,8 @@ pub struct SessionOptions {
     pub first_gateway_index: usize,
     /// The login.
     pub credentials: Credentials,
-    /// Time to connect and log in, 400 ms by default. Consecutive failures lengthen it.
+    /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
+    /// get a quarter of it, and further consecutive failures lengthen it.
     pub login_timeout: Duration,
     /// The session moves when its oldest request or heartbeat has had no response of any kind for
     /// this long plus four order deadlines. The default of 180 ms makes that 200 ms.
