@@ -1,9 +1,9 @@
 //! The disk of a node, which outlives its OS process, and the ways in which it loses data.
 
+use crate::plan::DATA_DIRECTORY;
 use crate::random::Random;
 use lotus_journal::{Identity, MemoryFileSystem, Store, StoreOptions, open_store};
 use std::path::Path;
-use crate::plan::DATA_DIRECTORY;
 use std::sync::Arc;
 
 /// What happens to the disk of a stopped node.
@@ -29,13 +29,21 @@ impl Disk {
         Self { backup: (files.copy_disk(), false), files, has_latent_damage: false }
     }
 
-    pub fn open_store(&self, identity: Identity, options: StoreOptions) -> lotus_journal::Result<Store> {
+    pub fn open_store(
+        &self,
+        identity: Identity,
+        options: StoreOptions,
+    ) -> lotus_journal::Result<Store> {
         open_store(Arc::new(self.files.clone()), Path::new(DATA_DIRECTORY), identity, options)
     }
 
     /// Reads every entry and snapshot of a stopped node. A failed read of entries makes the next
     /// start repair them from peers. An unreadable snapshot is removed, as an operator would do.
-    pub fn scrub(&mut self, identity: Identity, options: StoreOptions) -> lotus_journal::Result<()> {
+    pub fn scrub(
+        &mut self,
+        identity: Identity,
+        options: StoreOptions,
+    ) -> lotus_journal::Result<()> {
         let store = self.open_store(identity, options)?;
         for archive in store.list_groups().into_iter().map(|group| store.get_archive(group)) {
             let mut next_index = 1;
@@ -59,7 +67,9 @@ impl Disk {
     pub fn apply_damage(&mut self, damage: Damage, random: &mut Random) {
         match damage {
             Damage::Wipe => (self.files, self.has_latent_damage) = (MemoryFileSystem::new(), false),
-            Damage::Rollback => (self.files, self.has_latent_damage) = (self.backup.0.copy_disk(), self.backup.1),
+            Damage::Rollback => {
+                (self.files, self.has_latent_damage) = (self.backup.0.copy_disk(), self.backup.1)
+            }
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
                 files.retain(|(_, length)| *length > 0);

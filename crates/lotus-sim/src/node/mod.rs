@@ -119,7 +119,8 @@ impl SimulatedNode {
         };
         let Some(failure) = failure else { return Ok(()) };
         tracing::info!(failure, "node exits");
-        let is_planned = is_planned || (self.disk.has_latent_damage && failure.contains("is damaged"));
+        let is_planned =
+            is_planned || (self.disk.has_latent_damage && failure.contains("is damaged"));
         let is_power_loss = self.disk.files.has_failed() && plan.is_synced();
         self.is_disk_failing &= !self.disk.files.has_failed();
         self.stop(is_power_loss, network, now);
@@ -250,11 +251,17 @@ impl SimulatedNode {
         let is_recovered = |status: NodeStatus| {
             status.partitions.iter().all(|partition| partition.replica.recovery.is_none())
         };
-        self.disk.has_latent_damage || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
+        self.disk.has_latent_damage
+            || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
     }
 
     /// Restarts the node if its disk may have damage that it has not noticed, and exposes that.
-    pub fn scrub_disk(&mut self, plan: &Plan, network: &mut Network, now: u64) -> lotus_journal::Result<()> {
+    pub fn scrub_disk(
+        &mut self,
+        plan: &Plan,
+        network: &mut Network,
+        now: u64,
+    ) -> lotus_journal::Result<()> {
         if self.disk.has_latent_damage {
             tracing::info!(node = self.host, "scrubbing the disk");
             self.stop(false, network, now);
