@@ -1,0 +1,115 @@
+//! `lotus order`, `lotus feed` and `lotus book`.
+
+use crate::venue::*;
+use serde_json::{Value, json};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Instant;
+
+fn create_command(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+    command.args(arguments.split(' ')).args(["--timeout", "60"]).env_remove("LOTUS_SECRET");
+    command
+}
+
+/// Returns the standard output, or the standard error of a command that printed nothing.
+fn run_command(command: &mut Command, expected_status: i32) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+    String::from_utf8(if output.stdout.is_empty() { output.stderr } else { output.stdout }).unwrap()
+}
+
+impl Venue {
+    fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+        let directory = self.directory.path();
+        run_command(create_command(arguments).arg("--dir").arg(directory), expected_status)
+    }
+}
+
+fn parse_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn prints_orders_fills_the_feed_and_the_book() {
+    let venue = Venue::start();
+    assert_eq!(
+        venue.run_command("order new sell AAPL 100 101.25 --order-id 1", 0),
+        "AAPL sequence 1 accepted: order 1, sell 100 at 101.25\n"
+    );
+    assert_eq!(
+        venue.run_command("order replace sell AAPL 1 50 101.3 --new-order-id 2", 0),
+        "AAPL sequence 2 replaced: order 1 is now 2, 50 open at 101.30\n"
+    );
+    let lines = parse_lines(&venue.run_command("order market BUY AAPL 60 --session 1 --json", 0));
+    let summary: Vec<_> =
+        lines.iter().map(|line| json!([line["type"], line["sequence"], line["price"]])).collect();
+    let expected = json!([["accepted", 3, null], ["executed", 4, "101.30"], ["canceled", 5, null]]);
+    assert_eq!(json!(summary), expected);
+    venue.run_command("order new buy AAPL 5 99 --order-id 3", 0);
+    venue.run_command("order new buy AAPL 7 99", 0);
+    venue.run_command("order new buy AAPL 8 98", 0);
+    assert_eq!(
+        venue.run_command("order cancel buy AAPL 3", 0),
+        "AAPL sequence 9 canceled: order 3, 5 removed (requested)\n"
+    );
+
+    let channel = SYMBOL.get_partition(PARTITION_COUNT);
+    assert_eq!(
+        venue.run_command("feed AAPL --from 1 --count 2", 0),
+        format!(
+            "{channel}:1 AAPL sequence 1 added: sell 100 at 101.25\n\
+             {channel}:2 AAPL sequence 2 replaced: reference 1, now 50 at 101.30\n"
+        )
+    );
+    let lines = parse_lines(&venue.run_command("feed --from 1 --count 9 --json", 0));
+    assert!(lines.iter().map(|line| line["sequence"].as_u64().unwrap()).eq(1..=9));
+
+    // A standby's snapshot, taken if the leader is slow to answer, can be slightly behind.
+    let start = Instant::now();
+    let book = loop {
+        let book = parse_lines(&venue.run_command("book AAPL --depth 1 --json", 0)).remove(0);
+        if book["sequence"] == 9 || start.elapsed() > TIMEOUT {
+            break book;
+        }
+    };
+    assert_eq!(book["bids"], json!([{ "price": "99.00", "quantity": 7, "order_count": 1 }]));
+    assert_eq!(book["offers"], json!([]));
+    assert!(venue.run_command("book AAPL", 0).contains("98.00"));
+}
+
+#[test]
+fn distinguishes_failures_by_exit_status() {
+    let venue = Venue::start();
+    for (arguments, status, expected) in [
+        ("order new buy AAPL 1 1.005", 3, "multiple of the tick size"),
+        ("order new buy MSFT 1 1 --json", 3, r#""reason":"UnknownSymbol""#),
+        ("order cancel buy AAPL 77", 3, "rejected: order 77: the session has no live order"),
+        ("order new buy AAPL 1 1.00001", 2, "at most 4 decimal places"),
+        ("order new buy AAPL 1 1 --session 99", 1, "has no login for session 99"),
+        ("book MSFT", 1, "the symbol MSFT is not listed"),
+        ("feed MSFT", 1, "the symbol MSFT is not listed"),
+        ("feed --channel 3", 2, "--channel 3"),
+    ] {
+        let text = venue.run_command(arguments, status);
+        assert!(text.contains(expected), "{arguments}: {text}");
+    }
+}
+
+#[test]
+fn takes_the_secret_from_a_file_or_the_environment() {
+    let venue = Venue::start();
+    let address = venue.cluster.get_config().nodes[1].order_address;
+    let arguments = format!("order new buy AAPL 1 1 --address {address} --session 2");
+    let [wrong_secret, secret] = [1, 2].map(|id| venue.get_credentials(id).secret.expose_hex());
+    let path = venue.directory.path().join("member.secret");
+    std::fs::write(&path, format!("{secret}\n")).unwrap();
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+
+    run_command(create_command(&arguments).arg("--secret-file").arg(&path), 0);
+    run_command(create_command(&arguments).env("LOTUS_SECRET", &secret), 0);
+
+    let text = run_command(create_command(&arguments).env("LOTUS_SECRET", &wrong_secret), 1);
+    assert!(text.contains("the secret is wrong") && !text.contains(&wrong_secret), "{text}");
+    assert!(run_command(&mut create_command(&arguments), 2).contains("LOTUS_SECRET"));
+}

@@ -1,0 +1,82 @@
+//! The feed port.
+
+use crate::venue::*;
+use lotus_client::*;
+use lotus_types::*;
+
+fn receive_messages(subscriber: &mut Subscriber, count: usize) -> Vec<FeedMessage> {
+    let mut messages = Vec::new();
+    while messages.len() < count {
+        match subscriber.receive(TIMEOUT).unwrap().expect("a feed message is missing") {
+            SubscriberEvent::Message { message, .. } => messages.push(message),
+            SubscriberEvent::Anomaly(anomaly) => panic!("{anomaly}"),
+            _ => {}
+        }
+    }
+    messages
+}
+
+fn fetch_book(subscriber: &mut Subscriber) -> (OrderBook, u64) {
+    let snapshot = subscriber.fetch_snapshot(SYMBOL, TIMEOUT).unwrap();
+    (OrderBook::from_snapshot(&snapshot.instruments[0]), snapshot.next_number)
+}
+
+#[test]
+fn builds_the_same_book_from_a_snapshot_with_the_feed_and_from_a_retransmission() {
+    let venue = Venue::start();
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let mut client = venue.connect_client(0, 0);
+    for (order_id, side, price) in
+        [(1, Side::Buy, "9.00"), (2, Side::Buy, "9.00"), (3, Side::Sell, "11.00")]
+    {
+        submit_action(&mut client, create_order(order_id, side, 10, price));
+    }
+    let mut subscriber = venue.connect_subscriber();
+    let (mut book, next_number) = fetch_book(&mut subscriber);
+    subscriber.subscribe(partition, Start::Number(next_number)).unwrap();
+
+    // These cause events 4 to 7.
+    submit_action(&mut client, create_order(4, Side::Sell, 4, "9.00"));
+    let (order_id, new_order_id, side) = (OrderId(3), OrderId(5), Side::Sell);
+    let (price, quantity) = (Price(105_000), Quantity(20));
+    submit_action(&mut client, Action::Replace { order_id, new_order_id, side, price, quantity });
+    submit_action(&mut client, Action::Cancel { order_id: OrderId(2), side: Side::Buy });
+    let live_messages = receive_messages(&mut subscriber, 8 - next_number as usize);
+    live_messages.iter().for_each(|message| book.apply(message).unwrap());
+
+    let expected_bids = [Level { price: Price(90_000), quantity: 6, order_count: 1 }];
+    assert_eq!(book.list_levels(Side::Buy), expected_bids);
+    assert_eq!(book.list_levels(Side::Sell), [Level { price, quantity: 20, order_count: 1 }]);
+    let retransmission = Subscription { start: Start::Number(1), count: Some(7) };
+    subscriber.subscribe(partition, retransmission).unwrap();
+    let messages = receive_messages(&mut subscriber, 7);
+    assert_eq!(subscriber.receive(TIMEOUT).unwrap(), Some(SubscriberEvent::Completed(partition)));
+    assert!(messages.ends_with(&live_messages));
+    let mut replayed_book = OrderBook::new(SYMBOL);
+    messages.iter().for_each(|message| replayed_book.apply(message).unwrap());
+    assert_eq!(replayed_book, book);
+}
+
+#[test]
+fn continues_without_a_gap_when_the_replica_is_paused() {
+    let venue = Venue::start();
+    let mut subscriber = venue.connect_subscriber();
+    subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Live).unwrap();
+    let address = loop {
+        if let SubscriberEvent::Subscribed { address, .. } =
+            subscriber.receive(TIMEOUT).unwrap().expect("the subscription did not start")
+        {
+            break address;
+        }
+    };
+    let nodes = &venue.cluster.get_config().nodes;
+    let node = nodes.iter().find(|node| node.feed_address == address).unwrap().id;
+    let mut client = venue.connect_client(0, (usize::from(node) + 1) % nodes.len());
+    submit_action(&mut client, create_order(1, Side::Buy, 1, "1.00"));
+
+    venue.cluster.pause_nodes(&[node]).unwrap();
+    submit_action(&mut client, create_order(2, Side::Buy, 1, "1.00"));
+
+    let messages = receive_messages(&mut subscriber, 2);
+    assert_eq!(messages.iter().map(|message| message.sequence.0).collect::<Vec<_>>(), [1, 2]);
+}

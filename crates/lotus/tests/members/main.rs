@@ -1,0 +1,6 @@
+//! What members see of a real three-node cluster, through the library, raw sockets and commands.
+
+mod commands;
+mod feed;
+mod orders;
+mod venue;

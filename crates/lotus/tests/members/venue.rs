@@ -1,0 +1,112 @@
+//! The cluster of one test, and helpers to trade on it.
+
+use lotus_client::*;
+use lotus_config::{Firm, Login, ReferenceData, Settings, generate_secret};
+use lotus_control::{LocalCluster, LocalClusterOptions};
+use lotus_types::*;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const SYMBOL: Symbol = Symbol(*b"AAPL\0\0\0\0");
+pub const PARTITION_COUNT: u16 = 3;
+/// Sessions 0 to 3 belong to the firms with the same ids.
+const SESSION_COUNT: u32 = 4;
+
+pub struct Venue {
+    pub cluster: LocalCluster,
+    logins: Vec<Login>,
+    pub directory: TempDir,
+}
+
+impl Venue {
+    /// Starts a cluster that lists [`SYMBOL`] with a tick of 0.01, and waits until it trades.
+    pub fn start() -> Self {
+        let create_login =
+            |id| Login { session: SessionId(id), firm: FirmId(id), secret: generate_secret() };
+        let create_firm = |id| Firm { id: FirmId(id), name: format!("Firm {id}") };
+        let logins: Vec<_> = (0..SESSION_COUNT).map(create_login).collect();
+        let instrument =
+            Instrument { symbol: SYMBOL, tick_size: Price(100), lot_size: Quantity(1) };
+        // A busy test machine must cause neither refusals nor failovers.
+        let settings = Settings {
+            order_deadline: Duration::from_secs(5),
+            cancel_deadline: Duration::from_secs(10),
+            failure_timeout: Duration::from_secs(1),
+            election_timeout: Duration::from_secs(2),
+            journal_segment_size: 1 << 20,
+            ..Settings::default()
+        };
+        let options = LocalClusterOptions {
+            node_count: 3,
+            partition_count: Some(PARTITION_COUNT),
+            settings,
+            reference_data: ReferenceData {
+                instruments: vec![instrument],
+                firms: (0..SESSION_COUNT).map(create_firm).collect(),
+                logins: logins.clone(),
+            },
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = LocalCluster::create(directory.path(), &options).unwrap();
+        let cluster = cluster.with_executable(env!("CARGO_BIN_EXE_lotus"));
+        cluster.start().unwrap();
+        cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+        Self { cluster, logins, directory }
+    }
+
+    pub fn get_credentials(&self, session: usize) -> Credentials {
+        Credentials { session: self.logins[session].session, secret: self.logins[session].secret }
+    }
+
+    /// Returns options for a session that uses only the gateway of `node`.
+    pub fn create_session_options(&self, session: usize, node: usize) -> SessionOptions {
+        let gateway = self.cluster.get_config().nodes[node].order_address;
+        let options = SessionOptions::new([gateway], self.get_credentials(session));
+        SessionOptions { login_timeout: Duration::from_secs(5), ..options }
+    }
+
+    pub fn connect_client(&self, session: usize, node: usize) -> Client {
+        Client::connect(self.create_session_options(session, node), None, TIMEOUT).unwrap()
+    }
+
+    pub fn connect_subscriber(&self) -> Subscriber {
+        let addresses = self.cluster.get_config().list_feed_addresses();
+        let options = SubscriberOptions::new(addresses, self.get_credentials(0));
+        Subscriber::connect(options, TIMEOUT).unwrap()
+    }
+}
+
+pub fn create_order(order_id: u64, side: Side, quantity: u64, price: &str) -> Action {
+    Action::New {
+        order_id: OrderId(order_id),
+        side,
+        price: Some(Price::parse_decimal(price).unwrap()),
+        quantity: Quantity(quantity),
+        time_in_force: TimeInForce::Day,
+    }
+}
+
+/// Submits `action` until it is journaled, and returns its report.
+pub fn submit_action(client: &mut Client, action: Action) -> Report {
+    let start = Instant::now();
+    loop {
+        match client.submit(SYMBOL, action, TIMEOUT).unwrap() {
+            Outcome::Report(report) => return report,
+            Outcome::Invalid(reason) => panic!("{action:?} is invalid: {reason}"),
+            outcome => assert!(start.elapsed() < TIMEOUT, "{action:?} got {outcome:?}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns the next report that is not the outcome of a `submit`.
+pub fn receive_report(client: &mut Client) -> Report {
+    loop {
+        match client.receive(TIMEOUT).unwrap().expect("no report arrived") {
+            SessionEvent::Report { report, .. } => return report,
+            SessionEvent::Anomaly(anomaly) => panic!("{anomaly}"),
+            _ => {}
+        }
+    }
+}
