@@ -8,6 +8,10 @@ use lotus_control::{OpenedJournals, open_journals};
 use lotus_types::PartitionId;
 use std::sync::Mutex;
 
+fn create_failure(error: impl ToString) -> CheckResult {
+    CheckResult { request_count: 0, violations: vec![error.to_string()] }
+}
+
 /// Checks every partition. `is_fresh`: the cluster was created for this run and has stopped.
 pub(crate) fn check_history(
     config: &ClusterConfig,
@@ -16,7 +20,10 @@ pub(crate) fn check_history(
     interrupt: &Interrupt,
 ) -> Result<CheckResult> {
     let options = CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
-    let OpenedJournals { journals, errors, .. } = open_journals(config)?;
+    let OpenedJournals { journals, errors, .. } = match open_journals(config) {
+        Ok(opened) => opened,
+        Err(error) => return Ok(create_failure(error)),
+    };
     // The largest partition takes longest, so it starts first.
     let mut queue: Vec<_> = (0..).map(PartitionId).zip(recordings).collect();
     queue.sort_by_key(|(_, recording)| recording.get_bytes().len());
@@ -33,10 +40,7 @@ pub(crate) fn check_history(
                 let replay =
                     journals.replay_partition(partition, |record| checker.check_record(&record));
                 // After a failed replay, every later request would be reported as lost.
-                let result = replay.map_or_else(
-                    |error| CheckResult { request_count: 0, violations: vec![error.to_string()] },
-                    |()| checker.finish(),
-                );
+                let result = replay.map_or_else(create_failure, |()| checker.finish());
                 (
                     result,
                     verification.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),

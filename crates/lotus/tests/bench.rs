@@ -1,0 +1,223 @@
+//! `lotus bench` on real processes, at small scale. No test depends on a latency.
+
+use serde_json::Value;
+use std::fs;
+use std::process::{Command, Output};
+use std::sync::{Mutex, PoisonError};
+use tempfile::TempDir;
+
+const SMALL_LOAD: &str = "--scale 0.005 --seconds 2";
+
+/// One cluster at a time, so that two cores are enough.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+struct Run {
+    directory: TempDir,
+}
+
+impl Run {
+    fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap() }
+    }
+
+    fn run_lotus(&self, arguments: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+        command.args(arguments.split_whitespace()).current_dir(&self.directory);
+        command.env("TMPDIR", self.directory.path()).output().unwrap()
+    }
+
+    fn write_script(&self, rows: &str) {
+        let header = lotus_bench::SCRIPT_COLUMNS.join(",");
+        fs::write(self.directory.path().join("script.csv"), format!("{header}\n{rows}")).unwrap();
+    }
+
+    /// Runs a benchmark on three nodes and asserts what holds for every correct run.
+    fn run_bench(&self, arguments: &str) -> Value {
+        let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let output = self.run_lotus(&format!(
+            "bench --nodes 3 --set order_deadline=500ms --report report.json {arguments}"
+        ));
+        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
+        let text = fs::read_to_string(self.directory.path().join("report.json")).unwrap();
+        let report: Value = serde_json::from_str(&text).unwrap();
+        assert_eq!(report["violations"], Value::Array(Vec::new()));
+        assert_eq!(report["unanswered"], 0, "{arguments}: {report}");
+        let [offered, accepted, rejected, refused] = get_counts(&report);
+        assert_eq!(offered, accepted + rejected + refused);
+        let seconds = report["seconds"].as_array().unwrap().iter();
+        assert_eq!(seconds.map(|second| second["offered"].as_u64().unwrap()).sum::<u64>(), offered);
+        report
+    }
+
+    fn list_files(&self) -> Vec<String> {
+        let entries = fs::read_dir(&self.directory).unwrap();
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+}
+
+fn format_output(output: &Output) -> String {
+    format!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stderr),
+        String::from_utf8_lossy(&output.stdout)
+    )
+}
+
+fn get_counts(report: &Value) -> [u64; 4] {
+    ["offered", "accepted", "rejected", "refused"].map(|key| report[key].as_u64().unwrap())
+}
+
+/// Asserts that the history survives `faults`, and that trading and replication resume.
+fn run_faults(faults: &[&str]) -> Value {
+    let options: String = faults.iter().map(|fault| format!(" --fault {fault}")).collect();
+    let report = Run::new().run_bench(&format!("--scenario steady {SMALL_LOAD}{options}"));
+    assert_eq!(report["faults"].as_array().unwrap().len(), faults.len());
+    assert!(report["longest_outage_ms"].as_f64() > Some(0.0), "{report}");
+    assert!(report["catch_up_seconds"].is_number(), "{report}");
+    assert!(report["accepted"].as_u64() > Some(0), "{report}");
+    report
+}
+
+#[test]
+fn steady_load_is_answered_and_leaves_no_files() {
+    let run = Run::new();
+
+    let report = run.run_bench(&format!("--scenario steady {SMALL_LOAD}"));
+
+    let [offered, accepted, rejected, _] = get_counts(&report);
+    assert!((1_000..1_400).contains(&offered), "{report}");
+    assert!(accepted > offered / 2, "{report}");
+    assert_eq!(report["journaled_requests"], accepted + rejected);
+    assert_eq!(report["longest_outage_ms"], 0.0);
+    assert!(report["max_rss_mb"].as_f64() > Some(0.0));
+    assert_eq!(run.list_files(), ["report.json"]);
+}
+
+#[test]
+fn script_has_exact_outcomes_and_trades() {
+    let run = Run::new();
+    run.write_script(
+        "0,0,0,new,1,,ACME,S,1000,10,day\n\
+         0,0,0,replace,1,2,ACME,S,1100,10,\n\
+         0,0,0,new,3,,ACME,S,1000,0,day\n\
+         0,0,0,disconnect,,,,,,,\n\
+         1,0,0,new,4,,ACME,S,900,10,day\n\
+         2,0,0,connect,,,,,,,\n\
+         3,7,1,connect,,,,,,,\n\
+         1500000000,7,1,new,1,,BOLT,S,500,4,day\n\
+         1500000000,7,1,new,2,,BOLT,B,,3,ioc\n\
+         2000000000,7,1,cancel,1,,BOLT,S,,,\n\
+         2000000000,7,1,cancel,2,,BOLT,B,,,\n",
+    );
+
+    let report = run.run_bench("--script script.csv --dir cluster");
+
+    // Each of the three requests that the disconnect left in doubt is either applied or voided.
+    let [offered, accepted, rejected, refused] = get_counts(&report);
+    let voided = report["refusals"]["voided"].as_u64().unwrap_or(0);
+    assert_eq!((offered, accepted + rejected + voided, refused - voided), (8, 7, 1), "{report}");
+    assert_eq!(report["refusals"]["disconnected"], 1);
+    assert_eq!(report["p99_ms"], Value::Null);
+    assert_eq!(
+        (&report["seconds"][2]["accepted"], &report["seconds"][2]["rejected"]),
+        (&1.into(), &1.into())
+    );
+    let trades = run.run_lotus("journal export --dir cluster --kind trades").stdout;
+    assert_eq!(String::from_utf8(trades).unwrap().lines().nth(1), Some("BOLT,3,500,3,7,1,7,2"));
+}
+
+#[test]
+fn open_has_one_second_at_five_times_the_rate() {
+    let report = Run::new().run_bench(&format!("--scenario open {SMALL_LOAD} --preload"));
+
+    let [first, second] = [0, 1].map(|index| report["seconds"][index]["offered"].as_u64().unwrap());
+    assert!(first < 750 && second > 2_750, "{first} and {second} requests");
+    let [_, accepted, rejected, _] = get_counts(&report);
+    assert!(report["journaled_requests"].as_u64() > Some(accepted + rejected + 9_000), "{report}");
+}
+
+#[test]
+fn overload_reports_the_flooder_separately() {
+    let report = Run::new().run_bench("--scenario overload --scale 0.002 --seconds 1");
+
+    let get_offered = |subset: &str| report["subsets"][subset]["offered"].as_u64().unwrap();
+    assert!(get_offered("flooder") > 7_000, "{report}");
+    assert_eq!(report["offered"], get_offered("flooder") + get_offered("other_firms"));
+}
+
+#[test]
+fn bad_neighbours_leave_the_history_intact() {
+    let report = Run::new().run_bench(
+        "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber",
+    );
+
+    assert!(report["counters"]["session_logins"].as_u64() >= Some(150), "{report}");
+    assert!(report["counters"]["full_replays"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn history_survives_a_killed_owner() {
+    let report = run_faults(&["0.5:kill:owner=S0000:1"]);
+    assert!(report["leader_changes"].as_u64() > Some(0), "{report}");
+    assert!(report["catch_up_seconds"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
+fn history_survives_killing_all_nodes() {
+    let report = run_faults(&["0.5:kill:all:0.5"]);
+    assert!(report["refusals"]["disconnected"].as_u64() > Some(0), "{report}");
+    assert!(report["longest_outage_ms"].as_f64() >= Some(490.0), "{report}");
+}
+
+#[test]
+fn history_survives_a_wiped_owner() {
+    run_faults(&["0.5:wipe:owner=S0000:0.5"]);
+}
+
+#[test]
+fn history_survives_an_old_disk_while_the_owner_is_cut_off() {
+    let report = run_faults(&["0.5:rollback:standby=S0000:0.3", "0.5:cut:owner=S0000:1"]);
+    assert_ne!(report["faults"][0]["nodes"], report["faults"][1]["nodes"]);
+}
+
+#[test]
+fn history_survives_a_paused_zone() {
+    let report = run_faults(&["0.5:pause:zone=1"]);
+    assert_eq!(report["faults"][0]["nodes"], serde_json::json!([1]));
+}
+
+#[test]
+fn history_survives_one_way_cuts_and_a_cut_link() {
+    run_faults(&[
+        "0.1:cut-inbound:node=0:0.5",
+        "0.8:cut-outbound:node=1:0.5",
+        "1.5:cut:link=S0000",
+    ]);
+}
+
+#[test]
+fn history_survives_delays_a_slow_disk_and_a_crashed_instrument() {
+    run_faults(&["0.1:delay=5:all:0.5", "0.4:slow-disk=50:standby=S0000", "1:crash:owner=S0000"]);
+}
+
+#[test]
+fn usage_errors_start_nothing() {
+    let run = Run::new();
+    run.write_script("5,0,0,new,1,,A,B,1,1,day\n4,0,0,new,2,,A,B,1,1,day\n");
+    for (arguments, expected) in [
+        ("--scenario steady --fault 1:wipe:all", "majority"),
+        ("--scenario steady --seconds 2 --fault 2:kill:all", "the load ends at 2s"),
+        ("--scenario steady --fault 1:kill:owner=NONE", "does not list the symbol NONE"),
+        ("--scenario steady --set no_such_feature=true", "no_such_feature"),
+        ("--scenario steady --nodes 3", "60000 sessions on 3 nodes"),
+        ("--scenario steady --script script.csv", "cannot be used with"),
+        ("--script script.csv", "script.csv:3: time_ns 4"),
+    ] {
+        let output = run.run_lotus(&format!("bench --report report.json {arguments}"));
+
+        let actual = format_output(&output);
+        assert_eq!(output.status.code(), Some(2), "{arguments}: {actual}");
+        assert!(actual.contains(expected), "{arguments}: {actual}");
+        assert_eq!(run.list_files(), ["script.csv"]);
+    }
+}
