@@ -1,5 +1,5 @@
-//! Measures an echo process on the driver over loopback: its CPU use, the round trip, and how old
-//! a request appears when it is handled.
+//! Measures an echo process on the driver over loopback: its CPU use, the round trip, how old
+//! a request appears when it is handled, and how many requests are dated after their `send` returned.
 //!
 //! Run it with `cargo bench -p lotus-driver`.
 
@@ -18,7 +18,8 @@ const MESSAGE: [u8; 64] = [7; 64];
 struct Echo {
     listener: Listener,
     socket: Option<Socket>,
-    ages: Vec<Duration>,
+    /// When each request was handled, and how old it then appeared.
+    ages: Vec<(Instant, Duration)>,
 }
 
 impl Process for Echo {
@@ -34,7 +35,10 @@ impl Process for Echo {
         else {
             return Ok(());
         };
-        self.ages.push(context.get_time() - socket.get_arrival_time());
+        self.ages.push((
+            Instant::now(),
+            context.get_system().refresh_time() - socket.get_arrival_time(),
+        ));
         let mut result = Ok(());
         socket.read_with(|input| {
             result = socket.write_with(|output| output.extend_from_slice(input));
@@ -44,8 +48,8 @@ impl Process for Echo {
     }
 }
 
-/// Sends one request at a time, `interval` apart, and returns the round trips.
-fn run_client(address: SocketAddr, interval: Duration) -> Vec<Duration> {
+/// Sends one request at a time, `interval` apart, and returns when each was sent and its round trip.
+fn run_client(address: SocketAddr, interval: Duration) -> Vec<(Instant, Duration)> {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_nodelay(true).unwrap();
     stream.set_nonblocking(true).unwrap();
@@ -54,14 +58,16 @@ fn run_client(address: SocketAddr, interval: Duration) -> Vec<Duration> {
         thread::sleep(interval);
         let (send_time, mut reply) = (Instant::now(), [0; MESSAGE.len()]);
         stream.write_all(&MESSAGE).unwrap();
+        let sent_time = Instant::now();
         while stream.read(&mut reply).is_err() {}
-        round_trips.push(send_time.elapsed());
+        round_trips.push((sent_time, send_time.elapsed()));
         assert_eq!(reply, MESSAGE);
     }
     round_trips
 }
 
-fn format_percentiles(mut samples: Vec<Duration>) -> String {
+fn format_percentiles(samples: &[(Instant, Duration)]) -> String {
+    let mut samples: Vec<_> = samples.iter().map(|sample| sample.1).collect();
     samples.sort();
     let [p50, p99] = [50, 99].map(|percent| samples[samples.len() * percent / 100].as_micros());
     format!("p50 {p50:4} us, p99 {p99:4} us")
@@ -83,16 +89,24 @@ fn measure_echo(busy_poll: bool, interval: Duration) {
     while !client.is_finished() {
         driver.run_iteration().unwrap();
     }
+    let cpu_percent = (get_cpu_time() - start_cpu_time).div_duration_f64(start.elapsed()) * 100.0;
+    let round_trips = client.join().unwrap();
+    let ages = echo.call(|echo, _| std::mem::take(&mut echo.ages)).unwrap();
+    let errors = (ages.iter().zip(&round_trips)).filter_map(|(&(time, age), &(sent_time, _))| {
+        (time - age).checked_duration_since(sent_time)
+    });
+    println!("busy_poll {busy_poll}, interval {interval:?}: CPU {cpu_percent:.1}%");
     println!(
-        "busy_poll {busy_poll:5}, interval {interval:5?}: CPU {:5.1}%; round trip {}; age {}",
-        (get_cpu_time() - start_cpu_time).div_duration_f64(start.elapsed()) * 100.0,
-        format_percentiles(client.join().unwrap()),
-        format_percentiles(echo.call(|echo, _| std::mem::take(&mut echo.ages)).unwrap()),
+        "  round trip {}; age {}",
+        format_percentiles(&round_trips),
+        format_percentiles(&ages)
     );
+    let (error_count, max_error) = (errors.clone().count(), errors.max().unwrap_or_default());
+    println!("  {error_count} of {} dated late, by at most {max_error:?}", ages.len());
 }
 
 fn main() {
-    for interval in [Duration::from_millis(10), Duration::from_micros(100)] {
+    for interval in [Duration::from_micros(9300), Duration::from_micros(100)] {
         measure_echo(false, interval);
         measure_echo(true, interval);
     }

@@ -9,19 +9,15 @@ use lotus_journal::{LogDevice, OsLogBackend};
 use lotus_runtime::{Runtime, RuntimeOptions, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::io::Errno;
 
 use crate::PeerFaults;
 use crate::clock::OsClock;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
 use crate::network::OsNetwork;
+use crate::sleep::Sleeper;
 use crate::spin::SpinPolicy;
 
-/// Input is dated to the last poll that did not report it, so this bounds how much older than its
-/// true age a request can appear on an idle node. The kernel adds up to 50 µs of timer slack.
-const MAX_SLEEP: Duration = Duration::from_micros(450);
 const EVENT_CAPACITY: usize = 1024;
 /// For events that only end a sleep: job and log completions are checked in every iteration.
 const WAKEUP_TOKEN: Token = Token(usize::MAX);
@@ -50,8 +46,8 @@ pub struct Driver {
     network: OsNetwork,
     jobs: JobThreads,
     log_backend: Option<OsLogBackend>,
-    /// `None` without `busy_poll`.
-    spin_policy: Option<SpinPolicy>,
+    spin_policy: SpinPolicy,
+    sleeper: Sleeper,
 }
 
 impl Driver {
@@ -70,12 +66,13 @@ impl Driver {
         Ok(Driver {
             last_poll_time: runtime.get_system().get_time(),
             jobs: JobThreads::spawn(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?)?,
+            sleeper: Sleeper::new(runtime.get_system().clone()),
             runtime,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
             network,
             log_backend: None,
-            spin_policy: options.busy_poll.then(SpinPolicy::default),
+            spin_policy: SpinPolicy::new(options.busy_poll),
         })
     }
 
@@ -103,7 +100,7 @@ impl Driver {
     }
 
     /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
-    /// within about 0.5 ms when idle, so the caller can poll its own flags and queues in the loop.
+    /// within about 2 ms when idle, so the caller can poll its own flags and queues in the loop.
     pub fn run_iteration(&mut self) -> io::Result<()> {
         self.poll_events()?;
         let now = self.last_poll_time;
@@ -127,9 +124,7 @@ impl Driver {
             return self.wait_for_event(deadline);
         }
         self.network.write_output();
-        if let Some(spin_policy) = &mut self.spin_policy {
-            spin_policy.record_work(now, activity_count);
-        }
+        self.spin_policy.record_work(now, activity_count);
         Ok(())
     }
 
@@ -169,16 +164,15 @@ impl Driver {
 
     fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
         let now = self.runtime.get_system().get_time();
-        if self.spin_policy.as_mut().is_some_and(|policy| policy.should_spin(now)) {
-            return Ok(());
+        if !self.spin_policy.should_spin(now) {
+            let is_quiet = !self.spin_policy.is_busy(now);
+            self.last_poll_time = self.sleeper.sleep(
+                self.poll.registry(),
+                self.last_poll_time,
+                deadline,
+                is_quiet,
+            )?;
         }
-        // `epoll_wait` rounds its timeout up to milliseconds; `ppoll` on its descriptor does not.
-        let timeout = (deadline - now).min(MAX_SLEEP);
-        let timeout = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
-        let descriptors = &mut [PollFd::new(self.poll.registry(), PollFlags::IN)];
-        match rustix::event::poll(descriptors, Some(&timeout)) {
-            Ok(_) | Err(Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        Ok(())
     }
 }

@@ -9,6 +9,7 @@ mod descriptors;
 mod driver;
 mod jobs;
 mod network;
+mod sleep;
 mod slow_disk;
 mod spin;
 

@@ -10,7 +10,7 @@ use lotus_runtime::Time;
 /// Activity is a leaky bucket measured in time: each event adds this much, so the bucket fills
 /// above 2,000 events per second. Heartbeats of idle sessions stay well below that.
 const EVENT_WEIGHT: Duration = Duration::from_micros(500);
-const SPIN_THRESHOLD: Duration = Duration::from_millis(5);
+const BUSY_THRESHOLD: Duration = Duration::from_millis(5);
 const BUCKET_CAPACITY: Duration = Duration::from_millis(10);
 
 /// An empty iteration that takes longer than this was preempted.
@@ -24,6 +24,7 @@ const CONTENTION_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SpinPolicy {
+    is_enabled: bool,
     /// When the activity bucket will be empty.
     activity_end: Time,
     /// When the preemption bucket will be empty.
@@ -34,6 +35,15 @@ pub(crate) struct SpinPolicy {
 }
 
 impl SpinPolicy {
+    pub fn new(is_enabled: bool) -> SpinPolicy {
+        SpinPolicy { is_enabled, ..SpinPolicy::default() }
+    }
+
+    /// Returns whether requests are frequent.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.activity_end - now > BUSY_THRESHOLD
+    }
+
     /// Records an iteration that did work, including `event_count` client reads and log writes.
     pub fn record_work(&mut self, now: Time, event_count: u32) {
         self.last_spin_time = None;
@@ -51,7 +61,7 @@ impl SpinPolicy {
                 self.backoff_end = now + CONTENTION_BACKOFF;
             }
         }
-        let should_spin = self.activity_end - now > SPIN_THRESHOLD && now >= self.backoff_end;
+        let should_spin = self.is_enabled && self.is_busy(now) && now >= self.backoff_end;
         self.last_spin_time = should_spin.then_some(now);
         should_spin
     }
@@ -65,7 +75,7 @@ mod tests {
 
     #[test]
     fn never_spins_at_the_rate_of_idle_heartbeats() {
-        let mut policy = SpinPolicy::default();
+        let mut policy = SpinPolicy::new(true);
         for index in 0..1000 {
             let now = Time::ZERO + MILLISECOND * index;
             policy.record_work(now, 1);
@@ -75,7 +85,7 @@ mod tests {
 
     #[test]
     fn spins_after_a_burst_until_the_node_is_idle() {
-        let mut policy = SpinPolicy::default();
+        let mut policy = SpinPolicy::new(true);
         policy.record_work(Time::ZERO, 100_000);
 
         assert!(policy.should_spin(Time::ZERO + MILLISECOND * 4));
@@ -84,7 +94,7 @@ mod tests {
 
     #[test]
     fn stops_spinning_for_a_while_after_repeated_preemption() {
-        let mut policy = SpinPolicy::default();
+        let mut policy = SpinPolicy::new(true);
         let decisions = [0, 2, 4, 6, 500, 1010].map(|milliseconds| {
             let now = Time::ZERO + MILLISECOND * milliseconds;
             policy.record_work(now, 100);
