@@ -21,6 +21,8 @@ mod worker;
 mod workload;
 
 pub use options::{BenchOptions, Scenario};
+#[cfg(feature = "fuzzing")]
+pub use plan::check_script;
 pub use plan::{SCRIPT_COLUMNS, find_probe_symbols};
 pub use report::BenchReport;
 pub use run::Benchmark;

@@ -17,3 +17,10 @@ pub use node::{MAX_NODE_COUNT, NodeId, NodeSet};
 pub use placement::{Placement, PlacementError, PlacementNode, REPLICATION_FACTOR};
 pub use replica::{Group, GroupStatus, NotLeader, RecoveryPhase, ReplicaOptions, Replicas};
 pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, handshake, wire};
+
+/// Checks of the private parsers, for the fuzz targets.
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    pub use crate::replica::fuzzing::*;
+    pub use crate::transport::fuzzing::*;
+}

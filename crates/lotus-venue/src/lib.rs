@@ -16,6 +16,8 @@ mod dispatch;
 mod encoding;
 mod feed;
 mod frames;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod gateway;
 mod history;
 mod ledger;

@@ -6,6 +6,8 @@ mod script;
 
 pub use roster::find_probe_symbols;
 pub use script::SCRIPT_COLUMNS;
+#[cfg(feature = "fuzzing")]
+pub use script::check_script;
 
 use crate::{
     BenchOptions, Scenario,

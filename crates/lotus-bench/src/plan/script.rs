@@ -212,6 +212,24 @@ pub(super) fn plan_script(
     })
 }
 
+/// Reads the script at `path`, for the fuzz targets.
+///
+/// # Panics
+/// If an accepted script violates an invariant on which planning relies.
+#[cfg(feature = "fuzzing")]
+pub fn check_script(path: &Path) -> Result<(), ConfigError> {
+    let Script { steps, symbols, sessions, .. } = Script::read(path)?;
+    assert!(steps.is_sorted_by_key(|step| step.time_ns), "{steps:?}");
+    assert_eq!(sessions.values().map(|session| session.step_count).sum::<usize>(), steps.len());
+    for step in steps {
+        assert!(step.time_ns <= MAX_TIME_NS && sessions.contains_key(&step.session), "{step:?}");
+        if let Operation::Send { symbol_index, .. } = step.operation {
+            assert!(!symbols[symbol_index as usize].is_reserved(), "{step:?}");
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

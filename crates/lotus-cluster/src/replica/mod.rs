@@ -7,6 +7,8 @@
 mod archiver;
 mod codec;
 mod consensus;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod group;
 mod log;
 mod message;

@@ -13,6 +13,8 @@ mod attempt;
 mod bulk;
 mod connection;
 mod dialer;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 pub mod handshake;
 mod link;
 mod link_process;

@@ -37,17 +37,17 @@ struct Half {
 }
 
 #[derive(Serialize, Deserialize)]
-enum WatchEvent {
+pub(super) enum WatchEvent {
     Start { name: String, is_link: bool },
     Exit(ProcessId, ExitReason),
     Cancel,
 }
 
 #[derive(Serialize, Deserialize)]
-struct WatchMessage {
-    serial: u64,
-    is_from_initiator: bool,
-    event: WatchEvent,
+pub(super) struct WatchMessage {
+    pub serial: u64,
+    pub is_from_initiator: bool,
+    pub event: WatchEvent,
 }
 
 /// The halves on the local node. Their number is bounded by the watches that live processes hold.

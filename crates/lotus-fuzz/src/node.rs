@@ -1,0 +1,156 @@
+//! The order and feed ports of a running three-node cluster, on an in-memory network and disks.
+
+use crate::chunks::{create_step, join_chunks, split_steps};
+use crate::protocol::{Message, decode_output};
+use crate::samples::{self, CREDENTIALS, INSTRUMENT, get_address};
+use lotus_cluster::{
+    ClusterId, ClusterOptions, DetectorOptions, GroupId, NodeId, Placement, PlacementNode,
+    ReplicaOptions,
+};
+use lotus_journal::{
+    Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
+};
+use lotus_protocol::{ClientMessage, ServerMessage};
+use lotus_runtime::testing::Harness;
+use lotus_runtime::{Socket, Waker};
+use lotus_types::{Action, FirmId, OrderId, Request, RequestId, Secret, SessionId, Side};
+use lotus_venue::{Node, NodeOptions, VenueOptions};
+use std::{path::Path, sync::Arc, time::Duration};
+
+const NODE_COUNT: u16 = 3;
+/// Address indexes: the peer ports, then the order ports, then the feed ports.
+const FIRST_ORDER_PORT: u16 = NODE_COUNT;
+const FIRST_FEED_PORT: u16 = 2 * NODE_COUNT;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+// The low three bits of an operation select a port.
+const RECONNECT: u8 = 1 << 3;
+const ADVANCE_TIME: u8 = 1 << 4;
+
+/// A member whose secret no seed contains.
+const OTHER_MEMBER: (SessionId, FirmId, Secret) =
+    (SessionId(2), FirmId(2), Secret(*b"a secret that is not in any seed"));
+
+fn start_node(harness: &mut Harness, node: u16) -> Node {
+    let index = harness.add_node();
+    let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: node };
+    let (disk, directory) = (Arc::new(MemoryFileSystem::new()), Path::new("/data"));
+    create_store(disk.clone(), directory, identity, &[GroupId(0)]).unwrap();
+    let mut store = open_store(disk, directory, identity, StoreOptions::for_simulation()).unwrap();
+    let (mut backend, system) =
+        (SimulatedLogBackend::new(store.get_log_device()), harness.get_system(index));
+    harness.add_poller(index, move || {
+        backend.submit_writes(system.get_time(), || Duration::ZERO);
+        backend.poll_completions(system.get_time())
+    });
+    let list_addresses = |first| (first..first + NODE_COUNT).map(get_address).collect();
+    let nodes: Vec<_> =
+        (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
+    let options = NodeOptions {
+        cluster: ClusterOptions {
+            node: NodeId(node),
+            cluster_id: identity.cluster_id,
+            secret: [2; 32],
+            random_seed: [node as u8; 32],
+            addresses: list_addresses(0),
+            placement: Placement::new(&nodes, 1).unwrap(),
+            detector: DetectorOptions::default(),
+        },
+        replica: ReplicaOptions::default(),
+        // Small rings send replays to the log.
+        venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },
+        order_address: Some(get_address(FIRST_ORDER_PORT + node)),
+        feed_addresses: list_addresses(FIRST_FEED_PORT),
+        instruments: vec![INSTRUMENT],
+        logins: [(CREDENTIALS.session, FirmId(1), CREDENTIALS.secret), OTHER_MEMBER]
+            .into_iter()
+            .collect(),
+    };
+    Node::start(&harness.get_supervisor(index), options, &mut store)
+}
+
+/// Starts the nodes and waits until every gateway accepts orders.
+pub fn start_cluster() -> (Harness, Vec<Node>) {
+    let mut harness = Harness::new(1);
+    let nodes: Vec<_> = (0..NODE_COUNT).map(|node| start_node(&mut harness, node)).collect();
+    let is_open = |node: &Node| node.get_status().gateway.unwrap().open_partition_count == 1;
+    assert!(harness.run_until(TIMEOUT, || nodes.iter().all(is_open)), "the cluster did not start");
+    (harness, nodes)
+}
+
+/// Consumes the input of `socket`, which must be valid, and returns whether it has a report.
+fn receive_report(socket: &Socket) -> bool {
+    let mut messages = Vec::new();
+    socket.read_with(|bytes| {
+        messages = decode_output(bytes);
+        bytes.len()
+    });
+    messages.iter().any(|message| matches!(message, ServerMessage::Report(_)))
+}
+
+/// Whatever one member sends, every response is well formed and another member can still trade.
+/// Under libFuzzer, a panic that a supervisor would contain also fails. Returns whether the first
+/// member got a report.
+pub fn check_member_ports(input: &[u8]) -> bool {
+    let (mut harness, _nodes) = start_cluster();
+    let member_host = harness.add_node();
+    let system = harness.get_system(member_host);
+    let connect =
+        |port| system.get_network().connect(get_address(FIRST_ORDER_PORT + port), Waker::noop());
+
+    let mut sockets: Vec<_> = (0..2 * NODE_COUNT).map(connect).collect();
+    let mut has_report = false;
+    for (operation, payload) in split_steps(input) {
+        let port = u16::from(operation & 7) % (2 * NODE_COUNT);
+        let socket = &mut sockets[usize::from(port)];
+        if operation & RECONNECT != 0 {
+            *socket = connect(port);
+        }
+        // The node may have closed the connection.
+        let _ = socket.write_with(|output| output.extend_from_slice(payload));
+        if operation & ADVANCE_TIME != 0 {
+            harness.advance(Duration::from_millis(2));
+            sockets.iter().for_each(|socket| has_report |= receive_report(socket));
+        }
+    }
+
+    let (session, _, secret) = OTHER_MEMBER;
+    let protocol_version = lotus_protocol::PROTOCOL_VERSION;
+    let action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+    let request = Request { request_id: RequestId(1), symbol: INSTRUMENT.symbol, action };
+    let socket = connect(0);
+    for message in [
+        ClientMessage::Login {
+            protocol_version,
+            session,
+            secret,
+            login_epoch: 1,
+            partitions: Vec::new(),
+        },
+        ClientMessage::Request { request, expiry: 0 },
+    ] {
+        socket.write_with(|output| message.encode(output)).unwrap();
+        harness.advance(Duration::from_millis(2));
+    }
+    assert!(
+        harness.run_until(TIMEOUT, || receive_report(&socket)),
+        "the other member got no report"
+    );
+    has_report
+}
+
+/// Trades through one gateway, moves to another, and reads the feed.
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let create_steps = |port: u16, messages: Vec<ClientMessage>| {
+        messages
+            .into_iter()
+            .map(move |message| create_step(port as u8 | ADVANCE_TIME, &message.encode_frame()))
+    };
+    let create_seed = |node| {
+        let steps = create_steps(node, samples::list_order_requests())
+            .chain(create_steps((node + 1) % NODE_COUNT, vec![samples::create_login(2)]))
+            .chain(create_steps(NODE_COUNT + node, samples::list_feed_requests()));
+        join_chunks(&steps.collect::<Vec<_>>())
+    };
+    (0..NODE_COUNT).map(create_seed).collect()
+}

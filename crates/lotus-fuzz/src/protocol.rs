@@ -1,0 +1,76 @@
+//! The member protocol's codec, in both directions.
+
+use crate::samples;
+use lotus_protocol::{ClientMessage, MAX_MESSAGE_LENGTH, ProtocolError, ServerMessage};
+use std::fmt::Debug;
+
+/// A message of either direction.
+pub trait Message: Sized + Debug + PartialEq {
+    fn encode_frame(&self) -> Vec<u8>;
+    fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
+}
+
+macro_rules! implement_message {
+    ($($type:ty),*) => {$(impl Message for $type {
+        fn encode_frame(&self) -> Vec<u8> {
+            let mut bytes = Vec::new();
+            self.encode(&mut bytes);
+            bytes
+        }
+
+        fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
+            Self::decode(bytes)
+        }
+    })*};
+}
+
+implement_message!(ClientMessage, ServerMessage);
+
+/// Decodes output of the code under test, which must consist of whole, valid messages.
+pub fn decode_output<M: Message>(mut bytes: &[u8]) -> Vec<M> {
+    let mut messages = Vec::new();
+    while !bytes.is_empty() {
+        let (message, length) = M::decode_frame(bytes).expect("valid output").expect("whole frame");
+        messages.push(message);
+        bytes = &bytes[length..];
+    }
+    messages
+}
+
+/// Every message survives a round trip and depends on exactly the bytes of its frame, and a full
+/// input buffer always makes progress.
+fn check_messages<M: Message>(mut bytes: &[u8]) -> bool {
+    loop {
+        let (message, length) = match M::decode_frame(bytes) {
+            Ok(Some(decoded)) => decoded,
+            Ok(None) => {
+                assert!(bytes.len() < MAX_MESSAGE_LENGTH, "no progress in {} bytes", bytes.len());
+                return bytes.is_empty();
+            }
+            Err(_) => return false,
+        };
+        assert_eq!(M::decode_frame(&bytes[..length - 1]), Ok(None));
+        let expected = [message];
+        assert_eq!(decode_output::<M>(&bytes[..length]), expected);
+        assert_eq!(decode_output::<M>(&expected[0].encode_frame()), expected);
+        bytes = &bytes[length..];
+    }
+}
+
+pub fn check_client_messages(bytes: &[u8]) -> bool {
+    check_messages::<ClientMessage>(bytes)
+}
+
+pub fn check_server_messages(bytes: &[u8]) -> bool {
+    check_messages::<ServerMessage>(bytes)
+}
+
+pub fn create_client_seeds() -> Vec<Vec<u8>> {
+    let messages = [samples::list_order_requests(), samples::list_feed_requests()].concat();
+    messages.iter().map(Message::encode_frame).collect()
+}
+
+pub fn create_server_seeds() -> Vec<Vec<u8>> {
+    let messages = [samples::list_order_responses(), samples::list_feed_responses()].concat();
+    messages.iter().map(Message::encode_frame).collect()
+}

@@ -1,0 +1,45 @@
+//! The venue's formats: frames between nodes, log entries, snapshots and books.
+
+use crate::chunks::{join_chunks, split_chunks};
+use crate::samples::{self, ACTIONS, CREDENTIALS, INSTRUMENT};
+use lotus_book::Book;
+use lotus_venue::fuzzing;
+
+pub fn create_frame_seeds() -> Vec<Vec<u8>> {
+    samples::list_requests().flat_map(fuzzing::create_frames).collect()
+}
+
+pub fn check_log(input: &[u8]) -> bool {
+    fuzzing::check_log(&split_chunks(input))
+}
+
+pub fn create_log_seeds() -> Vec<Vec<u8>> {
+    vec![join_chunks(&fuzzing::create_log(INSTRUMENT, &ACTIONS))]
+}
+
+pub fn create_snapshot_seeds() -> Vec<Vec<u8>> {
+    create_log_seeds().iter().map(|log| fuzzing::create_snapshot(&split_chunks(log))).collect()
+}
+
+fn encode_book(book: &Book) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    book.encode(&mut bytes);
+    bytes
+}
+
+/// A book that decodes survives a round trip, and matches orders identically under any hash seed.
+pub fn check_book(input: &[u8]) -> bool {
+    let Ok(original) = Book::decode(input, 1) else { return false };
+    let restored = Book::decode(&encode_book(&original), 2).expect("a book decodes its encoding");
+    let [expected, actual] = [original, restored].map(|mut book| {
+        let mut events = Vec::new();
+        let results = ACTIONS.map(|action| book.apply(CREDENTIALS.session, &action, &mut events));
+        (results, events, encode_book(&book))
+    });
+    assert_eq!(actual, expected);
+    true
+}
+
+pub fn create_book_seeds() -> Vec<Vec<u8>> {
+    vec![encode_book(&Book::new(INSTRUMENT, 1)), encode_book(&samples::create_book().0)]
+}

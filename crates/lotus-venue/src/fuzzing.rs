@@ -1,0 +1,187 @@
+//! Checks of the private formats, for the fuzz targets. Each `check_` function returns whether its
+//! input is valid and panics if an invariant fails. Each `create_` function returns valid inputs.
+
+use crate::encoding::{append_encoded, decode_sequence};
+use crate::frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
+use crate::history::Replay;
+use crate::ledger::{
+    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Login, OutputSink,
+    RequestCommand, RoutedReport,
+};
+use lotus_cluster::NodeId;
+use lotus_journal::Entry;
+use lotus_types::{
+    Action, FeedMessage, FirmId, Instrument, OrderId, PartitionId, RefuseReason, RejectReason,
+    Report, ReportKind, Request, RequestId, SessionId, Timestamp,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+
+const SESSION: SessionId = SessionId(1);
+const FIRM: FirmId = FirmId(1);
+const LOGIN: Login = Login { epoch: 1, token: 2 };
+
+fn encode_sequence<T: Serialize>(header: &impl Serialize, items: &[T]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append_encoded(&mut bytes, header);
+    items.iter().for_each(|item| append_encoded(&mut bytes, item));
+    bytes
+}
+
+/// Decodes a frame between nodes and encodes it again.
+fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
+    fn normalize<T: Serialize + DeserializeOwned>(frame: &[u8]) -> postcard::Result<Vec<u8>> {
+        let (header, items) = decode_sequence::<FrameHeader, T>(frame)?;
+        Ok(encode_sequence(&header, &items.collect::<Result<Vec<T>, _>>()?))
+    }
+    match postcard::from_bytes(frame)? {
+        FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
+        FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
+        header @ FrameHeader::SkipVote(..) => Ok(encode_sequence::<()>(&header, &[])),
+    }
+}
+
+/// Checks that a frame between a gateway and a leader survives a round trip.
+pub fn check_frame(frame: &[u8]) -> bool {
+    normalize_frame(frame)
+        .inspect(|bytes| assert_eq!(normalize_frame(bytes).as_ref(), Ok(bytes)))
+        .is_ok()
+}
+
+/// Returns frames with every kind of item.
+pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
+    let (session, firm, session_epoch) = (SESSION, FIRM, 1);
+    let Request { request_id, symbol, .. } = request;
+    let stream = StreamId { partition: PartitionId(0), nonce: 7 };
+    let previous_order_ids = [OrderId(3)].into();
+    let upstream = [
+        Upstream::Fence { received: Some(4) },
+        Upstream::Attach { session, firm, login: LOGIN },
+        Upstream::Request(ForwardedRequest {
+            session,
+            session_epoch,
+            firm,
+            deadline: 9,
+            request,
+            previous_order_ids,
+        }),
+        Upstream::Replay { session, after_number: 4 },
+    ];
+    let kind =
+        ReportKind::Rejected { request_id, order_id: OrderId(3), reason: RejectReason::Halted };
+    let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
+    let reason = DeclineReason::Refused(RefuseReason::Overloaded);
+    let downstream = [
+        Downstream::Opened { stream_number: 4, is_complete: true },
+        Downstream::Attached(Attached {
+            session,
+            token: 2,
+            session_epoch,
+            last_report_number: 4,
+            highest_request_id: request_id,
+        }),
+        Downstream::Report { stream_number: 5, session, report },
+        Downstream::Declined { session, session_epoch, request_id, reason },
+        Downstream::Replayed { session, reports: vec![report] },
+        Downstream::Superseded { session, winner: LOGIN },
+        Downstream::Closed,
+    ];
+    let vote = FrameHeader::SkipVote(stream.partition, CommandPosition { index: 2, offset: 0 });
+    vec![
+        encode_sequence(&FrameHeader::Upstream(stream), &upstream),
+        encode_sequence(&FrameHeader::Downstream(stream), &downstream),
+        encode_sequence::<()>(&vote, &[]),
+    ]
+}
+
+/// Records a ledger's output and asserts that it is numbered consecutively.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Output {
+    reports: BTreeMap<SessionId, Vec<Report>>,
+    feed: Vec<FeedMessage>,
+}
+
+impl OutputSink for Output {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        let reports = self.reports.entry(routed.session).or_default();
+        reports.push(routed.report);
+        assert_eq!(routed.report.number, reports.len() as u64, "{routed:?}");
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.feed.push(*message);
+        assert_eq!(message.number, self.feed.len() as u64, "{message:?}");
+    }
+}
+
+fn apply_entries(replay: &mut Replay, entries: &[&[u8]], output: &mut Output) -> bool {
+    entries.iter().all(|data| {
+        let index = replay.ledger.applied_index + 1;
+        let entry = Entry { index, term: 1, kind: 0, data: data.to_vec().into() };
+        let result = replay.ledger.apply_entry(&entry, &mut replay.books, output);
+        assert!(!matches!(result, Err(ApplyError::BookFailed(_))), "{result:?}");
+        result.is_ok()
+    })
+}
+
+/// Applies log entries, and checks that a replica that restarts from a snapshot in the middle, with
+/// another hash seed, produces the same output and state.
+pub fn check_log(entries: &[&[u8]]) -> bool {
+    // A poisoned command panics by design.
+    let is_poisoned = |data: &&[u8]| {
+        decode_sequence::<EntryHeader, Command>(data).is_ok_and(|(_, mut commands)| {
+            commands.any(|item| matches!(item, Ok(Command::Poison(_))))
+        })
+    };
+    let (prefix, suffix) = entries.split_at(entries.len() / 2);
+    let (mut original, mut expected) = (Replay::new(1), Output::default());
+    if entries.iter().any(is_poisoned) || !apply_entries(&mut original, prefix, &mut expected) {
+        return false;
+    }
+    let mut restored =
+        Replay::decode_snapshot(&original.encode_snapshot(), 2).expect("own snapshot");
+    let mut actual = expected.clone();
+    let is_valid = apply_entries(&mut original, suffix, &mut expected);
+    assert_eq!((apply_entries(&mut restored, suffix, &mut actual), actual), (is_valid, expected));
+    assert_eq!(restored.encode_snapshot(), original.encode_snapshot());
+    is_valid
+}
+
+/// Returns log entries that list `instrument`, attach a session and then apply `actions`.
+pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
+    let (session, gateway) = (SESSION, NodeId(0));
+    let setup = [
+        Command::List(instrument),
+        Command::Fence { gateway, nonce: 7 },
+        Command::Attach(Attach { session, firm: FIRM, gateway, login: LOGIN }),
+    ];
+    let requests = actions.iter().zip(1..).map(|(&action, request_id)| {
+        Command::Request(RequestCommand {
+            session,
+            session_epoch: 1,
+            gateway_epoch: 1,
+            request_id: RequestId(request_id),
+            instrument: 0,
+            action,
+            previous_order_ids: [OrderId(1)].into(),
+        })
+    });
+    let header = EntryHeader::Commands { timestamp: Timestamp(1) };
+    setup.into_iter().chain(requests).map(|command| encode_sequence(&header, &[command])).collect()
+}
+
+/// Checks that a partition's snapshot survives a round trip.
+pub fn check_snapshot(bytes: &[u8]) -> bool {
+    let normalize = |bytes: &[u8], seed| {
+        Replay::decode_snapshot(bytes, seed).map(|replay| replay.encode_snapshot())
+    };
+    normalize(bytes, 1).inspect(|bytes| assert_eq!(normalize(bytes, 2).as_ref(), Ok(bytes))).is_ok()
+}
+
+/// Returns the snapshot after the valid log `entries`.
+pub fn create_snapshot(entries: &[&[u8]]) -> Vec<u8> {
+    let mut replay = Replay::new(1);
+    assert!(apply_entries(&mut replay, entries, &mut Output::default()), "an entry is invalid");
+    replay.encode_snapshot()
+}
