@@ -1,15 +1,21 @@
 //! `lotus bench` on real processes, at small scale. No test depends on a latency.
 
+use lotus_control::LocalCluster;
 use serde_json::Value;
 use std::fs;
-use std::process::{Command, Output};
-use std::sync::{Mutex, PoisonError};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use tempfile::TempDir;
 
 const SMALL_LOAD: &str = "--scale 0.005 --seconds 2";
 
 /// One cluster at a time, so that two cores are enough.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+fn lock_cluster() -> MutexGuard<'static, ()> {
+    CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 struct Run {
     directory: TempDir,
@@ -20,10 +26,15 @@ impl Run {
         Self { directory: tempfile::tempdir().unwrap() }
     }
 
-    fn run_lotus(&self, arguments: &str) -> Output {
+    fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
         command.args(arguments.split_whitespace()).current_dir(&self.directory);
-        command.env("TMPDIR", self.directory.path()).output().unwrap()
+        command.env("TMPDIR", self.directory.path());
+        command
+    }
+
+    fn run_lotus(&self, arguments: &str) -> Output {
+        self.create_command(arguments).output().unwrap()
     }
 
     fn write_script(&self, rows: &str) {
@@ -33,7 +44,7 @@ impl Run {
 
     /// Runs a benchmark on three nodes and asserts what holds for every correct run.
     fn run_bench(&self, arguments: &str) -> Value {
-        let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let _guard = lock_cluster();
         let output = self.run_lotus(&format!(
             "bench --nodes 3 --set order_deadline=500ms --report report.json {arguments}"
         ));
@@ -198,6 +209,57 @@ fn history_survives_one_way_cuts_and_a_cut_link() {
 #[test]
 fn history_survives_delays_a_slow_disk_and_a_crashed_instrument() {
     run_faults(&["0.1:delay=5:all:0.5", "0.4:slow-disk=50:standby=S0000", "1:crash:owner=S0000"]);
+}
+
+#[test]
+fn unplanned_node_exit_is_a_violation() {
+    let (run, _guard) = (Run::new(), lock_cluster());
+    let mut command = run
+        .create_command("bench --scenario hot --nodes 3 --scale 0.005 --seconds 5 --dir cluster");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("Applying the load")));
+
+    let cluster = LocalCluster::open(&run.directory.path().join("cluster")).unwrap();
+    cluster.kill_nodes(&[2]).unwrap();
+
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(
+        format_output(&output).contains("unplanned exit: node 2"),
+        "{}",
+        format_output(&output)
+    );
+}
+
+/// Stops a detached cluster, also when its test fails.
+struct DetachedCluster(LocalCluster);
+
+impl Drop for DetachedCluster {
+    fn drop(&mut self) {
+        self.0.stop().ok();
+    }
+}
+
+#[test]
+fn running_cluster_takes_faults_and_repeated_loads() {
+    let (run, _guard) = (Run::new(), lock_cluster());
+    let run_command = |arguments: &str| {
+        let output = run.run_lotus(arguments);
+        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
+    };
+    run_command("up --dir cluster --nodes 3 --enable-faults --set order_deadline=500ms --detach");
+    let cluster =
+        DetachedCluster(LocalCluster::open(&run.directory.path().join("cluster")).unwrap());
+    let bench = "bench --cluster cluster --scenario steady --scale 0.005 --seconds 1";
+
+    run_command(bench);
+    run_command("fault --dir cluster cut:zone=1 0.1:kill:node=2");
+    assert_eq!(cluster.0.list_running_nodes().unwrap(), [0, 1]);
+    run_command("fault --dir cluster --clear");
+    run_command(&format!("{bench} --fault 0.5:kill:owner=AAPL"));
+
+    assert_eq!(cluster.0.list_running_nodes().unwrap(), [0, 1, 2]);
 }
 
 #[test]
