@@ -199,7 +199,8 @@ fn measure_archive(directory: &Path, arguments: &Arguments, barrier: &Barrier) -
         next_index += archive.read(next_index, 1 << 20)?.len() as u64;
     }
     println!(
-        "archive: append {append_time:.2?}, open {open_time:.2?}, random read {seek_time:.2?}, read all {:.2?}",
+        "archive: append {append_time:.2?}, open {open_time:.2?}, \
+         random read {seek_time:.2?}, read all {:.2?}",
         start.elapsed()
     );
     Ok(())

@@ -252,7 +252,7 @@ impl Process for JournalProcess {
         match state.collect_completions(context).and_then(|()| state.start_jobs(context)) {
             Ok(()) => state.request_flush(context.get_address()),
             Err(reason) => {
-                // After a failed write the disk's state is unknown; only a new open can establish it.
+                // After a failed write, only a new open can establish the disk's state.
                 tracing::error!(%reason, "the write-ahead log failed");
                 context.get_system().stop_node(reason);
             }

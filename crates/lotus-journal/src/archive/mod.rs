@@ -233,7 +233,7 @@ impl Archive {
 
     fn record_damage(&self, id: FileId, error: &Error) {
         if error.is_damage() && self.0.options.is_some() {
-            tracing::error!(%error, "archive damage; restart this node to repair it from its peers");
+            tracing::error!(%error, "restart this node to repair its archive from its peers");
             let name = format!("{DAMAGE_MARKER_PREFIX}{}", id.number);
             let directory = &self.0.directory;
             if let Err(error) = directory.open_file(&name, OpenMode::Create).and(directory.sync()) {

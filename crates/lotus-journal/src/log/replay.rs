@@ -107,7 +107,7 @@ fn join_frames(
     }
     if end_position < synced_position {
         return Err(format!(
-            "the log is unreadable at position {end_position}, but was synced up to {synced_position}"
+            "position {end_position} is unreadable, but the log was synced up to {synced_position}"
         ));
     }
     Ok(())

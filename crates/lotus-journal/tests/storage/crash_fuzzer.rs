@@ -1,5 +1,5 @@
-//! Runs random appends, truncations, archiving and checkpoints, and crashes at random points: between
-//! steps, inside jobs, inside archive writes and inside the open itself.
+//! Runs random appends, truncations, archiving and checkpoints, and crashes at random points:
+//! between steps, inside jobs, inside archive writes and inside the open itself.
 //!
 //! After each crash every group must be in exactly one of the states that it passed through, no
 //! older than its last durable ticket, and nothing may be reported as damage.
@@ -76,7 +76,7 @@ impl GroupModel {
         {
             let (hard_state, count) = (actual.hard_state, actual.entries.len());
             return Err(format!(
-                "group {group} recovered {hard_state:?} and {count} entries, not a state since {floor:?}"
+                "group {group}: {hard_state:?} with {count} entries is no state since {floor:?}"
             ));
         }
         self.archived_count = archived.len();

@@ -1,5 +1,6 @@
 //! Tests of the store, the journal and the archives through the public API.
 
+mod allocation;
 mod archive;
 mod backends;
 mod crash_fuzzer;

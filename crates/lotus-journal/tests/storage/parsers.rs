@@ -49,7 +49,8 @@ proptest! {
             FrameCodec::new(label, generation).scan_frames(&bytes, offset).collect::<Vec<_>>()
         };
         prop_assert_eq!(scan(label, 9, 512), [Frame { offset: 512, header, payload: &payload }]);
-        prop_assert_eq!([scan(other_label, 9, 512), scan(label, 8, 512), scan(label, 9, 0)].concat(), []);
+        let misplaced = [scan(other_label, 9, 512), scan(label, 8, 512), scan(label, 9, 0)];
+        prop_assert_eq!(misplaced.concat(), []);
     }
 
     #[test]
@@ -60,14 +61,19 @@ proptest! {
     ) {
         let disk = create_disk();
         open(&disk).unwrap().get_archive(GROUP).append(&create_entries([1], 1)).unwrap();
-        let (prefix, kind) =
-            [("manifest", FileKind::Manifest), ("segment", FileKind::Segment), ("entries", FileKind::Entries)][file_choice];
+        let (prefix, kind) = [
+            ("manifest", FileKind::Manifest),
+            ("segment", FileKind::Segment),
+            ("entries", FileKind::Entries),
+        ][file_choice];
         let mut label = FileLabel::new(kind, IDENTITY);
         if kind == FileKind::Entries {
             (label.group, label.index) = (GROUP, 1);
         }
         let (offset, bytes) = match kind {
-            FileKind::Manifest => (0, [&encode_file_header(label, &payload)[..], &payload].concat()),
+            FileKind::Manifest => {
+                (0, [&encode_file_header(label, &payload)[..], &payload].concat())
+            }
             _ => (1024, encode_frame(FrameCodec::new(label, 1), 1024, header, &payload)),
         };
         let file = disk.open_file(&find_files(&disk, prefix)[0], OpenMode::Write).unwrap();

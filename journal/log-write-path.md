@@ -1,0 +1,80 @@
+# How log writes reach the disk
+
+Sixteen nodes share a disk that completes about 18,000 synchronous writes per second, and every
+acknowledgement waits for two of them.
+
+Figures are from `cargo run --release -p lotus-journal --example log_latency`, on a 32-vCPU EPYC
+virtual machine with one virtio disk and ext4. Each node appends 22,500 commands of 48 bytes per
+second to 12 groups, with real checkpoints, for 3 to 5 s. Times run from the scheduled append to its
+durable ticket. Builds and tests ran on the same machine (load average 9 to 25), so variants were
+alternated, and single tail figures are unreliable.
+
+## Backend
+
+| 16 nodes | Runs | p50 µs, median (range) | p99 µs, median (range) |
+|---|---|---|---|
+| `io_uring` | 9 | 1,041 (811-1,200) | 2,135 (1,786-2,619) |
+| kernel AIO | 9 | 1,160 (896-1,327) | 2,283 (1,851-7,991) |
+| writer thread | 3 | 1,348 (1,254-1,480) | 2,803 (2,617-3,345) |
+
+`io_uring` had the lower p50 in 8 of 9 pairs. With 3 nodes it tied with AIO (356-457 against
+368-451 µs), and the thread took 524-607 µs. Submitting cost 15 to 25 µs with all three.
+
+We expected a tie and had written AIO first. We kept `io_uring`: besides the 0.1 ms, it reaps
+completions without a system call and needs one `unsafe` block. The commit "Add an io_uring log
+backend beside kernel AIO" has both.
+
+It has two costs. Container runtimes often forbid it, and those nodes get the thread. And closing a
+ring does not wait for its writes, so a write of a killed process could reach a segment that its
+successor has already recycled. That was reasoned, not observed. Each direct segment now holds a
+`flock`, which lasts as long as any write refers to the open file.
+
+Unexplained: with 3 nodes, p99 was either under 1 ms or several ms (up to 5.8) from run to run, with
+both AIO and `io_uring`. It also occurred with 64 MiB segments and so almost no background work.
+Competition for the CPU that takes the disk's interrupts is a guess that the busy machine did not
+let us test cleanly.
+
+## Writes in flight
+
+Depth above 1 is sound here, because each frame states what was synced before it
+([log-recovery.md](log-recovery.md)). It did not pay (kernel AIO, three runs each):
+
+| p50 µs | Depth 1 | Depth 2 |
+|---|---|---|
+| 16 nodes | 896, 1,094, 1,143 | 1,446, 1,571, 1,687 |
+| 3 nodes | 404, 394, 392 | 412, 391, 445 |
+
+On a disk limited by operations, more writes only lengthen its queue. `write_depth` stays as an
+option, with 1 as the default.
+
+## Pacing background writes
+
+Background writers use the page cache, and call `sync_file_range` after each piece. Here a 17th node
+archives 10 million commands while the 16 are live (kernel AIO, three runs each). Without it, live
+p99 was 1.9 to 2.3 ms in the adjacent runs.
+
+| Piece | Live p99 ms | Archiving s | Creating 17 stores s |
+|---|---|---|---|
+| 32 KiB | 2.40, 2.14, 2.35 | 4.5-4.9 | 0.74-0.76 |
+| 128 KiB (first guess) | 3.48, 3.05, 3.39 | 2.1-2.3 | 0.38-0.42 |
+| 1 MiB | 3.59, 3.54, 4.04 | 1.2 | 0.31-0.35 |
+| unpaced | 4.03, 3.48, 3.00 | 1.2-1.3 | 0.53-0.58 |
+
+Only 32 KiB protects latency, and it is fast enough for a catch-up. But a fixed 32 KiB failed at
+high rates: with 3 nodes at 1 million commands per second each, archiving fell behind, the log grew,
+zeroing new segments took still more time from archiving, and p99 was 1.2 s (one run).
+
+So the piece size follows the live write size, 16 to 1, from 32 KiB to 1 MiB. The same load then had
+a p99 of 10.4 and 11.6 ms, at load averages of 28 and 41, where the ordinary 16-node case also took
+12 to 14 ms. It has not been measured on an idle machine.
+
+At 3 million commands per second on each of 3 nodes (about 860 MB/s with the archives) the log still
+stalls for seconds. Segment preparation shares one job queue with archiving; a queue of its own,
+and smaller commands, are the next things to try.
+
+## Archive reads
+
+With 10 million commands archived (about 500 MB, in the page cache): opening the store took 60 to
+130 ms, reading everything 0.46 to 0.82 s, and a read at a random index 2.0 to 3.5 ms. That read
+verifies one 8 MiB file to build its index. A stored index would save those milliseconds at the
+price of another format to keep consistent; reads are background jobs, so there is none.
