@@ -22,17 +22,19 @@ pub(crate) struct Submission {
 
 impl Submission {
     fn get_order_key(&self, order_id: OrderId) -> OrderKey {
-        (self.command.session, self.command.instrument, order_id)
+        (self.command.session, self.command.gateway_epoch, self.command.instrument, order_id)
     }
 }
 
-type OrderKey = (SessionId, InstrumentIndex, OrderId);
+/// After a fence a gateway resends requests whose void copies may still be queued. Keys include the
+/// gateway epoch, so that a void copy does not release the cancels that wait for the new one.
+type OrderKey = (SessionId, u32, InstrumentIndex, OrderId);
 
 /// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
 pub(super) struct QueuedOrders {
     /// The latest queued request that creates each order id.
     creators: HashMap<OrderKey, RequestId, FixedState>,
-    waiting_cancels: BTreeMap<(SessionId, RequestId), Vec<Submission>>,
+    waiting_cancels: BTreeMap<(SessionId, u32, RequestId), Vec<Submission>>,
     waiting_cancel_count: usize,
     counts_by_firm: FxHashMap<FirmId, usize>,
     order_count: usize,
@@ -68,7 +70,7 @@ impl QueuedOrders {
 
     /// Forgets an order, and returns the cancels that must directly follow it.
     pub fn remove_order(&mut self, order: &Submission, order_id: OrderId) -> Vec<Submission> {
-        let RequestCommand { session, request_id, .. } = order.command;
+        let RequestCommand { session, gateway_epoch, request_id, .. } = order.command;
         if let Entry::Occupied(creator) = self.creators.entry(order.get_order_key(order_id))
             && *creator.get() == request_id
         {
@@ -81,7 +83,8 @@ impl QueuedOrders {
             }
         }
         self.order_count -= 1;
-        let cancels = self.waiting_cancels.remove(&(session, request_id)).unwrap_or_default();
+        let cancels =
+            self.waiting_cancels.remove(&(session, gateway_epoch, request_id)).unwrap_or_default();
         self.waiting_cancel_count -= cancels.len();
         cancels
     }
@@ -99,7 +102,8 @@ impl QueuedOrders {
     }
 
     pub fn insert_cancel(&mut self, cancel: Submission, target: RequestId) {
-        self.waiting_cancels.entry((cancel.command.session, target)).or_default().push(cancel);
+        let key = (cancel.command.session, cancel.command.gateway_epoch, target);
+        self.waiting_cancels.entry(key).or_default().push(cancel);
         self.waiting_cancel_count += 1;
     }
 }
@@ -191,6 +195,21 @@ mod tests {
 
         assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 0);
         assert_eq!(queued.remove_order(&replace, OrderId(11)).len(), 1);
+    }
+
+    #[test]
+    fn keeps_a_cancel_waiting_when_the_void_copy_of_its_order_leaves_the_queue() {
+        let mut queued = QueuedOrders::new(1);
+        let void_order = create_submission(1, 1, 10);
+        let [mut order, mut cancel] = [1, 2].map(|request_id| create_submission(1, request_id, 10));
+        (order.command.gateway_epoch, cancel.command.gateway_epoch) = (2, 2);
+        queued.insert_order(&void_order, OrderId(10));
+        queued.insert_order(&order, OrderId(10));
+        let target = queued.find_target(&cancel).unwrap();
+        queued.insert_cancel(cancel, target);
+
+        assert_eq!(queued.remove_order(&void_order, OrderId(10)).len(), 0);
+        assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 1);
     }
 
     #[test]
