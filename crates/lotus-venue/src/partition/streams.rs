@@ -89,7 +89,11 @@ impl Streams {
     ) {
         let stream = &mut self.streams[gateway.get_index()];
         let received = match stream.state {
-            StreamState::Requested { received, .. } if stream.nonce == nonce => received,
+            // A fence from before this replica stopped serving opens nothing, because commands
+            // would be dropped with no later `Closed`. It is proposed again when serving resumes.
+            StreamState::Requested { received, is_proposed: true } if stream.nonce == nonce => {
+                received
+            }
             // A delayed fence has ended the epoch of an open stream.
             _ => return self.close(gateway),
         };
