@@ -2,7 +2,7 @@
 
 use crate::client::MemberOptions;
 use crate::network::{HostIndex, NetworkOptions, Service, get_address};
-use crate::random::{MICROSECOND, MILLISECOND, Random};
+use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
 use lotus_cluster::replica::ReplicaOptions;
 use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, PlacementNode};
@@ -13,6 +13,7 @@ use lotus_venue::{NodeOptions, VenueOptions};
 use std::time::Duration;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
+const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 const SECRET: Secret = Secret([2; 32]);
 
@@ -59,7 +60,7 @@ impl Plan {
             leader_return_delay: Duration::from_millis(random.choose(&[100, 500, 10_000])),
             ..Settings::default()
         };
-        Self {
+        let mut plan = Self {
             nodes: generate_nodes(random),
             partition_count,
             instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
@@ -86,7 +87,12 @@ impl Plan {
                 heartbeat_interval: settings.peer_heartbeat_interval,
                 failure_timeout: settings.failure_timeout,
             },
-        }
+        };
+        // A catch-up moves one chunk per round of jobs, and must be able to outrun the members.
+        let min_chunk_bytes = plan.max_job_latency * MIN_CATCH_UP_BYTES_PER_SECOND / SECOND;
+        plan.replica.catch_up_chunk_bytes =
+            plan.replica.catch_up_chunk_bytes.max(min_chunk_bytes as usize);
+        plan
     }
 
     pub fn get_member_host(&self, index: usize) -> HostIndex {
@@ -220,16 +226,19 @@ fn generate_store_options(random: &mut Random) -> StoreOptions {
 }
 
 fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOptions {
-    let mut options = VenueOptions::default();
-    options.order_deadline = settings.order_deadline;
-    options.cancel_deadline = settings.cancel_deadline;
-    options.session_heartbeat_interval = settings.session_heartbeat_interval;
-    options.ring_capacity = 1 << random.draw_uniform(2..=12);
-    options.snapshot_interval_bytes = random.draw_logarithmic(512..=64 << 10);
-    options.commit_window = random.draw_logarithmic(4..=4096) as u32;
-    options.mailbox_capacity = random.draw_logarithmic(8..=4096) as usize;
-    options.firm_window = random.draw_logarithmic(16..=4096) as u32;
-    options
+    // The options have one more field when planted bugs are compiled in.
+    #[allow(clippy::needless_update)]
+    VenueOptions {
+        order_deadline: settings.order_deadline,
+        cancel_deadline: settings.cancel_deadline,
+        session_heartbeat_interval: settings.session_heartbeat_interval,
+        ring_capacity: 1 << random.draw_uniform(2..=12),
+        snapshot_interval_bytes: random.draw_logarithmic(512..=64 << 10),
+        commit_window: random.draw_logarithmic(4..=4096) as u32,
+        mailbox_capacity: random.draw_logarithmic(8..=4096) as usize,
+        firm_window: random.draw_logarithmic(16..=4096) as u32,
+        ..VenueOptions::default()
+    }
 }
 
 fn generate_replica_options(settings: &Settings, random: &mut Random) -> ReplicaOptions {

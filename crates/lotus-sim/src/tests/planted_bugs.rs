@@ -1,15 +1,25 @@
 //! Shows that the simulation catches deliberate defects. The group simulation of `lotus-cluster`
 //! does the same for every clause of Recovery.
 
+use super::scenarios::{
+    GATEWAY, REPLICAS, ROUND_TRIP, Roles, create_order, find_violations, run_fault, send_action,
+};
+use crate::fault::{Fault, list_two_way_links};
+use crate::node::Damage;
 use crate::plan::Plan;
+use crate::random::{MILLISECOND, SECOND};
 use crate::run_seeds;
 use crate::runner::run_simulation;
 use crate::schedule::run_schedule;
+use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::replica::PlantedBug as ReplicaBug;
+use lotus_types::Side;
 use lotus_venue::PlantedBug as VenueBug;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
-const MAX_SEED_COUNT: u64 = 3000;
+const MAX_SEED_COUNT: u64 = 1000;
+const SCRIPT_SEED_COUNT: u64 = 20;
 
 /// Asserts that some seed fails with a violation that contains one of `expected`.
 fn assert_caught(plant_bug: impl Fn(&mut Plan) + Sync, expected: &[&str]) {
@@ -26,6 +36,29 @@ fn assert_caught(plant_bug: impl Fn(&mut Plan) + Sync, expected: &[&str]) {
         ControlFlow::Break(())
     });
     assert!(is_caught, "no violation in {MAX_SEED_COUNT} seeds contains any of {expected:?}");
+}
+
+/// For a defect that random schedules rarely expose: asserts that `script` passes on every seed
+/// without the bug, and fails on some seed with it.
+fn assert_caught_by_script(
+    adjust_plan: impl Fn(&mut Plan),
+    plant_bug: impl Fn(&mut Plan),
+    script: impl Fn(&mut Simulation, Roles) -> Verdict,
+) {
+    let mut is_caught = false;
+    for seed in 0..SCRIPT_SEED_COUNT {
+        assert_eq!(
+            find_violations(seed, &adjust_plan, &script),
+            Vec::<String>::new(),
+            "seed {seed}"
+        );
+        let adjust_and_plant = |plan: &mut Plan| {
+            adjust_plan(plan);
+            plant_bug(plan);
+        };
+        is_caught = is_caught || !find_violations(seed, adjust_and_plant, &script).is_empty();
+    }
+    assert!(is_caught, "the script passes on {SCRIPT_SEED_COUNT} seeds with the bug");
 }
 
 fn assert_venue_bug_caught(bug: VenueBug, expected: &[&str]) {
@@ -45,7 +78,17 @@ fn catches_the_refusal_of_an_order_in_doubt() {
 
 #[test]
 fn catches_an_ignored_gateway_epoch() {
-    assert_venue_bug_caught(VenueBug::IgnoreGatewayEpoch, &["UnexpectedResponse", "although"]);
+    // Orders then wait in a mailbox for long enough to be sequenced after their gateway's fence.
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.venue.commit_window, plan.venue.order_deadline) = (1, Duration::from_millis(200));
+    };
+    let plant_bug = |plan: &mut Plan| plan.venue.planted_bug = Some(VenueBug::IgnoreGatewayEpoch);
+    assert_caught_by_script(adjust_plan, plant_bug, |simulation, roles| {
+        (0..5).try_for_each(|_| {
+            run_fault(simulation, &Fault::Overload { member: 0, request_count: 100 }, MILLISECOND)?;
+            run_fault(simulation, &Fault::Reset { host: roles.leader, percent: 30 }, 5 * ROUND_TRIP)
+        })
+    });
 }
 
 #[test]
@@ -78,12 +121,46 @@ fn catches_an_acknowledgement_on_one_copy() {
 
 #[test]
 fn catches_an_acknowledgement_before_the_sync() {
-    assert_replica_bug_caught(ReplicaBug::AcknowledgeBeforeSync);
+    let plant_bug =
+        |plan: &mut Plan| plan.replica.planted_bug = Some(ReplicaBug::AcknowledgeBeforeSync);
+    assert_caught_by_script(
+        |_| {},
+        plant_bug,
+        |simulation, _| {
+            let hangs = REPLICAS.map(|node| Fault::HangDisk { node });
+            hangs.iter().for_each(|hang| simulation.start_fault(hang));
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            send_action(simulation, create_order(2, Side::Buy, 10))?;
+            let power_loss =
+                Fault::Stop { nodes: REPLICAS.into(), is_power_loss: true, damage: None };
+            run_fault(simulation, &power_loss, ROUND_TRIP)?;
+            hangs.iter().for_each(|hang| simulation.end_fault(hang));
+            Ok(())
+        },
+    );
 }
 
 #[test]
-fn catches_a_replica_that_trusts_its_disk() {
-    assert_replica_bug_caught(ReplicaBug::SkipRecovery);
+fn catches_a_replica_that_trusts_an_old_disk_while_the_leader_is_cut_off() {
+    let plant_bug = |plan: &mut Plan| plan.replica.planted_bug = Some(ReplicaBug::SkipRecovery);
+    assert_caught_by_script(
+        |_| {},
+        plant_bug,
+        |simulation, Roles { leader, successor, third }| {
+            let cuts = [&[third][..], &[successor, GATEWAY]]
+                .map(|others| Fault::Cut { links: list_two_way_links(&[leader], others) });
+            simulation.start_fault(&Fault::BackUpDisk { node: successor });
+            simulation.start_fault(&cuts[0]);
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            simulation.start_fault(&cuts[1]);
+            let damage = Some(Damage::Rollback);
+            let rollback = Fault::Stop { nodes: vec![successor], is_power_loss: false, damage };
+            run_fault(simulation, &rollback, ROUND_TRIP)?;
+            simulation.run_for(2 * SECOND)?;
+            cuts.iter().for_each(|cut| simulation.end_fault(cut));
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -35,3 +35,9 @@ fn moves_a_session_past_several_silent_gateways_within_a_second() {
         assert_eq!(result.violations, Vec::<String>::new(), "seed {seed}");
     }
 }
+
+/// The window is 60 µs wide, so this replays the seed instead of a script.
+#[test]
+fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
+    assert_eq!(crate::simulate_cluster(9638, false).violations, Vec::<String>::new());
+}

@@ -17,7 +17,8 @@ use lotus_types::{
 };
 
 pub(super) const PARTITION: PartitionId = PartitionId(0);
-const REPLICAS: [HostIndex; 3] = [0, 1, 2];
+pub(super) const REPLICAS: [HostIndex; 3] = [0, 1, 2];
+pub(super) const GATEWAY: HostIndex = 3;
 /// Long enough for a request to be replicated and answered, and too short for a suspicion.
 pub(super) const ROUND_TRIP: u64 = 20 * MILLISECOND;
 
@@ -30,9 +31,13 @@ pub(super) struct Roles {
 }
 
 /// Runs `script` on a healthy cluster with one partition, three replicas and a separate gateway,
-/// with the sizes and timings of several seeds.
-pub(super) fn run_scenario(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
-    let adjust_plan = |plan: &mut Plan| {
+/// whose other parameters come from `seed` and `adjust_plan`. Returns the violations.
+pub(super) fn find_violations(
+    seed: u64,
+    adjust_plan: impl FnOnce(&mut Plan),
+    script: impl FnOnce(&mut Simulation, Roles) -> Verdict,
+) -> Vec<String> {
+    let set_topology = |plan: &mut Plan| {
         let create_node = |index| NodePlan {
             zone: index,
             is_matching: index < 3,
@@ -42,19 +47,25 @@ pub(super) fn run_scenario(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
         plan.nodes = (0..4).map(create_node).collect();
         (plan.partition_count, plan.probe_symbols) = (1, list_probe_symbols(1));
         plan.store.durability = Durability::Synced;
+        adjust_plan(plan);
     };
+    let result = run_simulation(seed, set_topology, |simulation, _| {
+        simulation.wait_until_healthy()?;
+        simulation.run_for(ROUND_TRIP)?;
+        let leader = simulation.find_leader(PARTITION).expect("a healthy group has a leader");
+        let mut standbys = get_status(simulation, leader).voters;
+        standbys.retain(|node| node.get_index() != leader);
+        let [successor, third] = [0, 1].map(|index| standbys[index].get_index());
+        script(simulation, Roles { leader, successor, third })?;
+        simulation.check_history()
+    });
+    result.violations
+}
+
+/// Asserts that `script` causes no violation with the sizes and timings of several seeds.
+pub(super) fn run_scenario(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
     for seed in 0..4 {
-        let result = run_simulation(seed, adjust_plan, |simulation, _| {
-            simulation.wait_until_healthy()?;
-            simulation.run_for(ROUND_TRIP)?;
-            let leader = simulation.find_leader(PARTITION).expect("a healthy group has a leader");
-            let mut standbys = get_status(simulation, leader).voters;
-            standbys.retain(|node| node.get_index() != leader);
-            let [successor, third] = [0, 1].map(|index| standbys[index].get_index());
-            script(simulation, Roles { leader, successor, third })?;
-            simulation.check_history()
-        });
-        assert_eq!(result.violations, Vec::<String>::new(), "seed {seed}");
+        assert_eq!(find_violations(seed, |_| {}, &script), Vec::<String>::new(), "seed {seed}");
     }
 }
 
