@@ -38,6 +38,7 @@ Seeds refer to the commit at which each bug was found.
   its own, so latent damage stays until something reads it.
 - Seed 17127 never caught up. Its plan had 427-byte chunks and jobs of up to 9 ms, which made catch-up
   about as slow as the live traffic. The chunk size now has a floor that depends on the job latency.
+- Seed 31949 exited with a full disk after that fault had ended: a backup had copied the disk's limit.
 
 ## Planted bugs
 

@@ -62,6 +62,7 @@ impl Disk {
 
     pub fn back_up(&mut self) {
         self.backup = (self.files.copy_disk(), self.has_latent_damage);
+        self.backup.0.set_capacity(None);
     }
 
     pub fn apply_damage(&mut self, damage: Damage, random: &mut Random) {
