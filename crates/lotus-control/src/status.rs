@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use lotus_cluster::GroupId;
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_types::PartitionId;
+use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -72,34 +73,13 @@ pub struct ReplicaSummary {
     pub waiting_for: Vec<u16>,
 }
 
-/// The fields of `GET /status` that the summary needs.
+/// The answer to `GET /status`.
 #[derive(Deserialize)]
 struct NodeView {
     pid: u32,
     rss_bytes: Option<u64>,
-    partitions: Vec<PartitionView>,
-    gateway: Option<GatewayView>,
-}
-
-#[derive(Deserialize)]
-struct GatewayView {
-    open_partition_count: u16,
-}
-
-#[derive(Deserialize)]
-struct PartitionView {
-    partition: PartitionId,
-    phase: String,
-    replica: GroupView,
-}
-
-#[derive(Deserialize)]
-struct GroupView {
-    term: u64,
-    commit_index: u64,
-    durable_index: u64,
-    recovery: Option<String>,
-    waiting_for: Vec<u16>,
+    #[serde(flatten)]
+    status: NodeStatus,
 }
 
 impl ClusterStatus {
@@ -136,14 +116,14 @@ impl ClusterStatus {
                 feed_address: node.feed_address,
                 pid: view.as_ref().map(|view| view.pid),
                 rss_bytes: view.as_ref().and_then(|view| view.rss_bytes),
-                unreachable_partition_count: (view.as_ref().and_then(|view| view.gateway.as_ref()))
+                unreachable_partition_count: (view.as_ref().and_then(|view| view.status.gateway))
                     .map_or(0, |gateway| {
-                        config.partition_count.saturating_sub(gateway.open_partition_count)
+                        config.partition_count.saturating_sub(gateway.open_partition_count as u16)
                     }),
                 error,
                 status: status.unwrap_or_default(),
             });
-            views.push(view.map_or(Vec::new(), |view| view.partitions));
+            views.push(view.map_or(Vec::new(), |view| view.status.partitions));
         }
         let placement = compute_placement(config);
         let summarize = |id| {
@@ -210,25 +190,35 @@ impl PartitionSummary {
 
 fn summarize_partition(
     id: PartitionId,
-    voters: &[(u16, Option<&PartitionView>)],
+    voters: &[(u16, Option<&PartitionStatus>)],
 ) -> PartitionSummary {
     let views = || voters.iter().filter_map(|&(node, view)| Some((node, view?)));
     let term = views().map(|(_, view)| view.replica.term).max().unwrap_or(0);
     let commit_index = views().map(|(_, view)| view.replica.commit_index).max().unwrap_or(0);
     // A deposed leader believes that it trades until it learns of the higher term.
-    let leader = views().find(|(_, view)| view.phase == "trading" && view.replica.term == term);
+    let leader = views()
+        .find(|(_, view)| view.phase == PartitionPhase::Trading && view.replica.term == term);
     let leader = leader.map(|(node, _)| node);
-    let summarize_replica = |&(node, view): &(u16, Option<&PartitionView>)| ReplicaSummary {
+    let summarize_replica = |&(node, view): &(u16, Option<&PartitionStatus>)| ReplicaSummary {
         node,
         state: match view {
             None => "unreachable".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
-            Some(view) if view.phase == "trading" => "deposed".to_owned(),
-            Some(view) => view.replica.recovery.as_ref().unwrap_or(&view.phase).clone(),
+            Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
+            Some(view) => {
+                view.replica.recovery.map_or_else(|| format_variant(view.phase), format_variant)
+            }
         },
         lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
-        waiting_for: view.map_or(Vec::new(), |view| view.replica.waiting_for.clone()),
+        waiting_for: view.map_or(Vec::new(), |view| {
+            view.replica.waiting_for.iter().map(|node| node.0).collect()
+        }),
     };
     let replicas = voters.iter().map(summarize_replica).collect();
     PartitionSummary { id, leader, term, commit_index, replicas }
+}
+
+/// Returns the JSON name of a unit variant.
+fn format_variant(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().expect("a unit variant is a JSON string").to_owned()
 }

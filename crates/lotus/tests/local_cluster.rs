@@ -1,0 +1,265 @@
+//! `up`, `down`, `status`, `init` and `demo`, with real node processes.
+
+use lotus_control::LocalCluster;
+use serde_json::Value;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const LOTUS: &str = env!("CARGO_BIN_EXE_lotus");
+/// Small files, and deadlines that a busy machine meets.
+const OPTIONS: &str = "--partitions 3 --set journal_segment_size=1MiB --set order_deadline=5s \
+                       --set failure_timeout=1s --set election_timeout=2s";
+
+/// A working directory whose subdirectory `cluster` is stopped on drop.
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(LOTUS);
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.0)
+            .env("TMPDIR", self.0.path());
+        command
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    fn run_command(&self, arguments: &str) -> String {
+        let Output { status, stdout, stderr } = self.create_command(arguments).output().unwrap();
+        let (stdout, stderr) =
+            (String::from_utf8(stdout).unwrap(), String::from_utf8_lossy(&stderr));
+        assert!(status.success(), "lotus {arguments}: {status}\n{stdout}\n{stderr}");
+        stdout
+    }
+
+    fn assert_failure(&self, arguments: &str, expected_code: i32, expected_message: &str) {
+        let output = self.create_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(expected_code), "lotus {arguments}: {message}");
+        assert!(message.contains(expected_message), "lotus {arguments}: {message}");
+    }
+
+    /// Starts a command and returns once it has printed `marker`.
+    fn spawn_until(&self, arguments: &str, marker: &str) -> ChildGuard {
+        let mut child =
+            ChildGuard(self.create_command(arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(child.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains(marker)), "lotus {arguments} exited");
+        child
+    }
+
+    fn open_cluster(&self) -> LocalCluster {
+        LocalCluster::open(&self.get_path("cluster")).unwrap()
+    }
+
+    fn fetch_status(&self) -> Value {
+        serde_json::from_str(&self.run_command("status --dir cluster --json")).unwrap()
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        if let Ok(cluster) = LocalCluster::open(&self.get_path("cluster")) {
+            cluster.stop().unwrap();
+        }
+    }
+}
+
+struct ChildGuard(Child);
+
+impl ChildGuard {
+    /// Sends SIGINT and returns whether the process then succeeded.
+    fn interrupt(&mut self) -> bool {
+        let pid = rustix::process::Pid::from_child(&self.0);
+        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        self.0.kill().and(self.0.wait()).unwrap();
+    }
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(120), "the condition never held");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn keeps_an_acknowledged_order_across_down_and_up() {
+    let workspace = Workspace::new();
+    let instruments = "\u{feff}Listings\r\nLot Size;Symbol;Tick Size\r\n10;ACME;0,05\r\n";
+    fs::write(workspace.get_path("own.csv"), instruments).unwrap();
+    let up = format!("up --dir cluster --detach --instruments own.csv {OPTIONS}");
+    workspace.run_command(&up);
+    workspace.run_command("order --dir cluster --retries 0 new buy ACME 70 12.35");
+
+    assert_eq!(workspace.run_command("down --dir cluster"), "Stopped 3 of 3 nodes.\n");
+    workspace.assert_failure("status --dir cluster", 1, "no node of the cluster");
+    workspace.run_command(&up);
+
+    let book: Value =
+        serde_json::from_str(&workspace.run_command("book --dir cluster --json ACME")).unwrap();
+    assert_eq!(
+        (&book["bids"][0]["price"], &book["bids"][0]["quantity"]),
+        (&"12.35".into(), &70.into())
+    );
+}
+
+#[test]
+fn shows_a_killed_node_and_restarts_only_that_one() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format!("up --dir cluster --detach {OPTIONS}"));
+    let before = workspace.fetch_status();
+    assert_eq!(before["is_trading"], true);
+
+    workspace.open_cluster().kill_nodes(&[1]).unwrap();
+    wait_until(|| workspace.fetch_status()["is_trading"] == true);
+    let text = workspace.run_command("status --dir cluster");
+    workspace.run_command("up --dir cluster --detach");
+
+    assert_eq!(text.matches("node 1 unreachable").count(), 3, "{text}");
+    let after = workspace.fetch_status();
+    let has_same_pid = |node: usize| before["nodes"][node]["pid"] == after["nodes"][node]["pid"];
+    assert_eq!([0, 1, 2].map(has_same_pid), [true, false, true]);
+}
+
+#[test]
+fn refuses_arguments_that_contradict_an_existing_cluster() {
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("own.csv"), "symbol,tick_size,lot_size\nACME,1,1\n").unwrap();
+    workspace.assert_failure("up --dir cluster --nodes 1", 2, "--set development=true");
+    workspace.assert_failure("up --dir cluster --set speed=1", 2, "unknown field `speed`");
+    workspace.assert_failure("down --dir cluster", 1, "contains no cluster.toml");
+    workspace.run_command(&format!(
+        "up --dir cluster --detach --nodes 1 --set development=true {OPTIONS}"
+    ));
+
+    workspace.assert_failure("up --dir cluster --nodes 3", 2, "but --nodes is 3");
+    workspace.assert_failure("up --dir cluster --instruments own.csv", 2, "--instruments differs");
+    workspace.assert_failure("up --dir cluster --enable-faults", 2, "while nodes run");
+    workspace.assert_failure(
+        "init --dir cluster --host 127.0.0.1,127.0.0.1,127.0.0.1",
+        1,
+        "already exists",
+    );
+
+    assert_eq!(workspace.open_cluster().list_running_nodes().unwrap(), [0]);
+    workspace.run_command("down --dir cluster");
+    workspace.run_command("up --dir cluster --detach --enable-faults");
+    assert!(workspace.open_cluster().get_config().settings.fault_injection);
+}
+
+#[test]
+fn stops_all_nodes_on_interrupt_even_if_one_is_paused() {
+    let workspace = Workspace::new();
+    let mut up = workspace.spawn_until(&format!("up --dir cluster {OPTIONS}"), "Ctrl-C");
+    let cluster = workspace.open_cluster();
+    cluster.pause_nodes(&[2]).unwrap();
+
+    assert!(up.interrupt());
+
+    assert!(cluster.list_running_nodes().unwrap().is_empty());
+}
+
+#[test]
+fn leaves_no_node_when_the_parent_is_killed_even_if_one_is_paused() {
+    let workspace = Workspace::new();
+    let up = workspace.spawn_until(&format!("up --dir cluster {OPTIONS}"), "Ctrl-C");
+    let cluster = workspace.open_cluster();
+    cluster.pause_nodes(&[2]).unwrap();
+    assert_eq!(cluster.list_running_nodes().unwrap(), [0, 1, 2]);
+
+    drop(up);
+
+    wait_until(|| cluster.list_running_nodes().unwrap().is_empty());
+}
+
+#[test]
+fn prints_the_cause_and_leaves_no_node_when_one_cannot_start() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format!("up --dir cluster --detach {OPTIONS}"));
+    let cluster = workspace.open_cluster();
+    cluster.stop().unwrap();
+    let address = cluster.get_config().nodes[1].order_address;
+    let _listener = TcpListener::bind(address).unwrap();
+
+    workspace.assert_failure("up --dir cluster --detach", 1, &address.to_string());
+
+    assert!(cluster.list_running_nodes().unwrap().is_empty());
+}
+
+#[test]
+#[cfg(target_os = "linux")] // Other systems have only one loopback address.
+fn runs_nodes_from_separate_copies_of_an_initialized_directory() {
+    let workspace = Workspace::new();
+    // A cluster that never starts reserves free ports, and each node has its own loopback address.
+    let options = lotus_control::LocalClusterOptions {
+        node_count: 3,
+        partition_count: None,
+        settings: Default::default(),
+        reference_data: Default::default(),
+    };
+    let reservation = LocalCluster::create(&workspace.get_path("reservation"), &options).unwrap();
+    let port = reservation.get_config().nodes[0].peer_address.port();
+    let hosts = "127.0.0.2,127.0.0.3,127.0.0.4";
+    workspace
+        .run_command(&format!("init --dir cluster --host {hosts} --base-port {port} {OPTIONS}"));
+
+    let _nodes = [0, 1, 2].map(|node| {
+        let (source, target) =
+            (workspace.get_path("cluster"), workspace.get_path(&format!("host-{node}")));
+        assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+        let arguments = format!("node --config host-{node}/node-{node}/node.toml");
+        ChildGuard(workspace.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap())
+    });
+
+    workspace.run_command("order --dir cluster --timeout 120 --retries 100 new sell AAPL 5 100");
+    assert_eq!(
+        workspace.fetch_status()["nodes"][2]["order_address"],
+        format!("127.0.0.4:{}", port + 1)
+    );
+}
+
+#[test]
+fn refuses_other_hosts_unless_the_network_is_declared_private() {
+    let workspace = Workspace::new();
+    // `init` only writes these documentation addresses to a file.
+    let init = "init --dir remote --host 192.0.2.1,192.0.2.2,192.0.2.3";
+
+    workspace.assert_failure(init, 1, "private_network = true");
+    workspace.run_command(&format!("{init} --set private_network=true"));
+
+    assert!(workspace.run_command("check --config remote/cluster.toml").contains("3 nodes"));
+}
+
+#[test]
+fn demo_shows_trades_and_removes_its_directory_on_interrupt() {
+    let workspace = Workspace::new();
+    // The last column of a line reads like `AAPL 20 at 100.01` once there was a trade.
+    let mut demo = workspace.spawn_until("demo --seconds 120", " at ");
+
+    assert!(demo.interrupt());
+
+    let output = std::io::read_to_string(demo.0.stdout.take().unwrap()).unwrap();
+    assert!(output.contains("The book of AAPL") && output.contains("latency: p50"), "{output}");
+    assert_eq!(fs::read_dir(&workspace.0).unwrap().count(), 0);
+}
