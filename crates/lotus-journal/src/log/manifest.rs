@@ -10,6 +10,9 @@ use crate::{Error, GroupId, Result, StoredGroup};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 
+/// The largest valid generation. It leaves room for arithmetic.
+const MAX_GENERATION: u64 = 1 << 62;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// The segment in which the stream starts; `None` until the store is first opened.
@@ -29,9 +32,18 @@ impl Manifest {
     pub fn read(directory: &Directory) -> Result<Self> {
         let label = FileLabel::new(FileKind::Manifest, directory.identity);
         let body = directory.read_body(MANIFEST_NAME, label)?;
-        decode_value(&mut &body[..]).map_err(|error| {
-            Error::new_damage(&directory.path.join(MANIFEST_NAME), error.to_string())
-        })
+        let new_damage = |detail| Error::new_damage(&directory.path.join(MANIFEST_NAME), detail);
+        let manifest: Self =
+            decode_value(&mut &body[..]).map_err(|error| new_damage(error.to_string()))?;
+        let (quarantine, first) =
+            (manifest.quarantine_generation, manifest.first_generation.unwrap_or(0));
+        // Otherwise an open would quarantine the segment that it has just created.
+        if !(quarantine..=MAX_GENERATION).contains(&first) {
+            let detail =
+                format!("first_generation {first} is outside {quarantine}..={MAX_GENERATION}");
+            return Err(new_damage(detail));
+        }
+        Ok(manifest)
     }
 
     pub fn write(&self, directory: &Directory) -> Result<()> {

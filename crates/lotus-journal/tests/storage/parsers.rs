@@ -99,3 +99,22 @@ fn refuses_a_file_of_another_format_version() {
 
     assert!(matches!(result, Err(Error::UnsupportedVersion { expected: 1, actual: 2, .. })));
 }
+
+#[test]
+fn reports_damage_for_a_manifest_with_impossible_generations() {
+    for (first_generation, quarantine_generation) in [(1, 49), (u64::MAX, 0u64)] {
+        let disk = create_disk();
+        drop(open(&disk).unwrap());
+        let mut body = Vec::new();
+        let (is_damaged, group_count) = (false, 0u8);
+        encode_value(
+            &(Some(first_generation), quarantine_generation, is_damaged, group_count),
+            &mut body,
+        );
+        let header = encode_file_header(FileLabel::new(FileKind::Manifest, IDENTITY), &body);
+        let file = disk.open_file(&find_files(&disk, "manifest")[0], OpenMode::Write).unwrap();
+        file.write_at(&[&header[..], &body].concat(), 0).unwrap();
+
+        assert!(open(&disk).unwrap().get_group(GROUP).is_damaged);
+    }
+}
