@@ -1,7 +1,7 @@
-//! Slot storage with stable indexes that grows one chunk at a time.
+//! Slot storage with stable indexes that never copies much at once.
 //!
-//! A growing `Vec` copies all its elements at once. An arena copies less than one chunk, and only
-//! its first chunk starts small, so a book of a few orders takes a few hundred bytes.
+//! The first slots are one contiguous vector, which saves a dependent load (often a cache miss) on
+//! every access to a typical book. A deep book continues in fixed chunks, which are never moved.
 
 use std::ops::{Index, IndexMut};
 
@@ -9,6 +9,7 @@ use std::ops::{Index, IndexMut};
 pub const NIL: u32 = u32::MAX;
 /// Indexes stay below this, which leaves the top bit to callers as a tag.
 pub const INDEX_LIMIT: u32 = 1 << 31;
+const MAX_HEAD_LENGTH: usize = 1024;
 const CHUNK_LENGTH: usize = 64;
 
 /// A value that lends one of its fields to the free list while its slot is vacant.
@@ -17,6 +18,7 @@ pub trait Slot {
 }
 
 pub struct Arena<T> {
+    head: Vec<T>,
     chunks: Vec<Vec<T>>,
     slot_count: u32,
     free_head: u32,
@@ -24,7 +26,7 @@ pub struct Arena<T> {
 
 impl<T: Slot> Arena<T> {
     pub fn new() -> Self {
-        Self { chunks: Vec::new(), slot_count: 0, free_head: NIL }
+        Self { head: Vec::new(), chunks: Vec::new(), slot_count: 0, free_head: NIL }
     }
 
     /// Returns the number of slots, occupied or vacant.
@@ -54,15 +56,18 @@ impl<T: Slot> Arena<T> {
     fn append_slot(&mut self, value: T) -> u32 {
         let index = self.slot_count;
         assert!(index < INDEX_LIMIT - 1, "arena is full at slot_count {index}");
-        let chunk_index = index as usize / CHUNK_LENGTH;
-        if chunk_index == self.chunks.len() {
-            self.chunks.push(Vec::with_capacity(if index == 0 { 1 } else { CHUNK_LENGTH }));
+        let head_length = self.head.len();
+        if head_length < MAX_HEAD_LENGTH {
+            if head_length == self.head.capacity() {
+                // Doubling would leave up to half the memory unused.
+                self.head.reserve_exact((head_length / 8 + 2).min(MAX_HEAD_LENGTH - head_length));
+            }
+            self.head.push(value);
+        } else {
+            let chunk_index = (index as usize - MAX_HEAD_LENGTH) / CHUNK_LENGTH;
+            self.chunks.resize_with(chunk_index + 1, || Vec::with_capacity(CHUNK_LENGTH));
+            self.chunks[chunk_index].push(value);
         }
-        let chunk = &mut self.chunks[chunk_index];
-        if chunk.len() == chunk.capacity() {
-            chunk.reserve_exact(chunk.len().div_ceil(2).min(CHUNK_LENGTH - chunk.len()));
-        }
-        chunk.push(value);
         self.slot_count += 1;
         index
     }
@@ -73,13 +78,19 @@ impl<T> Index<u32> for Arena<T> {
 
     #[inline(always)]
     fn index(&self, index: u32) -> &T {
-        &self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        let index = index as usize;
+        self.head.get(index).unwrap_or_else(|| {
+            &self.chunks[(index - MAX_HEAD_LENGTH) / CHUNK_LENGTH][index % CHUNK_LENGTH]
+        })
     }
 }
 
 impl<T> IndexMut<u32> for Arena<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        let index = index as usize;
+        self.head.get_mut(index).unwrap_or_else(|| {
+            &mut self.chunks[(index - MAX_HEAD_LENGTH) / CHUNK_LENGTH][index % CHUNK_LENGTH]
+        })
     }
 }
