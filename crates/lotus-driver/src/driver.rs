@@ -100,7 +100,7 @@ impl Driver {
     }
 
     /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
-    /// within about 2 ms when idle, so the caller can poll its own flags and queues in the loop.
+    /// within about 3 ms when idle, so the caller can poll its own flags and queues in the loop.
     pub fn run_iteration(&mut self) -> io::Result<()> {
         self.poll_events()?;
         let now = self.last_poll_time;
@@ -124,7 +124,7 @@ impl Driver {
             return self.wait_for_event(deadline);
         }
         self.network.write_output();
-        self.spin_policy.record_work(now, activity_count);
+        self.spin_policy.record_activity(now, activity_count);
         Ok(())
     }
 
@@ -164,7 +164,7 @@ impl Driver {
 
     fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
         let now = self.runtime.get_system().get_time();
-        if !self.spin_policy.should_spin(now) {
+        if !self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
             let is_quiet = !self.spin_policy.is_busy(now);
             self.last_poll_time = self.sleeper.sleep(
                 self.poll.registry(),

@@ -9,7 +9,7 @@
 //! - A long sleep asks the kernel's scheduler statistics whether the thread was scheduled exactly
 //!   once and how long it waited for a core, and subtracts that wait and a margin from the clock.
 //!   A stall that they miss, such as one by a hypervisor, can make input appear newer than it is,
-//!   by less than the 2 ms of the sleep.
+//!   by less than the 3 ms of the sleep.
 
 use std::fs::File;
 use std::io;
@@ -23,7 +23,7 @@ use rustix::io::Errno;
 
 /// The kernel adds up to 50 µs of timer slack.
 const SHORT_SLEEP: Duration = Duration::from_micros(450);
-const LONG_SLEEP: Duration = Duration::from_millis(2);
+const LONG_SLEEP: Duration = Duration::from_millis(3);
 /// Covers the part of a wakeup that the statistics omit, such as leaving an idle state.
 const WAKEUP_MARGIN: Duration = Duration::from_micros(400);
 
@@ -79,6 +79,11 @@ impl Sleeper {
         Ok(bound
             .filter(|time| (poll_time..=poll_time + timeout).contains(time))
             .unwrap_or(poll_time))
+    }
+
+    /// Returns the total time that the thread has waited for a core, or zero if that is unknown.
+    pub fn get_run_delay(&self) -> Duration {
+        self.read_statistics().map_or(Duration::ZERO, |statistics| statistics.run_delay)
     }
 
     fn read_statistics(&self) -> Option<Statistics> {

@@ -1,0 +1,186 @@
+//! `lotus node` as a real process: its exit status and its admin API.
+
+use lotus_config::{ReferenceData, Settings, generate_secret, get_node_file};
+use lotus_control::{AdminClient, CrashTarget, LocalCluster, LocalClusterOptions, NodeFault};
+use lotus_runtime::ProcessTree;
+use lotus_types::{Instrument, Price, Quantity};
+use serde_json::Value;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The only node of a development cluster that lists `ACME`.
+struct TestNode {
+    child: Option<Child>,
+    cluster: LocalCluster,
+    directory: TempDir,
+}
+
+impl TestNode {
+    fn create(fault_injection: bool) -> Self {
+        let symbol = "ACME".parse().unwrap();
+        let instruments = vec![Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) }];
+        let options = LocalClusterOptions {
+            node_count: 1,
+            partition_count: Some(1),
+            settings: Settings {
+                development: true,
+                fault_injection,
+                journal_segment_size: 1 << 20,
+                ..Settings::default()
+            },
+            reference_data: ReferenceData { instruments, firms: Vec::new(), logins: Vec::new() },
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = LocalCluster::create(directory.path(), &options).unwrap();
+        Self { child: None, cluster, directory }
+    }
+
+    fn spawn_process(&mut self) -> u32 {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+        command.args(["node", "--config"]).arg(get_node_file(self.directory.path(), 0));
+        self.child.insert(command.stderr(Stdio::piped()).spawn().unwrap()).id()
+    }
+
+    /// Starts the process and waits until it trades.
+    fn start(fault_injection: bool) -> (Self, AdminClient) {
+        let mut node = Self::create(fault_injection);
+        node.spawn_process();
+        let client = node.cluster.get_admin_client(0).with_timeout(TIMEOUT);
+        wait_until(|| {
+            let status = client.get_json::<Value>("/status");
+            status.is_ok_and(|status| status["partitions"][0]["phase"] == "trading")
+        });
+        (node, client)
+    }
+
+    fn has_exited(&mut self) -> bool {
+        self.child.as_mut().unwrap().try_wait().unwrap().is_some()
+    }
+
+    /// Returns the exit code and the standard error of the process.
+    fn wait_for_exit(&mut self) -> (Option<i32>, String) {
+        wait_until(|| self.has_exited());
+        let output = self.child.take().unwrap().wait_with_output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    }
+}
+
+impl Drop for TestNode {
+    fn drop(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            child.kill().and(child.wait()).unwrap();
+        }
+    }
+}
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: anyhow::Result<T>, expected: &str) {
+    let actual = format!("{:#}", result.unwrap_err());
+    assert!(actual.contains(expected), "expected {expected:?} in {actual:?}");
+}
+
+fn create_crash(name: &str) -> NodeFault {
+    NodeFault::CrashProcess { target: CrashTarget::Name(name.to_owned()) }
+}
+
+fn find_process<'a>(tree: &'a ProcessTree, name: &str) -> Option<&'a ProcessTree> {
+    let find_descendant = || tree.children.iter().find_map(|child| find_process(child, name));
+    (tree.name == name).then_some(tree).or_else(find_descendant)
+}
+
+#[test]
+fn exits_successfully_on_sigterm_and_sigint() {
+    for signal in [rustix::process::Signal::TERM, rustix::process::Signal::INT] {
+        let (mut node, client) = TestNode::start(false);
+        let child = node.child.as_ref().unwrap();
+        assert_eq!(client.get_json::<Value>("/status").unwrap()["pid"], child.id());
+
+        rustix::process::kill_process(rustix::process::Pid::from_child(child), signal).unwrap();
+
+        let (code, log) = node.wait_for_exit();
+        assert!(code == Some(0) && log.contains("stopping on a signal"), "{code:?}: {log}");
+        assert!(!log.contains(&node.cluster.get_config().admin_secret.expose_hex()));
+    }
+}
+
+#[test]
+fn fails_with_the_address_when_any_port_is_taken() {
+    let mut node = TestNode::create(false);
+    for (key, address) in node.cluster.get_config().nodes[0].list_addresses() {
+        let _occupant = TcpListener::bind(address).unwrap();
+
+        node.spawn_process();
+
+        let (code, log) = node.wait_for_exit();
+        let expected = format!("cannot listen on {address}");
+        assert!(code == Some(1) && log.contains(&expected), "{key}: {code:?}: {log}");
+    }
+}
+
+#[test]
+fn fails_with_the_cause_when_the_root_supervisor_gives_up() {
+    let (mut node, client) = TestNode::start(true);
+
+    wait_until(|| {
+        // The last requests race with the exit.
+        let _ = client.inject_fault(&create_crash("journal"));
+        node.has_exited()
+    });
+
+    let (code, log) = node.wait_for_exit();
+    let expected = "error: node 0 stopped: ";
+    assert!(code == Some(1) && log.contains(expected) && log.contains("fault injection"), "{log}");
+}
+
+#[test]
+fn refuses_requests_with_another_secret() {
+    let (node, _) = TestNode::start(true);
+    let address = node.cluster.get_config().nodes[0].admin_address;
+    let client = AdminClient::new(address, generate_secret()).with_timeout(TIMEOUT);
+
+    assert_error(client.get_json::<Value>("/status"), "401");
+    assert_error(client.get_json::<Value>("/processes"), "401");
+    assert_error(client.inject_fault(&NodeFault::Clear), "401");
+}
+
+#[test]
+fn refuses_faults_unless_the_cluster_allows_them() {
+    let (_node, client) = TestNode::start(false);
+
+    assert_error(
+        client.inject_fault(&NodeFault::Clear),
+        "403 Forbidden: the setting fault_injection",
+    );
+}
+
+#[test]
+fn restarts_a_crashed_instrument_and_names_an_unknown_target() {
+    let (_node, client) = TestNode::start(true);
+    let crash = NodeFault::CrashProcess { target: CrashTarget::Instrument("ACME".to_owned()) };
+
+    // The instrument is listed shortly after its partition starts trading.
+    wait_until(|| client.inject_fault(&crash).is_ok());
+
+    wait_until(|| {
+        let tree = client.get_json::<ProcessTree>("/processes").unwrap();
+        find_process(&tree, "instrument-ACME").is_some_and(|process| process.is_running)
+    });
+    assert_error(client.inject_fault(&create_crash("absent")), "no process named \"absent\"");
+    assert_error(
+        client.inject_fault(&NodeFault::PoisonInstrument { symbol: String::new() }),
+        "422",
+    );
+}
