@@ -46,6 +46,7 @@ pub struct BenchOptions {
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
     /// AT_SECONDS:KIND:TARGET[:DURATION_SECONDS], such as 12:pause:owner=S0007:3
+    #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is help text")]
     #[arg(long = "fault", value_name = "SPEC")]
     pub faults: Vec<ScheduledFault>,
     /// Overrides a cluster setting, such as durability=written

@@ -37,14 +37,23 @@ pub fn decode_output<M: Message>(mut bytes: &[u8]) -> Vec<M> {
     messages
 }
 
-/// Every message survives a round trip and depends on exactly the bytes of its frame, and a full
-/// input buffer always makes progress.
+/// Every message survives a round trip and depends on exactly the bytes of its frame, and the
+/// decoder waits only for a frame that is incomplete and fits in an input buffer.
 fn check_messages<M: Message>(mut bytes: &[u8]) -> bool {
     loop {
         let (message, length) = match M::decode_frame(bytes) {
             Ok(Some(decoded)) => decoded,
             Ok(None) => {
-                assert!(bytes.len() < MAX_MESSAGE_LENGTH, "no progress in {} bytes", bytes.len());
+                if let Some(&prefix) = bytes.first_chunk() {
+                    let frame_length = usize::from(u16::from_le_bytes(prefix));
+                    let is_incomplete =
+                        (bytes.len() + 1..=MAX_MESSAGE_LENGTH).contains(&frame_length);
+                    assert!(
+                        is_incomplete,
+                        "frame_length {frame_length} waits in {} bytes",
+                        bytes.len()
+                    );
+                }
                 return bytes.is_empty();
             }
             Err(_) => return false,
