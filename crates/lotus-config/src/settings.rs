@@ -45,8 +45,10 @@ pub struct Settings {
     /// Size of one write-ahead log segment, in bytes.
     #[serde(with = "size_text")]
     pub journal_segment_size: u64,
-    /// Whether the scheduler spins instead of sleeping. That saves a wakeup per message but takes
-    /// a whole core per node, so turn it on only where each node has a dedicated core.
+    /// Whether the scheduler spins instead of sleeping while requests are frequent and its core is
+    /// uncontended. It lowers the median acknowledgement by about 0.3 ms (`journal/io-loop.md`).
+    /// It is off because a loaded node then uses a whole core, which would exhaust a container's
+    /// CPU quota; turn it on where each node can have a core.
     pub busy_poll: bool,
     /// Whether the admin API accepts faults. For test clusters only.
     pub fault_injection: bool,
