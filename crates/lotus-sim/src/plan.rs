@@ -15,7 +15,7 @@ use std::time::Duration;
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
-const SECRET: Secret = Secret([2; 32]);
+pub(crate) const SECRET: Secret = Secret([2; 32]);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NodePlan {

@@ -64,6 +64,11 @@ impl Member {
         self.session
     }
 
+    #[cfg(test)]
+    pub fn get_gateway(&self) -> std::net::SocketAddr {
+        self.driver.machine.get_gateway()
+    }
+
     /// Returns whether the member has every outcome and has completed every replay.
     pub fn is_idle(&self) -> bool {
         self.driver.machine.is_replay_complete() && self.driver.machine.get_outstanding_count() == 0

@@ -1,12 +1,19 @@
-//! Defects that random seeds found, reduced to the faults that matter. `journal/simulation.md`
-//! describes them.
+//! Defects that random seeds or reviews found, reduced to the faults that matter.
+//! `journal/simulation.md` and `journal/independent-fault-check.md` describe them.
 
-use super::scenarios::{create_order, list_reports, run_scenario, send_action};
-use crate::fault::Fault;
-use crate::plan::{NodePlan, Plan};
+use super::scenarios::{
+    GATEWAY, PARTITION, ROUND_TRIP, create_kill, create_order, find_violations, list_reports,
+    run_fault, run_scenario, send_action,
+};
+use crate::clock::WALL_TIME_ORIGIN;
+use crate::fault::{Fault, list_links};
+use crate::network::{Service, get_address};
+use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::SECOND;
 use crate::runner::run_simulation;
-use lotus_types::Side;
+use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, PartitionPosition};
+use lotus_types::{Action, OrderId, ReportKind, Side};
+use std::time::Duration;
 
 #[test]
 fn keeps_log_time_from_decreasing_when_the_leaders_clock_steps_back() {
@@ -40,4 +47,84 @@ fn moves_a_session_past_several_silent_gateways_within_a_second() {
 #[test]
 fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
     assert_eq!(crate::simulate_cluster(9638, false).violations, Vec::<String>::new());
+}
+
+#[test]
+fn does_not_resend_an_order_whose_cancel_was_rejected_while_its_refusal_was_lost() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.venue.mailbox_capacity, plan.venue.commit_window) = (2, 1);
+        (plan.venue.firm_window, plan.venue.order_deadline) = (64, Duration::from_millis(500));
+    };
+    for seed in 0..4 {
+        let violations = find_violations(seed, adjust_plan, |simulation, roles| {
+            // The leader refuses the second order as overloaded, and the gateway does not hear it.
+            let cut = Fault::Cut { links: list_links(&[roles.leader], &[GATEWAY]) };
+            simulation.start_fault(&cut);
+            let symbol = simulation.plan.instruments[0].symbol;
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                for order_id in 1..=2 {
+                    member.send_request(symbol, create_order(order_id, Side::Buy, 10), context);
+                }
+            });
+            send_action(simulation, Action::Cancel { order_id: OrderId(2), side: Side::Buy })?;
+            run_fault(simulation, &create_kill(&[roles.leader]), SECOND)?;
+            simulation.end_fault(&cut);
+
+            let mut reports = list_reports(simulation);
+            reports.retain(|report| {
+                matches!(
+                    report,
+                    ReportKind::Accepted { order_id: OrderId(2), .. } | ReportKind::Rejected { .. }
+                )
+            });
+            assert!(matches!(reports[..], [ReportKind::Rejected { .. }]), "{reports:?}");
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.nodes.push(NodePlan { zone: 4, is_matching: false, is_gateway: true, drift_ppm: 0 });
+    };
+    for seed in 0..4 {
+        let violations = find_violations(seed, adjust_plan, |simulation, roles| {
+            let member_index = simulation.plan.member_count;
+            let mut gateways = [GATEWAY, GATEWAY + 1];
+            let address = simulation.members[member_index].get_gateway();
+            gateways.sort_by_key(|&node| get_address(node, Service::Order) != address);
+            let cut = Fault::Cut { links: list_links(&[roles.leader], &gateways[..1]) };
+            simulation.start_fault(&cut);
+
+            // Another program logs in as the same session at the other gateway.
+            let mut login = Vec::new();
+            let position =
+                PartitionPosition { partition: PARTITION, last_report_number: 0, is_urgent: true };
+            ClientMessage::Login {
+                protocol_version: PROTOCOL_VERSION,
+                session: simulation.members[member_index].get_session(),
+                secret: SECRET,
+                login_epoch: (WALL_TIME_ORIGIN + 3600 * SECOND) / 1000,
+                partitions: vec![position],
+            }
+            .encode(&mut login);
+            let (host, now) = (simulation.plan.get_member_host(member_index), simulation.now);
+            let address = get_address(gateways[1], Service::Order);
+            let endpoint = simulation.network.connect(host, address, now);
+            simulation.network.send(endpoint, &login, now);
+            simulation.network.close(endpoint, now);
+            simulation.run_for(ROUND_TRIP)?;
+
+            simulation.start_fault(&create_kill(&[roles.leader]));
+            simulation.run_for(SECOND)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            simulation.run_for(5 * SECOND)?;
+            Err(vec!["the old connection is still logged in".to_owned()])
+        });
+        // A simulated member expects to be its session's only client, and reports the logout.
+        let is_superseded = |violation: &String| violation.contains("reason: Superseded");
+        assert!(violations.iter().any(is_superseded), "seed {seed}: {violations:?}");
+    }
 }

@@ -61,6 +61,11 @@ impl Attachment {
         (self.delivered, self.known) = (report_number, report_number);
     }
 
+    /// Makes the next stream start with an attach.
+    pub fn require_again(&mut self) {
+        self.state = State::Required;
+    }
+
     /// Returns whether a request can be forwarded on `route` at once.
     #[inline]
     pub fn is_ready(&self, route: &Route, stream: Stream) -> bool {

@@ -147,6 +147,9 @@ impl Member {
                     let fence_time = send_time + FENCE_AFTER.max(options.order_deadline * 4);
                     if now >= fence_time {
                         member.gateway.close_route(partition);
+                        // The ledger also drops the requests of a superseded connection, whose
+                        // notice may have been lost with a stream. An attach repeats the notice.
+                        member.get_attachment(partition).require_again();
                     }
                     fence_time.max(now + MIN_CHECK_INTERVAL)
                 }
@@ -187,11 +190,14 @@ impl Member {
         else {
             return;
         };
-        if !request.action.is_cancel() {
+        let is_rejected = matches!(report, ReportKind::Rejected { .. });
+        // A rejected cancel may have missed an order whose refusal is lost, so that order must not
+        // be sent again. Other cancels overtake orders and say nothing about them.
+        if is_rejected || !request.action.is_cancel() {
             let attachment = self.get_attachment(partition);
             attachment.highest_request_id = attachment.highest_request_id.max(request.request_id);
         }
-        self.renames.handle_outcome(&request, matches!(report, ReportKind::Rejected { .. }));
+        self.renames.handle_outcome(&request, is_rejected);
     }
 
     pub fn handle_decline(
