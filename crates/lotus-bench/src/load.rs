@@ -30,6 +30,7 @@ pub(crate) struct Workers {
     pub subscribers: Vec<WorkerProcess>,
     /// The prober and the bad neighbours.
     pub auxiliaries: Vec<WorkerProcess>,
+    pub _cpus: Option<lotus_control::CpuReservation>,
 }
 
 impl Workers {

@@ -67,6 +67,9 @@ pub struct BenchOptions {
     /// Number of generator processes for the normal traffic [default: by rate and cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
+    /// Leaves the choice of CPUs to the kernel [default: one each, if the host has enough]
+    #[arg(long)]
+    pub no_pin: bool,
     /// Enters 2 million resting orders, 37,000 of them on S0000, before the load
     #[arg(long, conflicts_with = "script")]
     pub preload: bool,

@@ -12,7 +12,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lotus_config::Settings;
-use lotus_control::{LocalCluster, LocalClusterOptions};
+use lotus_control::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_types::PartitionId;
 use std::{path::PathBuf, time::Duration};
 
@@ -95,7 +95,10 @@ impl Benchmark {
                     settings,
                     reference_data: std::mem::take(&mut plan.reference_data),
                 };
-                let cluster = LocalCluster::create(directory, &cluster_options)?;
+                let mut cluster = LocalCluster::create(directory, &cluster_options)?;
+                if should_pin(&options, &plan) {
+                    cluster = cluster.with_pinned_nodes();
+                }
                 cluster.start()?;
                 cluster
             }
@@ -163,11 +166,17 @@ fn check_memory(plan: &Plan) -> Result<()> {
     Ok(())
 }
 
+fn should_pin(options: &BenchOptions, plan: &Plan) -> bool {
+    !options.no_pin && plan.load.peak_rate >= MIN_SPINNING_RATE
+}
+
 fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> Result<Workers> {
     let config = cluster.get_config();
     let subscriber_count = ((plan.load.peak_rate / RATE_PER_SUBSCRIBER).ceil() as usize)
         .clamp(1, (count_cores() / 8).clamp(1, config.partition_count.into()));
     let message_count = worker::estimate_feed_message_count(estimate_accepted_count(&plan));
+    let pinned_count = subscriber_count + plan.load.generators.len();
+    let cpus = should_pin(options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
     let Plan { load, reserved_symbols, probe_logins, feed_login, replay_login, .. } = plan;
     let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
     let environment = Environment {
@@ -177,6 +186,7 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
         symbols: load.symbols,
         reserved_symbols,
         is_spinning: process_count < count_cores() && load.peak_rate >= MIN_SPINNING_RATE,
+        cpu: None,
     };
     let session_count: usize = load.generators.iter().map(|plan| plan.sessions.len()).sum();
     eprintln!("Preparing {session_count} sessions in {} generators", load.generators.len());
@@ -203,15 +213,20 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
         }),
         options.stalled_subscriber.then(|| Role::StalledSubscriber(feed_login.clone())),
     ];
-    let spawn = |role| WorkerProcess::spawn(&environment, role);
+    // The auxiliaries come last and get no CPU of their own.
+    let mut free_cpus = cpus.iter().flat_map(CpuReservation::get_cpus).copied();
+    let mut spawn = |role| {
+        WorkerProcess::spawn(&Environment { cpu: free_cpus.next(), ..environment.clone() }, role)
+    };
     Ok(Workers {
-        subscribers: subscribers.map(spawn).collect::<Result<_>>()?,
+        subscribers: subscribers.map(&mut spawn).collect::<Result<_>>()?,
         generators: load
             .generators
             .into_iter()
             .map(Role::Generator)
-            .map(spawn)
+            .map(&mut spawn)
             .collect::<Result<_>>()?,
-        auxiliaries: auxiliaries.into_iter().flatten().map(spawn).collect::<Result<_>>()?,
+        auxiliaries: auxiliaries.into_iter().flatten().map(&mut spawn).collect::<Result<_>>()?,
+        _cpus: cpus,
     })
 }

@@ -33,6 +33,9 @@ impl BufferedSocket {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        // Avoids the pacing of BBR, where that is the default. A failure only costs that time.
+        #[cfg(target_os = "linux")]
+        let _ = socket.set_tcp_congestion(b"reno");
         if address.is_ipv4() && address.ip().is_loopback() {
             bind_loopback_source(&socket, connection_number)?;
         }

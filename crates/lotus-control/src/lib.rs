@@ -2,6 +2,7 @@
 //! calls the nodes' admin API.
 
 mod admin;
+mod cpus;
 mod create;
 mod fault;
 mod journals;
@@ -12,6 +13,7 @@ mod status;
 mod watchdog;
 
 pub use admin::AdminClient;
+pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
 pub use create::{LocalClusterOptions, compute_placement, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use journals::{OpenedJournals, open_journals};

@@ -32,6 +32,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 pub struct LocalCluster {
     config: ClusterConfig,
     executable: PathBuf,
+    /// One CPU for each node, if they are pinned.
+    cpus: Option<crate::CpuReservation>,
     processes: Vec<Mutex<NodeProcess>>,
     watchdog: Mutex<Option<Watchdog>>,
     _port_reservations: Vec<UdpSocket>,
@@ -72,6 +74,7 @@ impl LocalCluster {
         Ok(Self {
             executable: std::env::current_exe().context("cannot locate this executable")?,
             processes: config.nodes.iter().map(|node| create_process(node.id).into()).collect(),
+            cpus: None,
             watchdog: Mutex::new(None),
             _port_reservations: reservations,
             config,
@@ -81,6 +84,12 @@ impl LocalCluster {
     /// Sets the `lotus` binary that runs the nodes. The default is the current executable.
     pub fn with_executable(mut self, executable: impl Into<PathBuf>) -> Self {
         self.executable = executable.into();
+        self
+    }
+
+    /// Gives each node that starts from now on its own CPU, if the host has enough free ones.
+    pub fn with_pinned_nodes(mut self) -> Self {
+        self.cpus = crate::reserve_cpus(self.config.nodes.len());
         self
     }
 
@@ -144,6 +153,9 @@ impl LocalCluster {
         };
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(get_node_file(self.get_directory(), node));
+        if let Some(reservation) = &self.cpus {
+            command.arg("--cpu").arg(reservation.get_cpus()[usize::from(node)].to_string());
+        }
         command.process_group(watchdog.get_process_group());
         self.lock_process(node).spawn(command).with_context(|| format!("cannot start node {node}"))
     }

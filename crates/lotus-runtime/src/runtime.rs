@@ -12,7 +12,7 @@ struct PhaseLimit {
 
 /// Keeps timers and I/O serviced when processes keep each other busy indefinitely.
 const FOREGROUND_LIMIT: PhaseLimit =
-    PhaseLimit { duration: Duration::from_millis(1), activation_count: 50_000 };
+    PhaseLimit { duration: Duration::from_millis(3), activation_count: 50_000 };
 
 const BACKGROUND_LIMIT: PhaseLimit =
     PhaseLimit { duration: Duration::from_micros(100), activation_count: 64 };
@@ -53,7 +53,7 @@ impl Runtime {
     }
 
     /// Fires the due timers, runs processes until only [`Class::Background`] work is left (for at
-    /// most 1 ms), then runs about 100 µs of background work and whatever that woke.
+    /// most 3 ms), then runs about 100 µs of background work and whatever that woke.
     ///
     /// Returns [`has_work`](Self::has_work).
     pub fn run_turn(&mut self) -> bool {

@@ -30,6 +30,8 @@ pub(crate) struct Environment {
     pub reserved_symbols: Vec<Symbol>,
     /// Whether each generator has a core to spin on.
     pub is_spinning: bool,
+    /// The CPU that is reserved for this worker.
+    pub cpu: Option<usize>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

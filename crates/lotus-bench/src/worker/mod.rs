@@ -98,6 +98,7 @@ pub fn run_worker() -> Result<()> {
         {}
         std::process::exit(1);
     });
+    environment.cpu.map(lotus_control::pin_thread).transpose()?;
     match role {
         Role::Generator(plan) => {
             drive_worker(generator::Generator::new(environment, plan)?, &instructions)

@@ -44,6 +44,7 @@ pub(super) struct Connection {
     /// The connection has had a peer tag while both directions were unblocked.
     has_reached_peer: bool,
     delay_queue: Option<Box<DelayQueue>>,
+    send_limiter: super::coalescing::SendLimiter,
 }
 
 impl Connection {
@@ -59,6 +60,7 @@ impl Connection {
             is_closing: false,
             has_reached_peer: false,
             delay_queue: None,
+            send_limiter: Default::default(),
         }
     }
 
@@ -69,6 +71,10 @@ impl Connection {
         token: Token,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        // BBR, the default on some hosts, paces a burst at the rate of the quiet traffic before it.
+        // Reno does not pace and is always allowed. A failure only costs that time.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         self.stream = Some(stream);
         Ok(())
@@ -166,6 +172,13 @@ impl Connection {
         };
         let is_full = &mut self.is_send_buffer_full;
         if link.delay.is_zero() && self.delay_queue.is_none() {
+            let length = self.port.get_output_length();
+            if length > 0
+                && !self.is_closing
+                && let Err(time) = self.send_limiter.try_send(get_time(), length)
+            {
+                return WriteResult::DelayedUntil(time);
+            }
             self.port.drain_output(|bytes| send_bytes(stream, bytes, is_full));
         } else {
             let now = get_time();

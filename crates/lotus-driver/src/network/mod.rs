@@ -4,6 +4,7 @@
 //! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
 //! connection, or of a newer one that reuses it; serving a connection needlessly is harmless.
 
+mod coalescing;
 mod connection;
 mod faults;
 mod listener;
@@ -45,7 +46,7 @@ pub(crate) struct OsNetwork {
     client_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
     client_writes: VecDeque<usize>,
-    /// When each connection with an injected delay can send next.
+    /// When each connection that gathers its output, or has an injected delay, can send next.
     delayed_writes: BTreeMap<usize, Time>,
     /// How many consecutive iterations have exhausted the client write budget.
     backlogged_iteration_count: usize,

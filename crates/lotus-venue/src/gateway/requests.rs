@@ -52,7 +52,13 @@ impl Member {
         if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
         }
-        let Some(permit) = self.windows.try_acquire(partition, request.action.is_cancel()) else {
+        let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
+        let is_backlogged = oldest
+            .and_then(|entry| entry.sent)
+            .is_some_and(|(_, send_time)| self.is_overdue(send_time));
+        let Some(permit) =
+            self.windows.try_acquire(partition, request.action.is_cancel(), is_backlogged)
+        else {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
         let route = self.get_route(partition);
@@ -214,6 +220,12 @@ impl Member {
         }
     }
 
+    /// Returns whether a request has used so much of the deadline that its window must not grow.
+    #[inline]
+    fn is_overdue(&self, send_time: Time) -> bool {
+        self.get_time() - send_time > self.gateway.options.order_deadline * 3 / 5
+    }
+
     /// Removes a request that was sent.
     #[inline]
     fn take_request(&mut self, partition: PartitionId, request_id: RequestId) -> Option<Request> {
@@ -226,8 +238,7 @@ impl Member {
         };
         let (_, send_time) = in_flight[index].sent?;
         let mut entry = in_flight.remove(index)?;
-        entry.permit.is_slow =
-            self.get_time() - send_time > self.gateway.options.order_deadline / 2;
+        entry.permit.is_slow = self.is_overdue(send_time);
         self.recycle_queue(partition);
         Some(entry.request)
     }

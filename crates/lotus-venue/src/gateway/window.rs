@@ -9,68 +9,70 @@ use lotus_types::PartitionId;
 use std::cell::Cell;
 use std::rc::Rc;
 
-/// The limit moves by one request for this many responses.
-const RESPONSES_PER_STEP: u32 = 4;
+/// The limit is kept in these fractions of a request. A prompt response adds one of them, and a
+/// slow one removes a whole request, so a full window settles where one response in nine is slow.
+const SCALE: u32 = 8;
+const MIN_LIMIT: u32 = 4;
+/// Fewer requests in flight than this are never taken for a standing queue.
+const MIN_BACKLOG: u32 = 128;
 
-/// A self-adjusting limit on unanswered requests.
-#[derive(Clone)]
+/// A self-adjusting limit on unanswered orders. Cancels have a multiple of it, for themselves.
 struct Window {
-    in_flight_count: Cell<u32>,
-    /// The limit multiplied by [`RESPONSES_PER_STEP`].
+    /// Orders, then cancels.
+    in_flight_counts: [Cell<u32>; 2],
     scaled_limit: Cell<u32>,
     max_limit: u32,
 }
 
 impl Window {
-    fn new(max_limit: u32) -> Self {
-        let scaled_limit = Cell::new(max_limit * RESPONSES_PER_STEP);
-        Self { in_flight_count: Cell::new(0), scaled_limit, max_limit }
-    }
-
-    /// Takes a slot, or returns false if the window is full.
+    /// Returns the requests of one kind in flight, in units of the order limit.
     #[inline]
-    fn try_acquire(&self) -> bool {
-        let has_room = self.in_flight_count.get() < self.scaled_limit.get() / RESPONSES_PER_STEP;
-        self.in_flight_count.update(|count| count + u32::from(has_room));
-        has_room
-    }
-
-    /// Frees a slot. `is_slow` tells whether the response missed the latency target.
-    #[inline]
-    fn release(&self, is_slow: bool) {
-        let scaled_limit = self.scaled_limit.get();
-        let scaled_max = self.max_limit * RESPONSES_PER_STEP;
-        if !is_slow {
-            self.scaled_limit.set(scaled_max.min(scaled_limit + 1));
-        } else if self.in_flight_count.get() * RESPONSES_PER_STEP * 2 > scaled_limit {
-            self.scaled_limit.set((scaled_max / 64).max(RESPONSES_PER_STEP).max(scaled_limit - 1));
-        }
-        self.in_flight_count.update(|count| count - 1);
+    fn get_load(&self, is_cancel: bool) -> u32 {
+        let count = self.in_flight_counts[usize::from(is_cancel)].get();
+        if is_cancel { count / CANCEL_CAPACITY_FACTOR } else { count }
     }
 }
 
-/// One firm's windows: for each partition, one for orders and one for cancels.
+/// One firm's windows, indexed by partition.
 #[derive(Clone)]
 pub(super) struct FirmWindows(Rc<[Window]>);
 
 impl FirmWindows {
-    pub fn new(partition_count: u16, max_order_count: u32) -> Self {
-        let limits = [max_order_count, max_order_count * CANCEL_CAPACITY_FACTOR];
-        Self((0..partition_count).flat_map(|_| limits.map(Window::new)).collect())
+    pub fn new(partition_count: u16, max_limit: u32) -> Self {
+        let create_window = |_| Window {
+            in_flight_counts: Default::default(),
+            scaled_limit: Cell::new(max_limit * SCALE),
+            max_limit,
+        };
+        Self((0..partition_count).map(create_window).collect())
     }
 
+    /// Takes a slot, unless the window is full. `is_backlogged` tells that an earlier request is
+    /// overdue, which stops a growing queue before any slow response has come back.
     #[inline]
-    pub fn try_acquire(&self, partition: PartitionId, is_cancel: bool) -> Option<Permit> {
-        let index = u32::from(partition.0) * 2 + u32::from(is_cancel);
-        let has_room = self.0[index as usize].try_acquire();
-        has_room.then(|| Permit { windows: self.clone(), index, is_slow: false })
+    pub fn try_acquire(
+        &self,
+        partition: PartitionId,
+        is_cancel: bool,
+        is_backlogged: bool,
+    ) -> Option<Permit> {
+        let window = &self.0[usize::from(partition.0)];
+        let load = window.get_load(is_cancel);
+        if is_backlogged && !is_cancel && load >= MIN_BACKLOG {
+            window.scaled_limit.update(|limit| limit.min(load * SCALE));
+        }
+        (load < window.scaled_limit.get() / SCALE).then(|| {
+            window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
+            Permit { windows: self.clone(), partition, is_cancel, is_slow: false }
+        })
     }
 }
 
 /// A slot in a window. Dropping it frees the slot, also when its session crashes.
 pub(super) struct Permit {
     windows: FirmWindows,
-    index: u32,
+    partition: PartitionId,
+    is_cancel: bool,
     /// Whether the response missed the latency target.
     pub is_slow: bool,
 }
@@ -78,7 +80,14 @@ pub(super) struct Permit {
 impl Drop for Permit {
     #[inline]
     fn drop(&mut self) {
-        self.windows.0[self.index as usize].release(self.is_slow);
+        let window = &self.windows.0[usize::from(self.partition.0)];
+        let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
+        if !self.is_slow {
+            window.scaled_limit.set((limit + 1).min(max_limit * SCALE));
+        } else if window.get_load(self.is_cancel) * SCALE * 2 > limit {
+            window.scaled_limit.set((limit - SCALE).max(MIN_LIMIT.min(max_limit) * SCALE));
+        }
+        window.in_flight_counts[usize::from(self.is_cancel)].update(|count| count - 1);
     }
 }
 
@@ -86,32 +95,40 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    fn fill(window: &Window) -> usize {
-        std::iter::repeat_with(|| window.try_acquire()).take_while(|&is_taken| is_taken).count()
+    fn fill(windows: &FirmWindows, is_cancel: bool, is_backlogged: bool) -> Vec<Permit> {
+        std::iter::from_fn(|| windows.try_acquire(PartitionId(0), is_cancel, is_backlogged))
+            .collect()
     }
 
-    fn run_round(window: &Window, is_slow: bool) -> usize {
-        let count = fill(window);
-        (0..count).for_each(|_| window.release(is_slow));
-        count
+    fn run_round(windows: &FirmWindows, is_slow: bool) -> usize {
+        let mut permits = fill(windows, false, false);
+        permits.iter_mut().for_each(|permit| permit.is_slow = is_slow);
+        permits.len()
     }
 
     #[test]
     fn shrinks_under_a_slow_flood_and_recovers() {
-        let window = Window::new(4096);
-        let slow_counts: Vec<_> = (0..60).map(|_| run_round(&window, true)).collect();
-        let fast_counts: Vec<_> = (0..30).map(|_| run_round(&window, false)).collect();
+        let windows = FirmWindows::new(1, 4096);
+        let slow_counts: Vec<_> = (0..5).map(|_| run_round(&windows, true)).collect();
+        let fast_counts: Vec<_> = (0..70).map(|_| run_round(&windows, false)).collect();
 
-        assert_eq!((slow_counts[0], slow_counts[59], fast_counts[29]), (4096, 64, 4096));
+        assert_eq!((slow_counts[0], slow_counts[4], fast_counts[69]), (4096, 4, 4096));
     }
 
     #[test]
     fn does_not_shrink_for_a_light_sender_that_sees_slow_responses() {
-        let window = Window::new(4096);
+        let windows = FirmWindows::new(1, 4096);
         for _ in 0..100_000 {
-            assert!(window.try_acquire());
-            window.release(true);
+            windows.try_acquire(PartitionId(0), false, true).unwrap().is_slow = true;
         }
-        assert_eq!(fill(&window), 4096);
+        assert_eq!(fill(&windows, false, false).len(), 4096);
+    }
+
+    #[test]
+    fn stops_a_backlog_of_orders_and_keeps_room_for_cancels() {
+        let windows = FirmWindows::new(1, 4096);
+        let orders = fill(&windows, false, true);
+
+        assert_eq!((orders.len(), fill(&windows, true, true).len()), (128, 512));
     }
 }

@@ -23,6 +23,9 @@ pub struct Arguments {
     /// The id of the node in the cluster file
     #[arg(long, value_name = "N")]
     node: Option<u16>,
+    /// Give the scheduler thread this CPU, on which it polls instead of sleeping while under load
+    #[arg(long, value_name = "CPU")]
+    cpu: Option<usize>,
     /// The least severe level logged to standard error: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "LOTUS_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
@@ -38,10 +41,13 @@ struct RunningNode {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
-    let (config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
+    let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
+    config.settings.busy_poll |= arguments.cpu.is_some();
     let _log_guard = logging::start_logging(arguments.log_level);
     let mut requests = admin::start_server(&config, node_id)?;
     let mut running = start_node(&config, node_id)?;
+    // After the background threads have started, because they would inherit the CPU.
+    arguments.cpu.map(lotus_control::pin_thread).transpose()?;
     while interrupt.check().is_ok() {
         running.driver.run_iteration().context("cannot poll for I/O")?;
         if let Some(reason) = running.driver.get_runtime().get_exit_reason() {

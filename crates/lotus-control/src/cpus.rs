@@ -1,0 +1,80 @@
+//! Gives the busy processes of one host a CPU each.
+//!
+//! Left to the kernel, processes that wake together share a CPU for several scheduler ticks, which
+//! is longer than the order deadline.
+
+use anyhow::Result;
+
+/// CPUs that no other reservation on this host has. Dropping it releases them.
+pub struct CpuReservation {
+    cpus: Vec<usize>,
+    _locks: Vec<std::os::unix::net::UnixDatagram>,
+}
+
+impl CpuReservation {
+    /// Returns the reserved CPUs.
+    pub fn get_cpus(&self) -> &[usize] {
+        &self.cpus
+    }
+}
+
+/// Reserves `count` of this process's CPUs, or returns `None` if too few are free. The last two
+/// stay unreserved, for disk interrupts and background threads.
+#[cfg(target_os = "linux")]
+pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
+    use rustix::thread::{CpuSet, sched_getaffinity};
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+    let allowed = sched_getaffinity(None).ok()?;
+    // A container's quota can be far below the size of its affinity mask.
+    let usable_count = std::thread::available_parallelism().ok()?.get().saturating_sub(2);
+    let lock_cpu = |cpu: usize| {
+        let name = SocketAddr::from_abstract_name(format!("lotus-cpu-{cpu}")).ok()?;
+        Some((cpu, UnixDatagram::bind_addr(&name).ok()?))
+    };
+    let candidates = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).take(usable_count);
+    let (cpus, _locks): (Vec<_>, _) = candidates.filter_map(lock_cpu).take(count).unzip();
+    (cpus.len() == count).then_some(CpuReservation { cpus, _locks })
+}
+
+/// Confines the calling thread, and the threads that it starts later, to `cpu`.
+#[cfg(target_os = "linux")]
+pub fn pin_thread(cpu: usize) -> Result<()> {
+    use anyhow::{Context, ensure};
+    use rustix::thread::{CpuSet, sched_setaffinity};
+
+    ensure!(cpu < CpuSet::MAX_CPU, "CPU {cpu} does not exist");
+    let mut cpus = CpuSet::new();
+    cpus.set(cpu);
+    sched_setaffinity(None, &cpus).with_context(|| format!("cannot run on CPU {cpu}"))
+}
+
+/// Only Linux can pin threads.
+#[cfg(not(target_os = "linux"))]
+pub fn reserve_cpus(_count: usize) -> Option<CpuReservation> {
+    None
+}
+
+/// Only Linux can pin threads.
+#[cfg(not(target_os = "linux"))]
+pub fn pin_thread(cpu: usize) -> Result<()> {
+    anyhow::bail!("cannot run on CPU {cpu}: pinning needs Linux")
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu};
+
+    #[test]
+    fn pins_the_calling_thread_to_one_cpu() {
+        let cpu = sched_getcpu();
+        pin_thread(cpu).unwrap();
+
+        let allowed = sched_getaffinity(None).unwrap();
+        assert_eq!((allowed.count(), allowed.is_set(cpu)), (1, true));
+        assert!(reserve_cpus(1).is_none(), "the last CPUs must stay unreserved");
+        assert!(pin_thread(CpuSet::MAX_CPU).is_err());
+    }
+}
