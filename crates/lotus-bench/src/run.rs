@@ -7,7 +7,7 @@ use crate::{
     load::{Workers, apply_load},
     plan::{Plan, count_cores},
     results::collect_results,
-    status::wait_until_replicated,
+    status::{wait_for_preferred_leaders, wait_until_replicated},
     worker::{self, Environment, Role, SessionPlan, SubscriberPlan, WorkerProcess},
 };
 use anyhow::{Context, Result, ensure};
@@ -112,6 +112,9 @@ impl Benchmark {
         let (duration, symbols) = (plan.load.duration, plan.load.symbols.clone());
         let mut workers = start_workers(&options, plan, &cluster)?;
         workers.wait_until_ready(check_cluster)?;
+        if is_fresh {
+            wait_for_preferred_leaders(&cluster, check_cluster)?;
+        }
         eprintln!("Applying the load for {duration:.1?}");
         let mut outcome = apply_load(&cluster, &mut workers, &options.faults, duration, interrupt)?;
         if is_fresh {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 /// A paused node accepts the connection and never answers.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_RETURN_WAIT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) fn fetch_status(
@@ -56,4 +57,24 @@ pub(crate) fn wait_until_replicated(
         }
         earlier = status;
     }
+}
+
+/// Gives leaderships that a slow start displaced the time to return, so that the load begins on a
+/// balanced cluster and their return is not counted as a leader change.
+pub(crate) fn wait_for_preferred_leaders(
+    cluster: &LocalCluster,
+    mut check: impl FnMut() -> Result<()>,
+) -> Result<()> {
+    let deadline = Instant::now()
+        + cluster.get_config().settings.leader_return_delay.min(MAX_RETURN_WAIT) * 3 / 2;
+    let has_preferred_leader = |partition: &PartitionSummary| {
+        partition.leader == partition.replicas.first().map(|replica| replica.node)
+    };
+    while Instant::now() < deadline
+        && !fetch_status(cluster, |_| true).partitions.iter().all(has_preferred_leader)
+    {
+        check()?;
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }

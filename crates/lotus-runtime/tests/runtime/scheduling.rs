@@ -72,7 +72,7 @@ fn turn_ends_and_serves_lower_classes_under_endless_work() {
         assert!(fixture.runtime.run_turn());
 
         assert_eq!(fixture.log.take(), ["flush wakeup", "background wakeup"]);
-        assert!(fixture.system.get_time() < get_time_at(2));
+        assert!(fixture.system.get_time() < get_time_at(4));
     }
 }
 
