@@ -1,7 +1,7 @@
 //! The background jobs in which a replica writes and reads its archive.
 //!
 //! The state machine has at most one batch, one incoming chunk and one read for each peer
-//! outstanding. A failed write stops the node; a failed read only makes the peer ask elsewhere.
+//! outstanding. A storage error stops the node, whose next start repairs any damage.
 
 use std::error::Error;
 use std::rc::Rc;
@@ -108,6 +108,10 @@ impl Archiver {
             let Some(result) = take_result(job) else { return true };
             let payload = result.unwrap_or_else(|error| {
                 tracing::error!(%to, previous_index, %error, "cannot read the archive for a peer");
+                if error.is::<lotus_journal::Error>() {
+                    let reason = format!("cannot read the archive for node {to}: {error}");
+                    self.services.system.stop_node(ExitReason::Error(reason));
+                }
                 Bytes::new()
             });
             consensus.handle_chunk_read(*to, *previous_index, payload);
