@@ -2,14 +2,30 @@
 
 use crate::NodeFault;
 use anyhow::{Context, Result, ensure};
-use lotus_types::Secret;
+use lotus_types::{PartitionId, Secret};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
 use ureq::http::Request;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
+
+/// The JSON body of `POST /partitions/{partition}/force-recovery`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForceRecoveryRequest {
+    /// Must be true.
+    pub accept_data_loss: bool,
+}
+
+/// The answer to a [`ForceRecoveryRequest`].
+#[derive(Serialize, Deserialize)]
+pub struct ForceRecoveryResponse {
+    /// False if the node has no replica of the partition that was waiting.
+    pub is_forced: bool,
+}
 
 /// Blocking client for one node. Each call uses a new connection, so it survives node restarts.
 #[derive(Clone, Debug)]
@@ -40,6 +56,15 @@ impl AdminClient {
     /// Calls `POST /faults`. The cluster must have the setting `fault_injection`.
     pub fn inject_fault(&self, fault: &NodeFault) -> Result<()> {
         self.send_request("POST", "/faults", serde_json::to_vec(fault)?).map(drop)
+    }
+
+    /// Calls `POST /partitions/{partition}/force-recovery`, which can lose acknowledged orders.
+    /// Returns false if the node's replica was not waiting, and so was not changed.
+    pub fn force_recovery(&self, partition: PartitionId) -> Result<bool> {
+        let path = format!("/partitions/{partition}/force-recovery");
+        let request = serde_json::to_vec(&ForceRecoveryRequest { accept_data_loss: true })?;
+        let body = self.send_request("POST", &path, request)?;
+        Ok(serde_json::from_slice::<ForceRecoveryResponse>(&body)?.is_forced)
     }
 
     fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {

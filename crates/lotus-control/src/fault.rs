@@ -33,7 +33,7 @@ pub enum NodeFault {
         /// The process.
         target: CrashTarget,
     },
-    /// Makes the instrument's process on this node panic on its next command, also after restarts.
+    /// Sequences a command that panics on every replica. Only the instrument's leader accepts it.
     PoisonInstrument {
         /// The instrument.
         symbol: String,

@@ -12,7 +12,7 @@ mod process;
 mod status;
 mod watchdog;
 
-pub use admin::AdminClient;
+pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
 pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
 pub use create::{LocalClusterOptions, compute_placement, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};

@@ -4,6 +4,7 @@ use crate::AdminClient;
 use crate::create::compute_placement;
 use anyhow::{Result, bail, ensure};
 use lotus_cluster::GroupId;
+use lotus_cluster::replica::RecoveryPhase;
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_types::PartitionId;
 use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
@@ -71,6 +72,8 @@ pub struct ReplicaSummary {
     pub lag: Option<u64>,
     /// The nodes that its recovery or election waits for.
     pub waiting_for: Vec<u16>,
+    /// Whether its recovery waits for something that an operator can override.
+    pub can_force_recovery: bool,
 }
 
 /// The answer to `GET /status`.
@@ -171,10 +174,52 @@ impl ReplicaSummary {
 }
 
 impl PartitionSummary {
+    /// Returns whether the partition has no leader and waits for something that an operator can
+    /// override.
+    pub fn can_force_recovery(&self) -> bool {
+        // While a replica repeats its probes, it is briefly in that phase and cannot be forced.
+        let majority_loss = format_variant(RecoveryPhase::MajorityLostData);
+        let is_waiting =
+            |replica: &ReplicaSummary| replica.can_force_recovery || replica.state == majority_loss;
+        self.leader.is_none() && self.replicas.iter().any(is_waiting)
+    }
+
+    /// Returns what a partition without a leader waits for, such as `an election`.
+    pub fn describe_wait(&self) -> String {
+        let list_replicas = |state: &str| {
+            self.replicas.iter().filter(|replica| replica.state == state).collect::<Vec<_>>()
+        };
+        let mut unreachable: Vec<_> =
+            list_replicas("unreachable").iter().map(|replica| replica.node).collect();
+        unreachable.sort();
+        let sort_nodes = |replica: &ReplicaSummary| {
+            let mut nodes = replica.waiting_for.clone();
+            nodes.sort();
+            nodes
+        };
+        if let Some(replica) =
+            list_replicas(&format_variant(RecoveryPhase::MajorityLostData)).first()
+        {
+            let nodes = sort_nodes(replica);
+            format!("an operator, because nodes {nodes:?}, a majority, may have lost data")
+        } else if 2 * unreachable.len() >= self.replicas.len() {
+            format!("nodes {unreachable:?}, without which there is no quorum")
+        } else if let Some(replica) =
+            self.replicas.iter().find(|replica| replica.can_force_recovery)
+        {
+            let (node, nodes) = (replica.node, sort_nodes(replica));
+            format!(
+                "nodes {nodes:?}, without which the restarted node {node} cannot verify its log"
+            )
+        } else {
+            "a recovery, a rebuild or an election".to_owned()
+        }
+    }
+
     /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
     pub fn describe_replicas(&self) -> String {
         let describe_replica =
-            |ReplicaSummary { node, state, lag, waiting_for }: &ReplicaSummary| {
+            |ReplicaSummary { node, state, lag, waiting_for, .. }: &ReplicaSummary| {
                 let mut text = format!("node {node} {state}");
                 if let Some(lag @ 1..) = lag {
                     text += &format!(" (lag {lag})");
@@ -213,6 +258,7 @@ fn summarize_partition(
         waiting_for: view.map_or(Vec::new(), |view| {
             view.replica.waiting_for.iter().map(|node| node.0).collect()
         }),
+        can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
     };
     let replicas = voters.iter().map(summarize_replica).collect();
     PartitionSummary { id, leader, term, commit_index, replicas }

@@ -56,6 +56,10 @@ impl FileSystem for SlowFileSystem {
         self.inner.sync_directory(path)
     }
 
+    fn read_boot_id(&self) -> io::Result<String> {
+        self.inner.read_boot_id()
+    }
+
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
         self.inner.lock_directory(path)
     }

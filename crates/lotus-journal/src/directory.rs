@@ -62,6 +62,10 @@ impl Directory {
         }
     }
 
+    pub fn read_boot_id(&self) -> Result<String> {
+        self.file_system.read_boot_id().add_context("read the boot id for", &self.path)
+    }
+
     /// Returns the sorted names. A missing directory is empty.
     pub fn list_names(&self) -> Result<Vec<String>> {
         match self.file_system.list_directory(&self.path) {

@@ -20,7 +20,7 @@ use crate::{
     DirectoryLock, Entry, GroupId, HardState, LogDevice, LogPosition, Result, Store, Ticket,
 };
 
-/// A handle to a node's write-ahead log. No method blocks.
+/// A handle to a node's write-ahead log. Only [`close`](Self::close) blocks.
 ///
 /// The log accepts every append; writers apply back-pressure with
 /// [`get_pending_bytes`](Self::get_pending_bytes). A failed write or sync stops the node.
@@ -164,6 +164,12 @@ impl Journal {
     /// Returns the encoded size of the appends that are not durable.
     pub fn get_pending_bytes(&self) -> u64 {
         self.get_last_ticket().0 - self.get_durable_ticket().0
+    }
+
+    /// Syncs the completed appends and records a clean stop, so that a later reboot does not count
+    /// as data loss under `Durability::Written`. The scheduler must not run again.
+    pub fn close(self) -> Result<()> {
+        self.state.borrow().writer.close()
     }
 
     /// Returns the process, for monitoring and fault injection.

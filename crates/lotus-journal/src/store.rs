@@ -10,13 +10,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::archive::{ArchiveScan, scan_archive};
 use crate::directory::Directory;
+use crate::log::boot_marker::{has_stale_marker, remove_markers, write_marker};
 use crate::log::manifest::{MANIFEST_NAME, Manifest};
 use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
 use crate::log::writer::LogWriter;
 use crate::{
-    Archive, DirectoryLock, Error, FileSystem, GroupId, Identity, LogDevice, Result, StoreOptions,
-    StoredGroup,
+    Archive, DirectoryLock, Durability, Error, FileSystem, GroupId, Identity, LogDevice, Result,
+    StoreOptions, StoredGroup,
 };
 
 const LOG_DIRECTORY: &str = "log";
@@ -49,7 +50,8 @@ pub fn create_store(
 }
 
 /// Locks and recovers a data directory, and prepares its log for writing. An empty or missing
-/// directory opens as empty. Damage is logged and reported in [`StoredGroup::is_damaged`].
+/// directory opens as empty. Damage, and a reboot that may have lost completed appends, are logged
+/// and reported in [`StoredGroup::is_damaged`].
 pub fn open_store(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
@@ -79,6 +81,13 @@ pub fn open_store(
             log.quarantine_copy(MANIFEST_NAME)?;
         }
     }
+    if has_stale_marker(&log)? {
+        tracing::warn!(
+            "the machine rebooted without a clean stop under durability = \"written\"; \
+             unsynced entries may be lost and must come from peers"
+        );
+        scan.manifest.groups.values_mut().for_each(|group| group.is_damaged = true);
+    }
     // Allocated first, so that a manifest whose segments are all missing always means damage.
     let factory = SegmentFactory { directory: log.clone(), options };
     let first_segment = factory.allocate_segment(scan.next_generation)?;
@@ -88,6 +97,10 @@ pub fn open_store(
     // Only now may the evidence of damage disappear, because the manifest has recorded it.
     for (group, archive) in &scan.archives {
         archive.repair(&get_group_directory(&root, *group))?;
+    }
+    remove_markers(&log)?;
+    if options.durability == Durability::Written {
+        write_marker(&log)?;
     }
     let segments =
         factory.prepare_initial_segments(first_segment, scan.manifest.quarantine_generation)?;

@@ -95,8 +95,9 @@ pub struct StoredGroup {
     pub entries: Vec<Entry>,
     /// Whether explicit cluster creation wrote this group to this disk.
     pub is_created: bool,
-    /// Whether damage was found, so that data once reported durable may be missing. It stays set
-    /// across restarts until the group writes to the journal again.
+    /// Whether data once reported durable may be missing, because of damage or of a reboot without
+    /// a clean stop under [`Durability::Written`]. It stays set across restarts until the group
+    /// writes to the journal again.
     pub is_damaged: bool,
 }
 

@@ -18,6 +18,7 @@ use std::rc::Rc;
 pub struct Node {
     root: Supervisor,
     peers: Peers,
+    journal: Journal,
     dispatcher: Rc<Dispatcher>,
 }
 
@@ -43,7 +44,7 @@ impl Node {
             &root.start_supervisor("cluster", SupervisorOptions::default()),
             cluster,
         );
-        let replicas = Replicas::new(system, peers.clone(), journal, replica);
+        let replicas = Replicas::new(system, peers.clone(), journal.clone(), replica);
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
@@ -75,7 +76,13 @@ impl Node {
         .start(root);
         let dispatcher = Rc::new(Dispatcher { partitions, gateway });
         peers.register(Service::Application, dispatcher.clone());
-        Self { root: root.clone(), peers, dispatcher }
+        Self { root: root.clone(), peers, journal, dispatcher }
+    }
+
+    /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
+    /// has shut down.
+    pub fn close(self) -> lotus_journal::Result<()> {
+        self.journal.close()
     }
 
     /// Returns the state of the node, for operators.
@@ -94,6 +101,14 @@ impl Node {
                 open_partition_count: gateway.get_open_route_count(),
             }),
         }
+    }
+
+    /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
+    /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
+    /// replica.
+    pub fn force_recovery(&self, partition: PartitionId) -> bool {
+        let partition = self.dispatcher.partitions.get(&partition);
+        partition.is_some_and(|partition| partition.group.force_recovery())
     }
 
     /// Fault injection: ends the process registered as `name` as a panic would. The owner of an

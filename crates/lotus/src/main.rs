@@ -45,6 +45,7 @@ define_commands! {
     Feed => feed,
     Book => book,
     Journal => journal,
+    Admin => admin,
 }
 
 fn main() -> ExitCode {

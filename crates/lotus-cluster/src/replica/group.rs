@@ -149,9 +149,10 @@ impl Group {
     }
 
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
-    /// Acknowledged entries that only those voters held are lost.
-    pub fn force_recovery(&self) {
-        self.call(Consensus::force_recovery);
+    /// Acknowledged entries that only those voters held are lost. Returns false, and changes
+    /// nothing, unless [`GroupStatus::can_force_recovery`].
+    pub fn force_recovery(&self) -> bool {
+        self.call(Consensus::force_recovery) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

@@ -92,6 +92,8 @@ pub struct GroupStatus {
     pub recovery: Option<RecoveryPhase>,
     /// The nodes that Recovery, an election or the leader waits for, or those that lost data.
     pub waiting_for: Vec<NodeId>,
+    /// Whether Recovery waits for something that an operator can override.
+    pub can_force_recovery: bool,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,
     /// How many leaderships this replica has seen after its first.

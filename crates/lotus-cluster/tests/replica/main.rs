@@ -130,7 +130,11 @@ fn waits_for_operator_after_majority_is_wiped() {
     assert_eq!(fixture.find_leader(), None);
     assert_eq!(fixture.get_group(0).get_status().recovery, Some(RecoveryPhase::MajorityLostData));
 
-    fixture.get_group(0).force_recovery();
+    while !fixture.get_group(0).force_recovery() {
+        // A repeated round of probes is in flight.
+        fixture.harness.advance(SECOND / 1000);
+        assert!(fixture.get_group(0).get_status().recovery.is_some());
+    }
     fixture.check_replicas();
 }
 

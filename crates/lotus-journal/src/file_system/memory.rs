@@ -63,6 +63,7 @@ struct Disk {
     locks: BTreeSet<PathBuf>,
     /// Handles and locks of earlier incarnations have no effect.
     incarnation: u64,
+    power_loss_count: u64,
     capacity: Option<u64>,
     operations_until_failure: Option<u64>,
     has_failed: bool,
@@ -162,11 +163,12 @@ impl MemoryFileSystem {
     }
 
     /// Simulates a power loss: ends the process, then loses or keeps each unsynced sector, file
-    /// length and directory operation, as `seed` determines.
+    /// length and directory operation, as `seed` determines. The boot id changes.
     pub fn lose_power(&self, seed: u64) {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         {
             let disk = &mut *self.lock_disk();
+            disk.power_loss_count += 1;
             let keep_probability = [0.0, 0.5, 1.0][random.random_range(0..3)];
             for change in disk.unsynced_changes.drain(..) {
                 if random.random_bool(keep_probability) {
@@ -300,6 +302,10 @@ impl FileSystem for MemoryFileSystem {
         let mut disk = self.lock_disk();
         let inode = disk.find_file(path)?;
         disk.change_name(Node::File(inode), Some(path), None)
+    }
+
+    fn read_boot_id(&self) -> io::Result<String> {
+        Ok(self.lock_disk().power_loss_count.to_string())
     }
 }
 

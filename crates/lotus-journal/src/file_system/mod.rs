@@ -48,6 +48,8 @@ pub trait FileSystem: Send + Sync {
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Removes a file. Open handles stay usable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Returns an identifier, valid in a file name, that changes whenever the page cache is lost.
+    fn read_boot_id(&self) -> io::Result<String>;
 }
 
 /// An open file. Every method blocks.

@@ -58,6 +58,11 @@ impl FileSystem for OsFileSystem {
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }
+
+    fn read_boot_id(&self) -> io::Result<String> {
+        let boot_id = platform::read_boot_id()?.trim().to_owned();
+        if boot_id.is_empty() { Err(io::Error::other("the boot id is empty")) } else { Ok(boot_id) }
+    }
 }
 
 struct OsFile {
@@ -108,6 +113,10 @@ mod platform {
 
     use super::*;
 
+    pub fn read_boot_id() -> io::Result<String> {
+        fs::read_to_string("/proc/sys/kernel/random/boot_id")
+    }
+
     /// Returns `None` if the file system does not support `O_DIRECT`.
     pub fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
         let flags = libc::O_DIRECT | libc::O_DSYNC;
@@ -140,6 +149,12 @@ mod platform {
 #[cfg(not(target_os = "linux"))]
 mod platform {
     use super::*;
+
+    pub fn read_boot_id() -> io::Result<String> {
+        let mut command = std::process::Command::new("/usr/sbin/sysctl");
+        let output = command.args(["-n", "kern.bootsessionuuid"]).output()?;
+        String::from_utf8(output.stdout).map_err(io::Error::other)
+    }
 
     pub fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
         Ok(None)

@@ -4,6 +4,7 @@
 //! segments. Each open of the store folds the stream into the manifest and starts a new stream in
 //! segments of new generations, so nothing is ever written after a torn tail.
 
+pub(crate) mod boot_marker;
 mod checkpoints;
 pub(crate) mod manifest;
 pub(crate) mod replay;

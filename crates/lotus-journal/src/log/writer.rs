@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::boot_marker::remove_markers;
 use super::checkpoints::CheckpointSchedule;
 use super::manifest::Manifest;
 use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
@@ -287,6 +288,14 @@ impl LogWriter {
     pub fn complete_sync(&mut self) {
         let synced = self.syncing.take().expect("a sync task is running");
         self.set_synced(synced);
+    }
+
+    /// Syncs every completed write and records that on disk. Unlike the other methods it blocks.
+    pub fn close(&self) -> Result<()> {
+        if self.options.durability == Durability::Written {
+            self.used_segments.iter().try_for_each(|used| used.segment.file.sync())?;
+        }
+        remove_markers(&self.factory.directory)
     }
 
     /// Returns a task that recycles the obsolete segments or, if there is neither one of those nor

@@ -51,11 +51,14 @@ impl GroupModel {
         store: &StoreContents,
         group: GroupId,
         floor: Ticket,
+        may_report_loss: bool,
     ) -> Result<(), String> {
         let stored = store.get_group(group);
         let archived =
             read_archive(&store.get_archive(group)).map_err(|error| error.to_string())?;
-        if stored.is_damaged || !stored.is_created {
+        // An open that reports no loss must have every append that completed, synced or not.
+        let floor = if stored.is_damaged { Ticket(0) } else { floor };
+        if (stored.is_damaged && !may_report_loss) || !stored.is_created {
             return Err(format!("group {group} is damaged or no longer created"));
         }
         if archived.len() < self.archived_count || !self.committed.starts_with(&archived) {
@@ -93,6 +96,10 @@ struct Fuzzer {
     groups: Vec<GroupModel>,
     /// Terms are never reused, so equal positions mean equal logs, as in Raft.
     last_term: u64,
+    /// Whether the boot marker of an open with `Durability::Written` may be on the disk.
+    may_have_marker: bool,
+    /// Whether such a marker has met a power loss. It stays set while a group reports the loss.
+    may_report_loss: bool,
 }
 
 impl Fuzzer {
@@ -107,29 +114,40 @@ impl Fuzzer {
             None => Arc::new(disk.clone()),
         };
         let groups = group_ids.iter().map(new_model).collect();
-        let mut fuzzer = Self { random, disk, file_system, groups, last_term: 0 };
+        let mut fuzzer = Self {
+            random,
+            disk,
+            file_system,
+            groups,
+            last_term: 0,
+            may_have_marker: false,
+            may_report_loss: false,
+        };
 
-        let (mut floor, mut durability) = (Ticket(0), Durability::Synced);
+        let mut floor = Ticket(0);
         for _ in 0..8 {
             let options = fuzzer.choose_options();
             let store = loop {
                 if fuzzer.random.random_bool(0.4) {
                     fuzzer.disk.fail_after(fuzzer.random.random_range(0..60));
                 }
+                fuzzer.may_have_marker |= options.durability == Durability::Written;
                 let result =
                     open_store(fuzzer.file_system.clone(), Path::new(DIRECTORY), IDENTITY, options);
                 match result {
                     Ok(store) => break store,
-                    Err(_) if fuzzer.disk.has_failed() => fuzzer.crash(&mut floor, durability),
+                    Err(_) if fuzzer.disk.has_failed() => fuzzer.crash(),
                     Err(error) => return Err(error.to_string()),
                 }
             };
             for (group, model) in group_ids.iter().zip(&mut fuzzer.groups) {
-                model.check_recovery(&store, *group, floor)?;
+                model.check_recovery(&store, *group, floor, fuzzer.may_report_loss)?;
             }
-            durability = options.durability;
+            fuzzer.may_have_marker = options.durability == Durability::Written;
+            fuzzer.may_report_loss =
+                group_ids.iter().any(|group| store.get_group(*group).is_damaged);
             floor = fuzzer.run_incarnation(Node::start(store))?;
-            fuzzer.crash(&mut floor, durability);
+            fuzzer.crash();
         }
         match find_files(&fuzzer.disk, "damaged").first() {
             Some(path) => Err(format!("{} was quarantined", path.display())),
@@ -152,14 +170,12 @@ impl Fuzzer {
         }
     }
 
-    fn crash(&mut self, floor: &mut Ticket, durability: Durability) {
+    fn crash(&mut self) {
         if self.random.random_bool(0.3) {
             return self.disk.crash_process();
         }
         self.disk.lose_power(self.random.random());
-        if durability == Durability::Written {
-            *floor = Ticket(0);
-        }
+        self.may_report_loss |= self.may_have_marker;
     }
 
     /// Returns the last durable ticket.
@@ -256,6 +272,10 @@ enum SkippedSync {
 struct Faulty<T>(T, SkippedSync);
 
 impl FileSystem for Faulty<MemoryFileSystem> {
+    fn read_boot_id(&self) -> std::io::Result<String> {
+        self.0.read_boot_id()
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         self.0.create_directory(path)
     }

@@ -217,3 +217,41 @@ fn never_returns_a_wrong_entry_or_silently_loses_more_than_the_last_frame() {
 fn get_first_index(path: &Path) -> usize {
     path.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap()
 }
+
+fn write_unsynced_entries(disk: &MemoryFileSystem) -> Node {
+    let options =
+        StoreOptions { durability: Durability::Written, ..StoreOptions::for_simulation() };
+    let mut node = Node::with_options(disk, options);
+    node.append_each(&create_entries(1..=3, 1));
+    node
+}
+
+#[test]
+fn reports_a_possible_loss_after_a_power_loss_with_written_durability() {
+    let disk = create_disk();
+    let _node = write_unsynced_entries(&disk);
+    disk.lose_power(0);
+
+    assert!(read(&disk).is_ok());
+    for _ in 0..2 {
+        assert!(open(&disk).unwrap().get_group(GROUP).is_damaged);
+    }
+    assert!(find_files(&disk, "damaged").is_empty());
+}
+
+#[test]
+fn reports_no_loss_after_a_kill_or_a_clean_stop_with_written_durability() {
+    for seed in 0..16 {
+        let disk = create_disk();
+        let node = write_unsynced_entries(&disk);
+        if seed == 0 {
+            disk.crash_process();
+        } else {
+            node.journal.close().unwrap();
+            disk.lose_power(seed);
+        }
+
+        let stored = open(&disk).unwrap().get_group(GROUP);
+        assert_eq!((stored.is_damaged, stored.entries), (false, create_entries(1..=3, 1)));
+    }
+}

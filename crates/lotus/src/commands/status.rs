@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lotus_control::{ClusterStatus, LocalCluster, NodeReport, PartitionSummary};
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,6 +31,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         write_nodes(&mut output, &status)?;
         if is_running {
             write_partitions(&mut output, &status)?;
+            write_waits(&mut output, status.partitions.iter())?;
+            if status.partitions.iter().any(PartitionSummary::can_force_recovery) {
+                let directory = arguments.directory.display();
+                writeln!(
+                    output,
+                    "If the missing nodes or data cannot return, see what an override may lose:\n  \
+                     lotus admin force-recovery --dir {directory}"
+                )?;
+            }
         }
     }
     output.flush()?;
@@ -73,6 +83,20 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
     let trading_count =
         status.partitions.iter().filter(|partition| partition.leader.is_some()).count();
     writeln!(output, "\n{trading_count} of {} partitions are trading.", status.partitions.len())
+}
+
+/// Writes one line for each cause for which some of `partitions` have no leader.
+pub(super) fn write_waits<'a>(
+    output: &mut impl Write,
+    partitions: impl Iterator<Item = &'a PartitionSummary>,
+) -> io::Result<()> {
+    let mut waits = BTreeMap::<_, Vec<_>>::new();
+    for partition in partitions.filter(|partition| partition.leader.is_none()) {
+        waits.entry(partition.describe_wait()).or_default().push(partition.id.0);
+    }
+    waits
+        .iter()
+        .try_for_each(|(cause, ids)| writeln!(output, "Partitions {ids:?} wait for {cause}."))
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {

@@ -20,7 +20,7 @@ fn run_command(command: &mut Command, expected_status: i32) -> String {
 }
 
 impl Venue {
-    fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+    pub fn run_command(&self, arguments: &str, expected_status: i32) -> String {
         let directory = self.directory.path();
         run_command(create_command(arguments).arg("--dir").arg(directory), expected_status)
     }

@@ -2,5 +2,6 @@
 
 mod commands;
 mod feed;
+mod operations;
 mod orders;
 mod venue;

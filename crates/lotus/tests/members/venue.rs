@@ -22,14 +22,19 @@ pub struct Venue {
 impl Venue {
     /// Starts a cluster that lists [`SYMBOL`] with a tick of 0.01, and waits until it trades.
     pub fn start() -> Self {
+        Self::start_with(&[SYMBOL], |_| {})
+    }
+
+    /// Like [`start`](Self::start), with other symbols and settings.
+    pub fn start_with(symbols: &[Symbol], adjust_settings: impl FnOnce(&mut Settings)) -> Self {
         let create_login =
             |id| Login { session: SessionId(id), firm: FirmId(id), secret: generate_secret() };
         let create_firm = |id| Firm { id: FirmId(id), name: format!("Firm {id}") };
         let logins: Vec<_> = (0..SESSION_COUNT).map(create_login).collect();
-        let instrument =
-            Instrument { symbol: SYMBOL, tick_size: Price(100), lot_size: Quantity(1) };
+        let create_instrument =
+            |&symbol| Instrument { symbol, tick_size: Price(100), lot_size: Quantity(1) };
         // A busy test machine must cause neither refusals nor failovers.
-        let settings = Settings {
+        let mut settings = Settings {
             order_deadline: Duration::from_secs(5),
             cancel_deadline: Duration::from_secs(10),
             failure_timeout: Duration::from_secs(1),
@@ -37,12 +42,13 @@ impl Venue {
             journal_segment_size: 1 << 20,
             ..Settings::default()
         };
+        adjust_settings(&mut settings);
         let options = LocalClusterOptions {
             node_count: 3,
             partition_count: Some(PARTITION_COUNT),
             settings,
             reference_data: ReferenceData {
-                instruments: vec![instrument],
+                instruments: symbols.iter().map(create_instrument).collect(),
                 firms: (0..SESSION_COUNT).map(create_firm).collect(),
                 logins: logins.clone(),
             },

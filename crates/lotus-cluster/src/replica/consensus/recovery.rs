@@ -7,8 +7,8 @@
 //! messages. So the answers of *all* other voters bound every forgotten promise: the highest term
 //! bounds its votes, and the highest log position, the floor, bounds its acknowledgements.
 //!
-//! The argument fails if a majority has lost data. Empty and damaged disks are detected, and then
-//! no round completes without an operator.
+//! The argument fails if a majority has lost data. Empty and damaged disks and the loss of
+//! unsynced writes are detected, and then no round completes without an operator.
 
 use lotus_journal::{HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
@@ -202,13 +202,29 @@ impl Consensus {
         }
     }
 
-    /// Completes the current round with the answers received so far. This is the operator's
-    /// override, and loses the acknowledged entries that only the missing or emptied voters had.
-    pub fn force_recovery(&mut self, now: Time) {
+    /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
+    /// and have all answered. Only then is an override useful, and it discards no answer in flight.
+    pub(super) fn can_force_recovery(&self) -> bool {
+        let Some(recovery) = &self.recovery else { return false };
+        let Some(round) = &recovery.round else { return false };
+        let is_reachable = |node| self.find_peer(node).is_some_and(|peer| peer.view.is_reachable());
+        let is_waiting = !recovery.nodes_with_data_loss.is_empty()
+            || recovery.floor.is_none_or(|floor| !is_reachable(floor.holder));
+        is_waiting
+            && !self.has_reached_floor()
+            && self.has_quorum_with(round.answers.len())
+            && self.peers.iter().all(|peer| round.has_answer(peer.node) || !is_reachable(peer.node))
+    }
+
+    /// Completes the current round with the answers received so far, and returns true, if
+    /// [`can_force_recovery`](Self::can_force_recovery). This is the operator's override, and loses
+    /// the acknowledged entries that only the missing or emptied voters had.
+    pub fn force_recovery(&mut self, now: Time) -> bool {
         self.now = now;
-        if let Some(round) = self.recovery.as_mut().and_then(|recovery| recovery.round.take()) {
-            self.complete_round(&round);
-        }
+        let can_force = self.can_force_recovery();
+        let round =
+            self.recovery.as_mut().and_then(|recovery| recovery.round.take_if(|_| can_force));
+        round.inspect(|round| self.complete_round(round)).is_some()
     }
 
     /// Clause 3.

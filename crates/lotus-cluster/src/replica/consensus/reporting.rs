@@ -45,6 +45,7 @@ impl Consensus {
             followers: followers.map(|peer| self.get_follower_status(peer)).collect(),
             recovery,
             waiting_for,
+            can_force_recovery: self.can_force_recovery(),
             catch_up_source: self.catch_up.as_ref().map(|catch_up| catch_up.source),
             leader_change_count: self.election.history.change_count,
         }

@@ -332,6 +332,8 @@ check_rules! {
         let mut fixture = Fixture::start(bug, StoredGroup { hard_state, ..StoredGroup::default() });
         let answer = fixture.create_answer(0, LogPosition::default());
         fixture.receive(FIRST, Message::ProbeAnswer(answer));
+        // A reachable voter has yet to answer.
+        assert!(!fixture.consensus.force_recovery(fixture.now));
         fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
         fixture.request_vote(1, LogPosition::default());
         let status = fixture.consensus.get_status();
@@ -339,7 +341,7 @@ check_rules! {
         assert_eq!(status.waiting_for, [SECOND, LOCAL]);
         assert!(!fixture.has_granted_vote());
 
-        fixture.consensus.force_recovery(fixture.now);
+        assert!(fixture.consensus.force_recovery(fixture.now));
         fixture.request_vote(1, LogPosition::default());
         assert!(fixture.has_granted_vote());
     }

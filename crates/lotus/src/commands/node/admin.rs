@@ -3,16 +3,16 @@
 
 use super::RunningNode;
 use anyhow::{Context, Result};
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_config::ClusterConfig;
-use lotus_control::NodeFault;
+use lotus_control::{ForceRecoveryRequest, ForceRecoveryResponse, NodeFault};
 use lotus_runtime::ProcessTree;
-use lotus_types::Secret;
+use lotus_types::{PartitionId, Secret};
 use lotus_venue::NodeStatus;
 use serde::Serialize;
 use std::time::Duration;
@@ -68,6 +68,7 @@ pub(super) fn start_server(
     let router = Router::new()
         .route("/status", get(get_status))
         .route("/processes", get(get_processes))
+        .route("/partitions/{partition}/force-recovery", post(force_recovery))
         .route("/faults", post(inject_fault))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
@@ -119,6 +120,23 @@ async fn get_processes(State(api): State<Api>) -> Result<Json<ProcessTree>, ApiE
     let get_tree =
         |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
     api.execute(get_tree).await.map(Json)
+}
+
+async fn force_recovery(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+    Json(request): Json<ForceRecoveryRequest>,
+) -> Result<Json<ForceRecoveryResponse>, ApiError> {
+    if !request.accept_data_loss {
+        let message = "accept_data_loss must be true, because acknowledged orders can be lost";
+        return Err((StatusCode::UNPROCESSABLE_ENTITY, message.to_owned()));
+    }
+    let force = move |running: &mut RunningNode| {
+        let is_forced = running.node.force_recovery(PartitionId(partition));
+        tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
+        ForceRecoveryResponse { is_forced }
+    };
+    api.execute(force).await.map(Json)
 }
 
 async fn inject_fault(

@@ -59,7 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     tracing::info!(node = node_id, "stopping on a signal");
     running.driver.shut_down();
-    Ok(())
+    running.node.close().context("cannot record a clean stop")
 }
 
 fn start_node(config: &ClusterConfig, node_id: u16) -> Result<RunningNode> {

@@ -1,0 +1,164 @@
+//! Failures that need an operator or halt an instrument: `lotus admin`, and a poisoned command.
+
+use crate::venue::*;
+use lotus_config::Durability;
+use lotus_control::{ClusterStatus, NodeFault};
+use lotus_types::{PartitionId, Symbol};
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const RETRIES: &str = "--retries 1000";
+
+impl Venue {
+    /// Returns the standard output and then the standard error.
+    fn run_operator_command(&self, arguments: &str, expected_status: i32) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+        command.args(arguments.split(' ')).arg("--dir").arg(self.directory.path());
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let start = Instant::now();
+        loop {
+            let status = ClusterStatus::fetch(self.cluster.get_config(), TIMEOUT);
+            if condition(&status) {
+                return status;
+            }
+            assert!(start.elapsed() < TIMEOUT, "{:?}", status.partitions);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn wait_until_replicated(&self) -> ClusterStatus {
+        self.wait_for_status(|status| status.is_trading && status.is_replicated())
+    }
+
+    fn wait_until_operator_is_needed(&self) {
+        self.wait_for_status(|status| {
+            status.partitions.iter().all(|partition| partition.can_force_recovery())
+        });
+    }
+
+    /// Starts `nodes` as if their machine had rebooted, by changing the boot id on their disks.
+    fn start_after_reboot(&self, nodes: &[u16]) {
+        for &node in nodes {
+            let log = self.cluster.get_config().nodes[usize::from(node)].data_directory.join("log");
+            for entry in fs::read_dir(&log).unwrap().map(Result::unwrap) {
+                if entry.file_name().to_string_lossy().starts_with("unsynced-") {
+                    fs::rename(entry.path(), log.join("unsynced-earlier-boot")).unwrap();
+                }
+            }
+            self.cluster.start_node(node).unwrap();
+        }
+    }
+
+    fn verify_journals(&self) {
+        self.cluster.stop().unwrap();
+        self.run_operator_command("journal verify", 0);
+    }
+}
+
+#[test]
+fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
+    let venue = Venue::start();
+    venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);
+    venue.wait_until_replicated();
+    let text = venue.run_operator_command("admin force-recovery --accept-data-loss", 1);
+    assert!(text.contains("no selected partition waits"), "{text}");
+    assert!(!venue.cluster.get_admin_client(0).force_recovery(PartitionId(0)).unwrap());
+
+    venue.cluster.kill_nodes(&[0, 1]).unwrap();
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("wait for nodes [0, 1], without which there is no quorum"), "{text}");
+    assert!(!text.contains("force-recovery"), "{text}");
+    venue.cluster.start_node(1).unwrap();
+    venue.wait_until_operator_is_needed();
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("Partitions [0, 1, 2] wait for nodes [0], without which"), "{text}");
+    assert!(text.contains("lotus admin force-recovery --dir"), "{text}");
+
+    let text = venue.run_operator_command("admin force-recovery", 2);
+    assert!(text.contains("are lost for good") && text.contains("--accept-data-loss"), "{text}");
+    venue.run_operator_command("admin force-recovery --partition 3 --accept-data-loss", 2);
+    venue.run_operator_command("admin force-recovery --partition 1 --accept-data-loss", 0);
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("Partitions [0, 2] wait for nodes [0]"), "{text}");
+    let text = venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    assert!(text.ends_with("Partitions [0, 2] are trading.\n"), "{text}");
+
+    venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
+    venue.cluster.wipe_node(0).unwrap();
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_until_replicated();
+    venue.verify_journals();
+}
+
+#[test]
+fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.durability = Durability::Written);
+    venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);
+    venue.wait_until_replicated();
+
+    venue.cluster.stop().unwrap();
+    venue.start_after_reboot(&[0, 1, 2]);
+    venue.wait_until_replicated();
+
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+    venue.start_after_reboot(&[0]);
+    (1..3).for_each(|node| venue.cluster.start_node(node).unwrap());
+    venue.wait_until_replicated();
+
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+    venue.start_after_reboot(&[0, 1, 2]);
+    venue.wait_until_operator_is_needed();
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("an operator, because nodes [0, 1, 2], a majority, may have"), "{text}");
+
+    venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
+    venue.wait_until_replicated();
+    venue.verify_journals();
+}
+
+#[test]
+fn halts_only_the_instrument_whose_command_panics_on_every_replica() {
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let find_symbol = |is_in_partition| {
+        let mut symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
+        symbols
+            .find(|symbol| (symbol.get_partition(PARTITION_COUNT) == partition) == is_in_partition)
+    };
+    let symbols = [SYMBOL, find_symbol(true).unwrap(), find_symbol(false).unwrap()];
+    let venue = Venue::start_with(&symbols, |settings| settings.fault_injection = true);
+    for symbol in symbols {
+        venue.run_command(&format!("order {RETRIES} new buy {symbol} 5 99 --order-id 1"), 0);
+    }
+
+    // Only the leader accepts the fault, and leadership can still be moving to its preferred node.
+    let fault = NodeFault::PoisonInstrument { symbol: SYMBOL.to_string() };
+    venue.wait_for_status(|status| {
+        let leader = status.partitions[usize::from(partition.0)].leader;
+        let inject_fault = |node| venue.cluster.get_admin_client(node).inject_fault(&fault).is_ok();
+        status.is_replicated() && leader.is_some_and(inject_fault)
+    });
+
+    let text = venue.run_command(&format!("order {RETRIES} new sell AAPL 5 99"), 3);
+    assert!(text.contains("halted"), "{text}");
+    for symbol in &symbols[1..] {
+        let text = venue.run_command(&format!("order {RETRIES} market sell {symbol} 5 --json"), 0);
+        assert!(text.contains(r#""executed""#), "{text}");
+    }
+    let text = venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
+    assert!(text.contains("canceled: order 1, 5 removed"), "{text}");
+
+    // The halt survives a rebuild from the journal.
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_until_replicated();
+    let text = venue.run_command(&format!("order {RETRIES} new sell AAPL 5 99"), 3);
+    assert!(text.contains("halted"), "{text}");
+    venue.verify_journals();
+}
