@@ -279,7 +279,7 @@ impl SessionState {
             ClockOffset::new(send_time, gateway_time, now, self.options.max_drift_ppm),
             convert_to_ns(order_deadline),
             interval_ns,
-            convert_to_ns(self.options.response_timeout.saturating_add(4 * order_deadline)),
+            convert_to_ns(self.options.response_timeout.saturating_add(2 * order_deadline)),
             now + self.random.random_range(interval_ns / 2..=interval_ns),
         );
         if self.get_outstanding_count() > 0 {

@@ -18,7 +18,8 @@ pub struct SessionOptions {
     /// get a quarter of it, and further consecutive failures lengthen it.
     pub login_timeout: Duration,
     /// The session moves when its oldest request or heartbeat has had no response of any kind for
-    /// this long plus four order deadlines. The default of 180 ms makes that 200 ms.
+    /// this long plus two order deadlines, after which a gateway sends `Pending`. The default of
+    /// 190 ms makes that 200 ms.
     pub response_timeout: Duration,
     /// Longest delay between connection attempts, 500 ms by default.
     pub max_backoff: Duration,
@@ -41,7 +42,7 @@ impl SessionOptions {
             first_gateway_index: credentials.session.0 as usize,
             credentials,
             login_timeout: Duration::from_millis(400),
-            response_timeout: Duration::from_millis(180),
+            response_timeout: Duration::from_millis(190),
             max_backoff: Duration::from_millis(500),
             order_lifetime: OrderLifetime::TwoDeadlines,
             max_drift_ppm: 200,
