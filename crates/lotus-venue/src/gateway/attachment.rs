@@ -50,6 +50,9 @@ pub(super) struct Attachment {
     known: u64,
     /// No order at or below this id may be sent: it would enter twice, or after a later one.
     pub highest_request_id: RequestId,
+    /// The highest journaled cancel. No earlier order or replace may be sent again: if its refusal
+    /// was lost, it would follow a cancel that named it.
+    pub highest_cancel_id: RequestId,
     /// The nonce of the stream on which all of `in_flight` was sent, if there is one.
     pub settled_nonce: Option<u64>,
     /// In order of request id.

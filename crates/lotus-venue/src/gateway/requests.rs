@@ -1,5 +1,6 @@
 //! A connection's requests, from their arrival to their one outcome.
 
+use super::attachment::Attachment;
 use super::member::Member;
 use super::route::Stream;
 use super::window::Permit;
@@ -115,12 +116,16 @@ impl Member {
         if attachment.settled_nonce.replace(stream.nonce) == Some(stream.nonce) {
             return;
         }
-        let (highest_request_id, now) = (attachment.highest_request_id, self.get_time());
+        let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
+        let now = self.get_time();
         self.retain_requests(partition, |member, entry| {
             if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
                 return None;
             }
-            if now >= entry.deadline || entry.request.request_id <= highest_request_id {
+            let Request { request_id, action, .. } = entry.request;
+            let is_overtaken = request_id <= highest_request_id
+                || (!action.is_cancel() && request_id < highest_cancel_id);
+            if now >= entry.deadline || is_overtaken {
                 return Some(DeclineReason::Refused(RefuseReason::Unavailable));
             }
             entry.sent = Some((stream.nonce, now));
@@ -196,14 +201,13 @@ impl Member {
         else {
             return;
         };
-        let is_rejected = matches!(report, ReportKind::Rejected { .. });
-        // A rejected cancel may have missed an order whose refusal is lost, so that order must not
-        // be sent again. Other cancels overtake orders and say nothing about them.
-        if is_rejected || !request.action.is_cancel() {
-            let attachment = self.get_attachment(partition);
-            attachment.highest_request_id = attachment.highest_request_id.max(request.request_id);
-        }
-        self.renames.handle_outcome(&request, is_rejected);
+        let attachment = self.get_attachment(partition);
+        let highest_id = match request.action.is_cancel() {
+            true => &mut attachment.highest_cancel_id,
+            false => &mut attachment.highest_request_id,
+        };
+        *highest_id = request.request_id.max(*highest_id);
+        self.renames.handle_outcome(&request, matches!(report, ReportKind::Rejected { .. }));
     }
 
     pub fn handle_decline(
