@@ -105,6 +105,14 @@ impl System {
         matches.find_map(|(_, task)| task.upgrade()).map(ProcessHandle)
     }
 
+    /// Returns every process registered under `name`, oldest first.
+    pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
+        let name = Rc::<str>::from(name);
+        let registry = self.inner.registry.borrow();
+        let matches = registry.range((name.clone(), 0)..=(name, u64::MAX));
+        matches.filter_map(|(_, task)| task.upgrade()).map(ProcessHandle).collect()
+    }
+
     /// Returns the newest address registered under `name`, if its process type is `P`.
     pub fn find_address<P: Process>(&self, name: &str) -> Option<Address<P>> {
         let task: Rc<dyn Any> = self.find_process(name)?.0;

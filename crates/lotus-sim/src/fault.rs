@@ -81,6 +81,11 @@ pub(crate) enum Fault {
         node: HostIndex,
         name: String,
     },
+    /// Panics one of the temporary processes named `name`, each of which serves one client.
+    CrashConnection {
+        node: HostIndex,
+        name: &'static str,
+    },
     /// Commits a command that panics on every replica.
     Poison {
         symbol: Symbol,
@@ -116,11 +121,42 @@ pub(crate) fn list_two_way_links(first: &[HostIndex], second: &[HostIndex]) -> V
     [list_links(first, second), list_links(second, first)].concat()
 }
 
+impl Fault {
+    /// Returns the kind of the fault, without its hosts, instruments and durations.
+    fn get_label(&self) -> String {
+        let text = format!("{self:?}");
+        let variant = text.split(' ').next().unwrap_or_default();
+        let detail = match self {
+            Self::Stop { damage: Some(damage), .. } => &format!("{damage:?}"),
+            Self::Stop { is_power_loss: true, .. } => "power loss",
+            Self::Stop { .. } => "kill",
+            Self::Cut { links } => {
+                let is_two_way = links.iter().all(|&(from, to)| links.contains(&(to, from)));
+                match (is_two_way, links.len()) {
+                    (true, 2) | (false, 1) => "single link",
+                    (true, _) => "full",
+                    (false, _) => "one way",
+                }
+            }
+            Self::StepClock { offset: ..0, .. } => "backward",
+            Self::StepClock { .. } => "forward",
+            Self::CrashProcess { name, .. } => {
+                name.trim_end_matches(|character: char| !character.is_ascii_lowercase())
+            }
+            Self::CrashConnection { name, .. } => name,
+            _ => return variant.to_owned(),
+        };
+        format!("{variant} {detail}")
+    }
+}
+
 impl Simulation {
     pub fn start_fault(&mut self, fault: &Fault) {
         tracing::info!(?fault, "fault starts");
         self.set_fault(fault, true);
-        self.trigger_fault(fault);
+        if self.trigger_fault(fault) {
+            self.applied_faults.insert(fault.get_label());
+        }
     }
 
     pub fn end_fault(&mut self, fault: &Fault) {
@@ -170,15 +206,20 @@ impl Simulation {
         (0..self.nodes.len()).for_each(|node| self.network.wake_host(node, now));
     }
 
-    /// Does what happens once, at the start of `fault`.
-    fn trigger_fault(&mut self, fault: &Fault) {
+    /// Does what happens once, at the start of `fault`. Returns false if its target is not running.
+    fn trigger_fault(&mut self, fault: &Fault) -> bool {
         let now = self.now;
         match *fault {
             Fault::Stop { ref nodes, is_power_loss, damage } => {
                 for &node in nodes {
-                    // Without syncs a power loss loses data, which only one zone may do at a time.
+                    // Without syncs a power loss loses data. A second zone may do that only if
+                    // every loss is detectable, which that of an old disk is not.
                     let is_synced = self.plan.is_synced();
-                    let is_power_loss = is_power_loss && (is_synced || self.may_lose_data(node));
+                    let is_tolerated = is_synced || self.may_lose_data(node);
+                    let is_allowed = self.plan.allows_majority_power_loss && !self.has_damaged_disk;
+                    let is_power_loss = is_power_loss && (is_tolerated || is_allowed);
+                    self.has_majority_power_loss |= is_power_loss && !is_tolerated;
+                    self.has_damaged_disk |= damage.is_some();
                     self.nodes[node].stop(is_power_loss, &mut self.network, now);
                     if is_power_loss && !is_synced {
                         self.nodes[node].record_data_loss();
@@ -193,11 +234,17 @@ impl Simulation {
                 self.network.reset_connections(host, percent, 20 * MILLISECOND, now);
             }
             Fault::BackUpDisk { node } => self.nodes[node].back_up_disk(),
-            Fault::CrashProcess { node, ref name } => self.nodes[node].crash_process(name, now),
+            Fault::CrashProcess { node, ref name } => {
+                return self.nodes[node].crash_process(name, now);
+            }
+            Fault::CrashConnection { node, name } => {
+                return self.nodes[node].crash_connection(name, now);
+            }
             Fault::Poison { symbol } => {
                 self.has_poisoned_commands = true;
                 let leader = self.find_leader(self.plan.get_partition(symbol));
-                leader.inspect(|&leader| self.nodes[leader].poison_instrument(symbol, now));
+                return leader
+                    .is_some_and(|leader| self.nodes[leader].poison_instrument(symbol, now));
             }
             Fault::Overload { member, request_count } => {
                 self.access_member(member, |member, context| {
@@ -221,5 +268,6 @@ impl Simulation {
             }
             _ => {}
         }
+        true
     }
 }

@@ -1,7 +1,7 @@
 //! Draws faults at random.
 //!
-//! [`FaultGenerator`] goes beyond the promises, except that at most one zone has lost data at any
-//! time, because nothing protects an order whose two copies are both gone.
+//! [`FaultGenerator`] goes beyond the promises, except that at most one zone has a damaged disk at
+//! any time, because nothing protects an order whose two copies are both gone.
 //! [`generate_tolerated_fault`] stays within them.
 
 use crate::fault::{Fault, list_links, list_two_way_links};
@@ -31,6 +31,7 @@ enum FaultKind {
     SlowProcessor,
     StepClock,
     CrashProcess,
+    CrashConnection,
     Poison,
     Overload,
     Reconnect,
@@ -39,7 +40,7 @@ enum FaultKind {
 }
 
 /// The kinds with their relative frequencies.
-const WEIGHTED_KINDS: [(FaultKind, usize); 23] = [
+const WEIGHTED_KINDS: [(FaultKind, usize); 24] = [
     (FaultKind::Kill, 3),
     (FaultKind::PowerLoss, 3),
     (FaultKind::DiskDamage, 4),
@@ -58,6 +59,7 @@ const WEIGHTED_KINDS: [(FaultKind, usize); 23] = [
     (FaultKind::SlowProcessor, 2),
     (FaultKind::StepClock, 1),
     (FaultKind::CrashProcess, 6),
+    (FaultKind::CrashConnection, 3),
     (FaultKind::Poison, 1),
     (FaultKind::Overload, 2),
     (FaultKind::Reconnect, 4),
@@ -150,6 +152,14 @@ impl FaultGenerator {
                 Fault::StepClock { node, offset: random.choose(&[offset, -offset]) }
             }
             FaultKind::CrashProcess => draw_process_crash(simulation, node, random),
+            FaultKind::CrashConnection => {
+                let name = random.choose(&["session", "session", "subscriber"]);
+                let has_process =
+                    |node: &usize| !simulation.nodes[*node].list_processes(name).is_empty();
+                let hosts = Vec::from_iter((0..plan.nodes.len()).filter(has_process));
+                let node = if hosts.is_empty() { node } else { random.choose(&hosts) };
+                Fault::CrashConnection { node, name }
+            }
             FaultKind::Poison => Fault::Poison { symbol: random.choose(&plan.instruments).symbol },
             FaultKind::Overload => {
                 Fault::Overload { member, request_count: random.draw_logarithmic(20..=1500) }
@@ -208,12 +218,15 @@ fn draw_direction(
 }
 
 /// Picks a process by a random descent of the supervision tree, so that rare kinds of process are
-/// not outnumbered by instruments and sessions.
+/// not outnumbered by instruments. The descent sometimes stops at a supervisor below the root.
 fn draw_process_crash(simulation: &Simulation, node: HostIndex, random: &mut Random) -> Fault {
     let tree = simulation.nodes[node].get_process_tree();
     let mut process = tree.as_ref();
     while let Some(parent) = process.filter(|process| !process.children.is_empty()) {
         process = parent.children.get(random.draw_index(parent.children.len()));
+        if random.draw_chance(5) {
+            break;
+        }
     }
     Fault::CrashProcess {
         node,

@@ -41,6 +41,8 @@ pub(crate) struct Plan {
     pub max_job_latency: u64,
     /// CPU time of one activation of a process.
     pub activation_cost: u64,
+    /// Whether several zones may lose unsynced data together, which can stop a group.
+    pub allows_majority_power_loss: bool,
     pub detector: DetectorOptions,
     pub venue: VenueOptions,
     pub store: StoreOptions,
@@ -56,6 +58,8 @@ impl Plan {
             lot_size: Quantity([10, 1][index as usize % 2]),
         };
         let settings = Settings {
+            order_deadline: Duration::from_millis(random.choose(&[3, 5, 5, 5, 20, 50, 100])),
+            cancel_deadline: Duration::from_millis(random.choose(&[100, 300, 1000, 1000])),
             session_heartbeat_interval: Duration::from_millis(random.choose(&[100, 10_000])),
             leader_return_delay: Duration::from_millis(random.choose(&[100, 500, 10_000])),
             ..Settings::default()
@@ -80,6 +84,7 @@ impl Plan {
             max_sync_latency: random.draw_logarithmic(100 * MICROSECOND..=1500 * MICROSECOND),
             max_job_latency: random.draw_logarithmic(100 * MICROSECOND..=10 * MILLISECOND),
             activation_cost: random.draw_logarithmic(10..=2 * MICROSECOND),
+            allows_majority_power_loss: random.draw_chance(50),
             store: generate_store_options(random),
             replica: generate_replica_options(&settings, random),
             venue: generate_venue_options(&settings, random),
@@ -234,9 +239,9 @@ fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOpti
         session_heartbeat_interval: settings.session_heartbeat_interval,
         ring_capacity: 1 << random.draw_uniform(2..=12),
         snapshot_interval_bytes: random.draw_logarithmic(512..=64 << 10),
-        commit_window: random.draw_logarithmic(4..=4096) as u32,
-        mailbox_capacity: random.draw_logarithmic(8..=4096) as usize,
-        firm_window: random.draw_logarithmic(16..=4096) as u32,
+        commit_window: random.draw_logarithmic(1..=4096) as u32,
+        mailbox_capacity: random.draw_logarithmic(2..=4096) as usize,
+        firm_window: random.draw_logarithmic(4..=4096) as u32,
         ..VenueOptions::default()
     }
 }

@@ -5,6 +5,7 @@ use crate::plan::Plan;
 use crate::random::Random;
 use crate::schedule::run_schedule;
 use crate::simulation::{Simulation, Verdict};
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
@@ -21,6 +22,8 @@ pub struct SeedResult {
     pub virtual_time: Duration,
     /// The longest time without trading after a fault that the venue promises to tolerate.
     pub longest_outage: Duration,
+    /// The kinds of fault that took effect, such as `Stop Wipe` or `CrashProcess journal`.
+    pub applied_faults: BTreeSet<String>,
     /// A hash of every byte that crossed the network and of its time.
     pub digest: u64,
 }
@@ -50,6 +53,7 @@ pub(crate) fn run_simulation(
             request_count: simulation.request_count,
             virtual_time: Duration::from_nanos(simulation.now),
             longest_outage: Duration::from_nanos(simulation.longest_outage),
+            applied_faults: std::mem::take(&mut simulation.applied_faults),
             digest: simulation.network.get_digest(),
         }
     });

@@ -12,6 +12,9 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     }
     simulation.set_trading(true);
     run_overlapping_faults(simulation, &mut random)?;
+    if simulation.has_majority_power_loss && simulation.check_majority_loss()? {
+        return Ok(());
+    }
     simulation.wait_until_healthy()?;
 
     let fault = generate_tolerated_fault(simulation, &mut random);

@@ -11,6 +11,7 @@ use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::Recording;
 use lotus_types::PartitionId;
+use std::collections::BTreeSet;
 
 /// How often a condition is evaluated while waiting for it.
 const POLL_INTERVAL: u64 = 10 * MILLISECOND;
@@ -30,6 +31,11 @@ pub(crate) struct Simulation {
     /// The furthest that any wall clock has been ahead.
     pub max_wall_offset: u64,
     pub has_poisoned_commands: bool,
+    pub has_damaged_disk: bool,
+    /// Whether two zones have been without their unsynced data at the same time.
+    pub has_majority_power_loss: bool,
+    /// The labels of the faults that have taken effect.
+    pub applied_faults: BTreeSet<String>,
     /// The number of requests in the journal, once it has been checked.
     pub request_count: u64,
     /// The longest time without trading after a tolerated fault.
@@ -62,6 +68,9 @@ impl Simulation {
             recording: Recording::new(plan.partition_count),
             max_wall_offset: 0,
             has_poisoned_commands: false,
+            has_damaged_disk: false,
+            has_majority_power_loss: false,
+            applied_faults: BTreeSet::new(),
             request_count: 0,
             longest_outage: 0,
             violations: Vec::new(),

@@ -6,7 +6,7 @@ use crate::fault::Fault;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
-use lotus_cluster::replica::Readiness;
+use lotus_cluster::replica::{Readiness, RecoveryPhase};
 use lotus_types::{
     Action, JournalRecord, OrderId, PartitionId, Price, Quantity, RequestId, Side, TimeInForce,
 };
@@ -62,6 +62,34 @@ impl Simulation {
             }
             result
         })
+    }
+
+    /// After a majority has lost unsynced data, waits until the cluster is healthy or a group has
+    /// reported for [`MAX_OUTAGE`] that it needs an operator. Returns whether one does. If none
+    /// does, the history check shows whether the cluster was right to continue.
+    pub fn check_majority_loss(&mut self) -> Result<bool, Vec<String>> {
+        let mut wait_start = None;
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| {
+            let (now, mut partitions) = (simulation.now, simulation.plan.iterate_partitions());
+            let is_waiting = partitions.any(|partition| simulation.is_awaiting_operator(partition));
+            wait_start = is_waiting.then(|| wait_start.unwrap_or(now));
+            match wait_start {
+                Some(start) if now - start >= MAX_OUTAGE => Ok(()),
+                _ => simulation.check_replicas(false),
+            }
+        })?;
+        if wait_start.is_some() {
+            self.applied_faults.insert("MajorityPowerLoss".to_owned());
+        }
+        Ok(wait_start.is_some())
+    }
+
+    /// Returns whether `partition` has no leader and a majority reports that a majority lost data.
+    pub fn is_awaiting_operator(&self, partition: PartitionId) -> bool {
+        let statuses = self.nodes.iter().filter_map(|node| node.get_group_status(partition));
+        let waiting =
+            statuses.filter(|status| status.recovery == Some(RecoveryPhase::MajorityLostData));
+        waiting.count() >= 2 && self.find_leader(partition).is_none()
     }
 
     /// Checks that every node runs and every partition has a leader and caught-up standbys. With

@@ -17,7 +17,7 @@ use disk::Disk;
 use jobs::Jobs;
 use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
-use lotus_runtime::{ProcessTree, Runtime, RuntimeOptions, Time};
+use lotus_runtime::{ExitReason, ProcessHandle, ProcessTree, Runtime, RuntimeOptions, Time};
 use lotus_types::{PartitionId, Symbol};
 use lotus_venue::{Node, NodeStatus};
 use sockets::Sockets;
@@ -241,6 +241,13 @@ impl SimulatedNode {
         self.record_data_loss();
     }
 
+    /// Inverts one byte of a file, also while the node runs.
+    #[cfg(test)]
+    pub fn corrupt_byte(&mut self, path: &Path, offset: u64) {
+        self.disk.files.corrupt_byte(path, offset).expect("the offset is within the file");
+        self.disk.has_latent_damage = true;
+    }
+
     /// Records that the stopped node may have lost data that it had acknowledged.
     pub fn record_data_loss(&mut self) {
         self.is_data_incomplete = true;
@@ -317,15 +324,45 @@ impl SimulatedNode {
         Some(incarnation)
     }
 
-    pub fn crash_process(&mut self, name: &str, now: u64) {
-        let Some(incarnation) = self.get_responsive_incarnation(now) else { return };
-        incarnation.injected_crash_count += u32::from(incarnation.node.crash_process(name));
+    /// Returns whether the process was running.
+    pub fn crash_process(&mut self, name: &str, now: u64) -> bool {
+        let Some(incarnation) = self.get_responsive_incarnation(now) else { return false };
+        let is_crashed = incarnation.node.crash_process(name);
+        incarnation.injected_crash_count += u32::from(is_crashed);
+        is_crashed
     }
 
-    pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) {
-        if let Some(incarnation) = self.get_responsive_incarnation(now) {
-            incarnation.node.poison_instrument(symbol);
+    /// Returns the running processes named `name`.
+    pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
+        let Some(incarnation) = &self.incarnation else { return Vec::new() };
+        let mut processes = incarnation.runtime.get_system().list_processes(name);
+        processes.retain(ProcessHandle::is_running);
+        processes
+    }
+
+    /// Crashes a random one of the temporary processes named `name`, and returns whether there was
+    /// one. No number of such crashes excuses an exit of the node.
+    pub fn crash_connection(&mut self, name: &str, now: u64) -> bool {
+        let processes = self.list_processes(name);
+        if processes.is_empty() || self.get_responsive_incarnation(now).is_none() {
+            return false;
         }
+        let process = &processes[self.random.draw_index(processes.len())];
+        process.exit(ExitReason::Panic("fault injection".to_owned()));
+        true
+    }
+
+    /// Returns whether the command was sequenced.
+    pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) -> bool {
+        let incarnation = self.get_responsive_incarnation(now);
+        incarnation.is_some_and(|incarnation| incarnation.node.poison_instrument(symbol))
+    }
+
+    /// Returns whether the replica of `partition` was waiting for the operator's override.
+    #[cfg(test)]
+    pub fn force_recovery(&mut self, partition: PartitionId, now: u64) -> bool {
+        let incarnation = self.get_responsive_incarnation(now);
+        incarnation.is_some_and(|incarnation| incarnation.node.force_recovery(partition))
     }
 
     pub fn get_process_tree(&self) -> Option<ProcessTree> {

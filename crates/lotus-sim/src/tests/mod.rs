@@ -1,5 +1,6 @@
 //! Fixed seeds and scripted scenarios.
 
+mod data_loss;
 mod planted_bugs;
 mod regressions;
 mod scenarios;

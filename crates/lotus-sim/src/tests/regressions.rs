@@ -2,17 +2,17 @@
 //! `journal/simulation.md` and `journal/independent-fault-check.md` describe them.
 
 use super::scenarios::{
-    GATEWAY, PARTITION, ROUND_TRIP, create_kill, create_order, find_violations, list_reports,
-    run_fault, run_scenario, send_action,
+    GATEWAY, PARTITION, ROUND_TRIP, Roles, create_kill, create_order, find_violations, get_status,
+    list_reports, run_fault, run_scenario, send_action,
 };
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::{Fault, list_links};
 use crate::network::{Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET};
-use crate::random::SECOND;
+use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, PartitionPosition};
-use lotus_types::{Action, OrderId, ReportKind, Side};
+use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side};
 use std::time::Duration;
 
 #[test]
@@ -33,6 +33,8 @@ fn moves_a_session_past_several_silent_gateways_within_a_second() {
         let create_node =
             |zone| NodePlan { zone, is_matching: true, is_gateway: true, drift_ppm: 0 };
         plan.nodes = [0, 0, 0, 0, 1, 2].map(create_node).into();
+        // The longest that a seed draws. The client's response timeout grows with it.
+        plan.venue.order_deadline = Duration::from_millis(100);
     };
     for seed in 0..8 {
         let result = run_simulation(seed, adjust_plan, |simulation, _| {
@@ -43,10 +45,42 @@ fn moves_a_session_past_several_silent_gateways_within_a_second() {
     }
 }
 
-/// The window is 60 µs wide, so this replays the seed instead of a script.
 #[test]
 fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
-    assert_eq!(crate::simulate_cluster(9638, false).violations, Vec::<String>::new());
+    run_scenario(|simulation, Roles { leader, successor, third }| {
+        // The third replica stays in Recovery, but reachable, so the gateway is never isolated.
+        let (kill, third_hang) = (create_kill(&[third]), Fault::HangDisk { node: third });
+        simulation.start_fault(&kill);
+        simulation.send_probe(PARTITION);
+        simulation.run_for(ROUND_TRIP)?;
+        simulation.start_fault(&third_hang);
+        simulation.end_fault(&kill);
+        simulation.run_for(100 * MILLISECOND)?;
+
+        // The gateway's next fence reaches the successor, and needs the leader's disk to commit.
+        let hang = Fault::HangDisk { node: leader };
+        simulation.start_fault(&hang);
+        run_fault(simulation, &Fault::Reset { host: GATEWAY, percent: 100 }, 80 * MILLISECOND)?;
+        simulation.send_probe(PARTITION);
+        let before = get_status(simulation, leader);
+        assert!(before.is_serving && before.commit_index < before.last_index, "{before:?}");
+
+        // It commits while the leader suspects the successor, which then returns in the same term.
+        let pause = Fault::Pause { nodes: vec![successor] };
+        simulation.start_fault(&pause);
+        while get_status(simulation, leader).is_serving {
+            simulation.run_for(MILLISECOND)?;
+        }
+        simulation.end_fault(&hang);
+        simulation.run_for(10 * MILLISECOND)?;
+        let status = get_status(simulation, leader);
+        assert!(!status.is_serving && status.commit_index == before.last_index, "{status:?}");
+        simulation.end_fault(&pause);
+        simulation.end_fault(&third_hang);
+        simulation.wait_until_healthy()?;
+        assert_eq!(get_status(simulation, leader).term, before.term);
+        Ok(())
+    });
 }
 
 #[test]
@@ -126,5 +160,43 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
         // A simulated member expects to be its session's only client, and reports the logout.
         let is_superseded = |violation: &String| violation.contains("reason: Superseded");
         assert!(violations.iter().any(is_superseded), "seed {seed}: {violations:?}");
+    }
+}
+
+#[test]
+fn does_not_resend_a_replace_whose_cancel_succeeded_while_its_refusal_was_lost() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.venue.order_deadline = Duration::from_secs(1);
+        (plan.venue.mailbox_capacity, plan.venue.firm_window) = (2, 4096);
+        plan.network.split_percent = 0;
+    };
+    for seed in 0..4 {
+        let violations = find_violations(seed, adjust_plan, |simulation, Roles { leader, .. }| {
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            let cut = Fault::Cut { links: list_links(&[leader], &[GATEWAY]) };
+            simulation.start_fault(&cut);
+            // Order 2 fills the mailbox, so the replace is refused and the cancel removes order 1.
+            let (side, price, quantity) = (Side::Buy, Price(50), Quantity(20));
+            let (order_id, new_order_id) = (OrderId(1), OrderId(3));
+            let replace = Action::Replace { order_id, new_order_id, side, price, quantity };
+            let cancel = Action::Cancel { order_id: new_order_id, side };
+            let symbol = simulation.plan.instruments[0].symbol;
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                for action in [create_order(2, side, 10), replace, cancel] {
+                    member.send_request(symbol, action, context);
+                }
+            });
+            simulation.run_for(ROUND_TRIP)?;
+            run_fault(simulation, &create_kill(&[leader]), SECOND)?;
+            simulation.end_fault(&cut);
+
+            let reports = list_reports(simulation);
+            assert!(
+                matches!(reports[1..], [ReportKind::Canceled { .. }, ReportKind::Accepted { .. }]),
+                "{reports:?}"
+            );
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }

@@ -15,6 +15,7 @@ use lotus_types::{
     Action, Liquidity, OrderId, PartitionId, Price, Quantity, RejectReason, ReportKind, Side,
     TimeInForce,
 };
+use lotus_venue::VenueOptions;
 
 pub(super) const PARTITION: PartitionId = PartitionId(0);
 pub(super) const REPLICAS: [HostIndex; 3] = [0, 1, 2];
@@ -30,9 +31,21 @@ pub(super) struct Roles {
     pub third: HostIndex,
 }
 
+/// Like [`run_script`], and then checks the history.
+pub(super) fn find_violations(
+    seed: u64,
+    adjust_plan: impl FnOnce(&mut Plan),
+    script: impl FnOnce(&mut Simulation, Roles) -> Verdict,
+) -> Vec<String> {
+    run_script(seed, adjust_plan, |simulation, roles| {
+        script(simulation, roles)?;
+        simulation.check_history()
+    })
+}
+
 /// Runs `script` on a healthy cluster with one partition, three replicas and a separate gateway,
 /// whose other parameters come from `seed` and `adjust_plan`. Returns the violations.
-pub(super) fn find_violations(
+pub(super) fn run_script(
     seed: u64,
     adjust_plan: impl FnOnce(&mut Plan),
     script: impl FnOnce(&mut Simulation, Roles) -> Verdict,
@@ -47,6 +60,8 @@ pub(super) fn find_violations(
         plan.nodes = (0..4).map(create_node).collect();
         (plan.partition_count, plan.probe_symbols) = (1, list_probe_symbols(1));
         plan.store.durability = Durability::Synced;
+        let VenueOptions { order_deadline, cancel_deadline, .. } = VenueOptions::default();
+        (plan.venue.order_deadline, plan.venue.cancel_deadline) = (order_deadline, cancel_deadline);
         adjust_plan(plan);
     };
     let result = run_simulation(seed, set_topology, |simulation, _| {
@@ -56,8 +71,7 @@ pub(super) fn find_violations(
         let mut standbys = get_status(simulation, leader).voters;
         standbys.retain(|node| node.get_index() != leader);
         let [successor, third] = [0, 1].map(|index| standbys[index].get_index());
-        script(simulation, Roles { leader, successor, third })?;
-        simulation.check_history()
+        script(simulation, Roles { leader, successor, third })
     });
     result.violations
 }
@@ -114,7 +128,7 @@ pub(super) fn run_fault(simulation: &mut Simulation, fault: &Fault, duration: u6
     Ok(())
 }
 
-fn send_traffic(simulation: &mut Simulation, request_count: u64) -> Verdict {
+pub(super) fn send_traffic(simulation: &mut Simulation, request_count: u64) -> Verdict {
     (0..request_count / 50).try_for_each(|_| {
         run_fault(simulation, &Fault::Overload { member: 0, request_count: 50 }, 5 * MILLISECOND)
     })
