@@ -44,12 +44,18 @@ impl Simulation {
     }
 
     /// Waits until every replica has recovered and is caught up, and every partition has accepted
-    /// a new order. Corrupted disks are scrubbed first.
+    /// a new order. That must hold with latent damage, which is then scrubbed, and again afterwards.
     pub fn wait_until_healthy(&mut self) -> Verdict {
+        self.wait_until_trading()?;
+        let mut is_scrubbed = false;
         for node in &mut self.nodes {
             let result = node.scrub_disk(&self.plan, &mut self.network, self.now);
-            result.map_err(|error| vec![error.to_string()])?;
+            is_scrubbed |= result.map_err(|error| vec![error.to_string()])?;
         }
+        if is_scrubbed { self.wait_until_trading() } else { Ok(()) }
+    }
+
+    fn wait_until_trading(&mut self) -> Verdict {
         self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_replicas(false))?;
         let last_request_id = Some(self.members[self.plan.member_count].get_last_request_id());
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {

@@ -263,19 +263,21 @@ impl SimulatedNode {
     }
 
     /// Restarts the node if its disk may have damage that it has not noticed, and exposes that.
+    /// Returns whether it did.
     pub fn scrub_disk(
         &mut self,
         plan: &Plan,
         network: &mut Network,
         now: u64,
-    ) -> lotus_journal::Result<()> {
-        if self.disk.has_latent_damage {
+    ) -> lotus_journal::Result<bool> {
+        let has_latent_damage = self.disk.has_latent_damage;
+        if has_latent_damage {
             tracing::info!(node = self.host, "scrubbing the disk");
             self.stop(false, network, now);
             self.disk.scrub(plan.get_identity(self.host), plan.store)?;
             network.wake_host(self.host, now);
         }
-        Ok(())
+        Ok(has_latent_damage)
     }
 
     pub fn back_up_disk(&mut self) {
