@@ -21,7 +21,8 @@ the ring cannot prove that nothing was missed, and every failover would fall bac
 A void request is sent again if its deadline allows, instead of being refused, so that a planned hand-over
 need not cost a refusal. That opens one reordering: order 1 is refused, the refusal is lost with the stream,
 order 2 is applied, and order 1 is sent again. A void request is therefore refused if a later order of its
-session has been answered in that partition.
+session has been answered in that partition, and so is an order or replace if a later cancel has
+([found by review](independent-fault-check.md)).
 
 A cancel that follows a replace has the same race one level down: the replace may be refused while the cancel
 is already on its way with the new id. Holding such cancels until the replace's outcome would add a round trip
