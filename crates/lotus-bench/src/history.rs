@@ -1,29 +1,48 @@
 //! Checks the recordings against the journals and the replicas against each other, in parallel by partition.
 
-use crate::{Interrupt, map_concurrently, plan::count_cores};
-use anyhow::Result;
+use crate::{Interrupt, map_concurrently, plan::count_cores, recording_file::append_recordings};
+use anyhow::{Context, Result};
 use lotus_check::{CheckOptions, CheckResult, PartitionChecker, PartitionRecording};
 use lotus_config::ClusterConfig;
 use lotus_control::{OpenedJournals, open_journals};
 use lotus_types::PartitionId;
-use std::sync::Mutex;
+use std::{path::PathBuf, sync::Mutex, time::Duration};
 
 fn create_failure(error: impl ToString) -> CheckResult {
     CheckResult { request_count: 0, violations: vec![error.to_string()] }
 }
 
-/// Checks every partition. `is_fresh`: the cluster was created for this run and has stopped.
+/// Checks the files that `lotus bench --record` wrote against the data directories of `config`.
+/// `clock_tolerance`: how far a node's clock may be ahead of the clock of a recording machine.
+pub fn check_recording_files(
+    config: &ClusterConfig,
+    paths: &[PathBuf],
+    clock_tolerance: Duration,
+    interrupt: &Interrupt,
+) -> Result<CheckResult> {
+    let mut partitions = vec![Vec::new(); config.partition_count.into()];
+    for path in paths {
+        append_recordings(path, config, &mut partitions)
+            .with_context(|| format!("cannot use the recording {}", path.display()))?;
+    }
+    let recordings = partitions.into_iter().map(PartitionRecording::from_bytes).collect();
+    let options =
+        CheckOptions { has_unrecorded_history: true, clock_tolerance, ..CheckOptions::default() };
+    check_history(config, recordings, options, interrupt)
+}
+
+/// Checks every partition.
 pub(crate) fn check_history(
     config: &ClusterConfig,
     recordings: Vec<PartitionRecording>,
-    is_fresh: bool,
+    options: CheckOptions,
     interrupt: &Interrupt,
 ) -> Result<CheckResult> {
-    let options = CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
-    let OpenedJournals { journals, errors, .. } = match open_journals(config) {
+    let OpenedJournals { journals, errors, empty_nodes } = match open_journals(config) {
         Ok(opened) => opened,
         Err(error) => return Ok(create_failure(error)),
     };
+    empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
     // The largest partition takes longest, so it starts first.
     let mut queue: Vec<_> = (0..).map(PartitionId).zip(recordings).collect();
     queue.sort_by_key(|(_, recording)| recording.get_bytes().len());

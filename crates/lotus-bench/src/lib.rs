@@ -11,6 +11,7 @@ mod load;
 mod monitor;
 mod options;
 mod plan;
+mod recording_file;
 mod report;
 mod results;
 mod run;
@@ -20,6 +21,7 @@ mod status;
 mod worker;
 mod workload;
 
+pub use history::check_recording_files;
 pub use options::{BenchOptions, Scenario};
 #[cfg(feature = "fuzzing")]
 pub use plan::check_script;

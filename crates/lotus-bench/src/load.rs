@@ -1,7 +1,7 @@
 //! The coordinator's part of the load: starts the workers, injects the faults, and lets all settle.
 
 use crate::{
-    Interrupt,
+    BenchOptions, Interrupt,
     fault::{FaultEvent, FaultSchedule, ScheduledFault},
     monitor::{MonitorEvent, Observations, monitor_cluster},
     status::{fetch_status, wait_until_replicated},
@@ -71,6 +71,24 @@ fn send_all<'a>(
     workers.into_iter().try_for_each(|worker| worker.send(instruction))
 }
 
+fn list_local_nodes(
+    cluster: &LocalCluster,
+    options: &BenchOptions,
+) -> impl Iterator<Item = u16> + use<> {
+    let has_local_nodes = options.has_local_nodes();
+    cluster.get_node_ids().filter(move |_| has_local_nodes)
+}
+
+/// Fails after a signal, or if a local node has exited.
+pub(crate) fn check_nodes(
+    cluster: &LocalCluster,
+    options: &BenchOptions,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    interrupt.check()?;
+    list_local_nodes(cluster, options).try_for_each(|node| cluster.check_running(node))
+}
+
 /// A fault as it was executed.
 pub(crate) struct StartedFault {
     pub spec: ScheduledFault,
@@ -91,6 +109,7 @@ pub(crate) struct LoadOutcome {
 
 struct Coordinator<'a> {
     cluster: &'a LocalCluster,
+    options: &'a BenchOptions,
     workers: &'a mut Workers,
     interrupt: &'a Interrupt,
     start: Instant,
@@ -117,7 +136,8 @@ impl Coordinator<'_> {
     }
 
     fn record_exits(&mut self, schedule: &FaultSchedule) {
-        for node in self.cluster.get_node_ids().filter(|&node| !schedule.is_killed(node)) {
+        let nodes = list_local_nodes(self.cluster, self.options);
+        for node in nodes.filter(|&node| !schedule.is_killed(node)) {
             if let Err(error) = self.cluster.check_running(node) {
                 self.exits.entry(node).or_insert_with(|| format!("unplanned exit: {error}"));
             }
@@ -126,6 +146,9 @@ impl Coordinator<'_> {
 
     fn execute_schedule(&mut self, schedule: &mut FaultSchedule, duration: Duration) -> Result<()> {
         std::thread::sleep(self.start.saturating_duration_since(Instant::now()));
+        if self.options.probe {
+            send_all(&mut self.workers.auxiliaries, &Instruction::ProbeFault)?;
+        }
         loop {
             self.interrupt.check()?;
             self.workers.iterate().try_for_each(WorkerProcess::check_running)?;
@@ -152,13 +175,10 @@ impl Coordinator<'_> {
         // A node that exited takes no admin request and never catches up.
         if self.exits.is_empty() {
             end_result?;
-            let (cluster, interrupt) = (self.cluster, self.interrupt);
-            let check = || {
-                interrupt.check()?;
-                cluster.get_node_ids().try_for_each(|node| cluster.check_running(node))
-            };
-            match wait_until_replicated(cluster, CATCH_UP_TIMEOUT, check) {
-                Ok(()) => is_settled = true,
+            let check = || check_nodes(self.cluster, self.options, self.interrupt);
+            match wait_until_replicated(self.cluster, CATCH_UP_TIMEOUT, check) {
+                // A recorded run cannot claim to have received everything: others may still trade.
+                Ok(()) => is_settled = self.options.recording_file.is_none(),
                 Err(error) => eprintln!("warning: {error:#}"),
             }
         }
@@ -173,11 +193,11 @@ impl Coordinator<'_> {
 pub(crate) fn apply_load(
     cluster: &LocalCluster,
     workers: &mut Workers,
-    faults: &[ScheduledFault],
+    options: &BenchOptions,
     duration: Duration,
     interrupt: &Interrupt,
 ) -> Result<LoadOutcome> {
-    let mut schedule = FaultSchedule::new(cluster, faults)?;
+    let mut schedule = FaultSchedule::new(cluster, &options.faults)?;
     let status = fetch_status(cluster, |_| true);
     let start = Instant::now() + START_DELAY;
     let start_time = (UNIX_EPOCH.elapsed()? + START_DELAY).as_nanos() as u64;
@@ -187,7 +207,7 @@ pub(crate) fn apply_load(
         let thread = scope.spawn(move || monitor_cluster(cluster, status, start, &events));
         let (faults, exits) = Default::default();
         let mut coordinator =
-            Coordinator { cluster, workers, interrupt, start, monitor, faults, exits };
+            Coordinator { cluster, options, workers, interrupt, start, monitor, faults, exits };
         coordinator.run_load(&mut schedule, duration)?;
         let Coordinator { monitor, faults, exits, .. } = coordinator;
         drop(monitor);

@@ -58,9 +58,16 @@ pub struct BenchOptions {
     /// Writes the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// Uses the cluster that `lotus up` runs in this directory, and leaves it running
+    /// Uses the running cluster that this directory describes, and leaves it running
     #[arg(long, value_name = "DIR", conflicts_with_all = ["directory", "nodes", "settings"])]
     pub cluster: Option<PathBuf>,
+    /// Saves what the clients observed, for `lotus journal check`, instead of checking the history.
+    /// The nodes may then run on other machines, and may stop and restart during the load
+    #[arg(long = "record", value_name = "FILE", requires = "cluster", conflicts_with = "faults")]
+    pub recording_file: Option<PathBuf>,
+    /// Sends probe orders throughout the load, to time outages that --fault does not cause
+    #[arg(long, conflicts_with = "faults")]
+    pub probe: bool,
     /// Number of sessions, instead of the scenario's own; --scale does not apply
     #[arg(long, value_name = "N", conflicts_with = "script", value_parser = clap::value_parser!(u32).range(1..))]
     pub sessions: Option<u32>,
@@ -88,6 +95,11 @@ pub struct BenchOptions {
 }
 
 impl BenchOptions {
+    /// Returns whether the run watches the nodes' processes, which must then be on this machine.
+    pub(crate) fn has_local_nodes(&self) -> bool {
+        self.recording_file.is_none()
+    }
+
     /// Returns `count` times the scale, and at least 1.
     pub(crate) fn scale_count(&self, count: usize) -> usize {
         ((count as f64 * self.scale).round() as usize).max(1)

@@ -16,7 +16,7 @@ pub struct BenchReport {
     pub(crate) max_rss_mb: f64,
     pub(crate) faults: Vec<FaultReport>,
     pub(crate) counters: BTreeMap<String, u64>,
-    pub(crate) journaled_requests: u64,
+    pub(crate) journaled_requests: Option<u64>,
     pub(crate) seconds: Vec<SecondReport>,
     /// Empty if the history is correct.
     pub violations: Vec<String>,
@@ -79,6 +79,9 @@ impl fmt::Display for BenchReport {
             format_number(self.catch_up_seconds),
             self.max_rss_mb,
         )?;
+        if self.longest_probe_gap_ms > 0.0 {
+            writeln!(formatter, "Longest probe gap: {:.3} ms", self.longest_probe_gap_ms)?;
+        }
         for FaultReport { spec, nodes, outage_ms, .. } in &self.faults {
             writeln!(
                 formatter,
@@ -86,11 +89,11 @@ impl fmt::Display for BenchReport {
                 format_number(*outage_ms)
             )?;
         }
-        let (request_count, violation_count) = (self.journaled_requests, self.violations.len());
-        write!(
-            formatter,
-            "History: {request_count} journaled requests, {violation_count} violations"
-        )?;
+        match self.journaled_requests {
+            Some(count) => write!(formatter, "History: {count} journaled requests, ")?,
+            None => write!(formatter, "History: recorded but not checked; the clients found ")?,
+        }
+        write!(formatter, "{} violations", self.violations.len())?;
         self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
     }
 }

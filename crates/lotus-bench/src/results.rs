@@ -137,7 +137,7 @@ pub(crate) fn collect_results(
         max_rss_mb: convert_to_mb(observations.rss_bytes.values().copied().max().unwrap_or(0)),
         faults,
         counters: summary.counters,
-        journaled_requests: 0,
+        journaled_requests: None,
         seconds: statistics.summarize_seconds().zip(0..).map(create_second).collect(),
         violations: summary.violations,
     };

@@ -4,17 +4,19 @@ use crate::{
     BenchOptions, BenchReport, Interrupt,
     fault::validate_faults,
     history::check_history,
-    load::{Workers, apply_load},
+    load::{Workers, apply_load, check_nodes},
     plan::{Plan, count_cores},
+    recording_file::write_recordings,
     results::collect_results,
     status::{wait_for_preferred_leaders, wait_until_replicated},
     worker::{self, Environment, Role, SessionPlan, SubscriberPlan, WorkerProcess},
 };
 use anyhow::{Context, Result, ensure};
+use lotus_check::CheckOptions;
 use lotus_config::Settings;
 use lotus_control::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_types::PartitionId;
-use std::{path::PathBuf, time::Duration};
+use std::{fs::File, path::PathBuf, time::Duration};
 
 const MAX_NODE_COUNT: u16 = 256;
 const PARTITIONS_PER_NODE: u16 = 4;
@@ -75,10 +77,16 @@ impl Benchmark {
     }
 
     /// Runs the load and checks its history. Progress goes to standard error. However this ends, it
-    /// leaves no process that it started, and no file outside `--dir`.
+    /// leaves no process that it started, and no file outside `--dir` and `--record`.
     pub fn run(self, interrupt: &Interrupt) -> Result<BenchReport> {
         let Self { options, mut plan, settings, running_cluster } = self;
         let is_fresh = running_cluster.is_none();
+        // A path that cannot be written must not cost a whole run.
+        let create_file = |path: &PathBuf| {
+            File::create(path)
+                .with_context(|| format!("cannot create the recording {}", path.display()))
+        };
+        let recording_file = options.recording_file.as_ref().map(create_file).transpose()?;
         // Declared before the cluster, so that it is removed after the nodes have exited.
         let mut temporary_directory = None;
         let cluster = match running_cluster {
@@ -103,10 +111,7 @@ impl Benchmark {
                 cluster
             }
         };
-        let check_cluster = || {
-            interrupt.check()?;
-            cluster.get_node_ids().try_for_each(|node| cluster.check_running(node))
-        };
+        let check_cluster = || check_nodes(&cluster, &options, interrupt);
         wait_until_replicated(&cluster, START_TIMEOUT, check_cluster)?;
 
         let (duration, symbols) = (plan.load.duration, plan.load.symbols.clone());
@@ -116,21 +121,34 @@ impl Benchmark {
             wait_for_preferred_leaders(&cluster, check_cluster)?;
         }
         eprintln!("Applying the load for {duration:.1?}");
-        let mut outcome = apply_load(&cluster, &mut workers, &options.faults, duration, interrupt)?;
+        let mut outcome = apply_load(&cluster, &mut workers, &options, duration, interrupt)?;
         if is_fresh {
             cluster.stop()?;
         } else {
             cluster.detach()?;
         }
 
-        eprintln!("Checking the history");
-        let partition_count = cluster.get_config().partition_count;
-        let results =
-            collect_results(workers, &outcome, &symbols, partition_count, duration, interrupt)?;
+        let config = cluster.get_config();
+        let results = collect_results(
+            workers,
+            &outcome,
+            &symbols,
+            config.partition_count,
+            duration,
+            interrupt,
+        )?;
         let (mut report, recordings) = results;
-        let history = check_history(cluster.get_config(), recordings, is_fresh, interrupt)?;
-        report.journaled_requests = history.request_count;
         report.violations.append(&mut outcome.violations);
+        if let Some(file) = recording_file {
+            write_recordings(file, config.cluster_id, &recordings)
+                .context("cannot write the recording")?;
+            return Ok(report);
+        }
+        eprintln!("Checking the history");
+        let check_options =
+            CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
+        let history = check_history(config, recordings, check_options, interrupt)?;
+        report.journaled_requests = Some(history.request_count);
         report.violations.extend(history.violations);
         Ok(report)
     }

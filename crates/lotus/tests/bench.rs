@@ -1,11 +1,12 @@
 //! `lotus bench` on real processes, at small scale. No test depends on a latency.
 
-use lotus_control::LocalCluster;
+use lotus_control::{ClusterStatus, LocalCluster};
 use serde_json::Value;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 use tempfile::TempDir;
 
 const SMALL_LOAD: &str = "--scale 0.005 --seconds 2";
@@ -260,6 +261,81 @@ fn running_cluster_takes_faults_and_repeated_loads() {
     run_command(&format!("{bench} --fault 0.5:kill:owner=AAPL"));
 
     assert_eq!(cluster.0.list_running_nodes().unwrap(), [0, 1, 2]);
+}
+
+/// Two client directories with disjoint logins stand for other machines: they have no pid files and
+/// no data until it is copied there.
+#[test]
+fn recordings_of_remote_clients_pass_with_the_final_data_and_fail_with_older_data() {
+    let (run, _guard) = (Run::new(), lock_cluster());
+    let get_path = |name: &str| run.directory.path().join(name);
+    let assert_output = |output: Output, expected_code: i32, expected: &str| {
+        let actual = format_output(&output);
+        assert_eq!(output.status.code(), Some(expected_code), "{actual}");
+        assert!(actual.contains(expected), "{actual}");
+    };
+    let up = "up --dir cluster --nodes 3 --enable-faults --set order_deadline=500ms --detach";
+    assert_output(run.run_lotus(up), 0, "");
+    let cluster = LocalCluster::open(&get_path("cluster")).unwrap();
+    let cluster = DetachedCluster(cluster.with_executable(env!("CARGO_BIN_EXE_lotus")));
+    cluster.0.get_node_ids().for_each(|node| cluster.0.save_node_data(node).unwrap());
+    let logins = fs::read_to_string(get_path("cluster/logins.csv")).unwrap();
+    let logins: Vec<_> = logins.lines().collect();
+    let mut clients = [("a", &logins[1..5]), ("b", &logins[5..])].map(|(name, own_logins)| {
+        fs::create_dir(get_path(name)).unwrap();
+        for entry in fs::read_dir(get_path("cluster")).unwrap().map(Result::unwrap) {
+            if entry.path().is_file() {
+                fs::copy(entry.path(), get_path(name).join(entry.file_name())).unwrap();
+            }
+        }
+        let text = format!("{}\n{}\n", logins[0], own_logins.join("\n"));
+        fs::write(get_path(name).join("logins.csv"), text).unwrap();
+        let mut command = run.create_command(&format!(
+            "bench --cluster {name} --scenario steady {SMALL_LOAD} --probe --record {name}.recording"
+        ));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut progress = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        assert!(progress.any(|line| line.unwrap().starts_with("Applying the load")));
+        child
+    });
+
+    // Requests must be acknowledged before the kill, because the restart may outlast the load.
+    let count_entries = || -> u64 {
+        let status = ClusterStatus::fetch(cluster.0.get_config(), Duration::from_secs(60));
+        status.partitions.iter().map(|partition| partition.commit_index).sum()
+    };
+    let initial_count = count_entries();
+    while count_entries() < initial_count + 200 && clients[1].try_wait().unwrap().is_none() {}
+    cluster.0.kill_nodes(&[0, 1, 2]).unwrap();
+    cluster.0.start().unwrap();
+    for client in clients {
+        assert_output(client.wait_with_output().unwrap(), 0, "recorded but not checked");
+    }
+    cluster.0.stop().unwrap();
+
+    let check = |files: &str| run.run_lotus(&format!("journal check --dir a {files}"));
+    let gather_data = |source: &str| {
+        for node in cluster.0.get_node_ids() {
+            let target = get_path(&format!("a/node-{node}"));
+            fs::remove_dir_all(&target).ok();
+            fs::create_dir(&target).unwrap();
+            fs::rename(get_path(&format!("cluster/node-{node}/{source}")), target.join("data"))
+                .unwrap();
+        }
+    };
+    assert_output(check("a.recording"), 1, "nodes [0, 1, 2] have no data");
+    gather_data("data");
+    assert_output(check("a.recording b.recording"), 0, " 0 violations");
+    gather_data("saved-data");
+    assert_output(check("a.recording b.recording"), 1, "acknowledged but lost");
+
+    let mut bytes = fs::read(get_path("a.recording")).unwrap();
+    fs::write(get_path("truncated"), &bytes[..bytes.len() - 1]).unwrap();
+    bytes[9] ^= 1;
+    fs::write(get_path("foreign"), bytes).unwrap();
+    assert_output(check("truncated"), 1, "truncated or malformed");
+    assert_output(check("foreign"), 1, "cluster id or partition count differs");
+    assert_output(check("a/logins.csv"), 1, "not a recording");
 }
 
 #[test]

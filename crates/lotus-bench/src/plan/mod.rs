@@ -44,7 +44,7 @@ pub(crate) struct Plan {
     pub load: Load,
     /// One reserved symbol per partition, in partition order. Empty if no worker needs them.
     pub reserved_symbols: Vec<Symbol>,
-    /// One per node if there are faults.
+    /// One per node if there are faults or `--probe` is given.
     pub probe_logins: Vec<Login>,
     pub feed_login: Login,
     pub replay_login: Option<Login>,
@@ -61,7 +61,7 @@ impl Plan {
         existing: Option<ReferenceData>,
     ) -> Result<Self> {
         let mut roster = Roster::new(existing);
-        let probe_count = if options.faults.is_empty() { 0 } else { node_count };
+        let probe_count = if options.probe || !options.faults.is_empty() { node_count } else { 0 };
         let storm_count =
             options.login_storm.map_or(0, |_| options.scale_count(STORM_SESSION_COUNT));
         let mut load = match &options.script {

@@ -108,8 +108,9 @@ impl Roster {
     /// Lists and returns one reserved symbol per partition, in partition order.
     pub fn list_reserved_symbols(&mut self, partition_count: u16) -> Result<Vec<Symbol>> {
         let symbols = find_probe_symbols(partition_count);
-        self.list_symbols(&symbols, Price(1))
-            .context("faults and --replay-loop need a reserved symbol in every partition")?;
+        self.list_symbols(&symbols, Price(1)).context(
+            "faults, --probe and --replay-loop need a reserved symbol in every partition",
+        )?;
         Ok(symbols)
     }
 

@@ -13,12 +13,11 @@ use lotus_types::{PartitionId, Symbol};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
-/// Each channel has one subscriber.
-const SUBSCRIBER_ID: SubscriberId = SubscriberId(0);
-
 pub(super) struct Subscriber {
     environment: Environment,
     plan: SubscriberPlan,
+    /// The login's session: a run has one subscriber per channel, and concurrent runs share no login.
+    id: SubscriberId,
     poller: Poller<SubscriberState>,
     recorder: Recorder,
     arrivals: ChunkedLog<FeedArrival>,
@@ -47,6 +46,7 @@ impl Subscriber {
         );
         poller.add(SubscriberState::new(options, poller.get_time()));
         Ok(Self {
+            id: SubscriberId(plan.login.session.0),
             poller,
             recorder,
             arrivals,
@@ -70,16 +70,12 @@ impl Worker for Subscriber {
             SubscriberEvent::Subscribed { partition, next_number, .. } => {
                 if self.waiting_partitions.as_mut().is_some_and(|set| set.remove(&partition)) {
                     let event = RecordedEvent::Started(next_number);
-                    self.recorder
-                        .get_partition(partition)
-                        .record_subscriber_event(SUBSCRIBER_ID, event);
+                    self.recorder.get_partition(partition).record_subscriber_event(self.id, event);
                 }
             }
             SubscriberEvent::Message { partition, message } => {
                 let event = RecordedEvent::Message(message);
-                self.recorder
-                    .get_partition(partition)
-                    .record_subscriber_event(SUBSCRIBER_ID, event);
+                self.recorder.get_partition(partition).record_subscriber_event(self.id, event);
                 if let Some(&symbol_index) = self.symbol_indexes.get(&message.symbol) {
                     self.last_sequences[symbol_index as usize] = message.sequence.0;
                     self.progress_time = time;
@@ -145,7 +141,7 @@ impl Worker for Subscriber {
         if is_settled {
             for &partition in &self.plan.partitions {
                 let recording = self.recorder.get_partition(partition);
-                recording.record_subscriber_event(SUBSCRIBER_ID, RecordedEvent::CaughtUp);
+                recording.record_subscriber_event(self.id, RecordedEvent::CaughtUp);
             }
         }
         self.recorder.send(output)?;
