@@ -18,14 +18,38 @@ impl CpuReservation {
     }
 }
 
-/// Reserves `count` of this process's CPUs, or returns `None` if too few are free. The last two
-/// stay unreserved, for disk interrupts and background threads.
+/// A pinned thread cannot escape another process, and can then wait 100 ms for its CPU. Other
+/// processes keep away only while they find idle CPUs.
+#[cfg(target_os = "linux")]
+const MIN_IDLE_SHARE: f64 = 0.75;
+
+/// Returns the share of the host's CPU time that is idle during the next 100 ms.
+#[cfg(target_os = "linux")]
+fn measure_idle_share() -> Option<f64> {
+    // The first line of /proc/stat: user, nice, system, idle, iowait, irq, softirq and steal.
+    let read_ticks = || {
+        let text = std::fs::read_to_string("/proc/stat").ok()?;
+        let fields = text.split_whitespace().skip(1).take(8);
+        let ticks: Vec<f64> = fields.map(|field| field.parse().ok()).collect::<Option<_>>()?;
+        Some((ticks.get(3)? + ticks.get(4)?, ticks.iter().sum::<f64>()))
+    };
+    let (idle_before, total_before) = read_ticks()?;
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let (idle, total) = read_ticks()?;
+    Some((idle - idle_before) / (total - total_before).max(1.0))
+}
+
+/// Reserves `count` of this process's CPUs, or returns `None` if too few are free or the host is
+/// busy. The last two stay unreserved, for disk interrupts and background threads.
 #[cfg(target_os = "linux")]
 pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
     use rustix::thread::{CpuSet, sched_getaffinity};
     use std::os::linux::net::SocketAddrExt;
     use std::os::unix::net::{SocketAddr, UnixDatagram};
 
+    if measure_idle_share()? < MIN_IDLE_SHARE {
+        return None;
+    }
     let allowed = sched_getaffinity(None).ok()?;
     // A container's quota can be far below the size of its affinity mask.
     let usable_count = std::thread::available_parallelism().ok()?.get().saturating_sub(2);

@@ -91,7 +91,9 @@ pub(super) fn plan_scenario(
         Some(count) => count as usize,
         None => options.scale_count(default_session_count).min(available_count),
     };
-    let generator_count = count_generators(options, session_count, rates.get_peak_rate());
+    // The flood's generators need the cores, so the others are as few as their sessions allow.
+    let normal_rate = if generators.is_empty() { rates.get_peak_rate() } else { 0.0 };
+    let generator_count = count_generators(options, session_count, normal_rate);
     let busy_count = match session_count <= BUSY_SESSION_COUNT {
         true => session_count,
         false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),

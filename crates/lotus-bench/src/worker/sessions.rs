@@ -80,6 +80,7 @@ impl<Tag: Copy> Sessions<Tag> {
             options.first_gateway_index = choose_gateway(index);
             // An open loop sends whatever is outstanding.
             options.max_outstanding_count = usize::MAX;
+            options.idle_reconnect_spread = Duration::from_micros(100) * plans.len() as u32;
             poller.add(SessionState::new(options, None, now, Timestamp(now)));
             let requests = VecDeque::with_capacity(4);
             sessions.push(Session { id: plan.session, login_count: 0, has_sent: false, requests });

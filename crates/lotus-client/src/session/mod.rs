@@ -59,6 +59,8 @@ pub struct SessionState {
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
     has_raised_epoch: bool,
+    /// Until this time, its last request makes the session count as busy.
+    busy_until: u64,
 }
 
 impl SessionState {
@@ -96,6 +98,7 @@ impl SessionState {
             gateway_stride: choose_stride(gateway_count, &mut random),
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
+            busy_until: 0,
             random,
             options,
         }
@@ -159,6 +162,7 @@ impl SessionState {
         let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
         self.commands.send(*connection, &message);
         liveness.record_request(now, request_id);
+        self.busy_until = now + 100 * MILLISECOND;
         Ok(SentRequest { request_id, partition, latest_expiry })
     }
 
@@ -322,6 +326,8 @@ impl SessionState {
             }
             _ => reason == DisconnectReason::ResponseTimeout,
         };
+        let is_idle =
+            self.is_logged_in() && now >= self.busy_until && self.get_outstanding_count() == 0;
         self.disconnect();
         if is_final {
             events.push(SessionEvent::Stopped(reason));
@@ -332,7 +338,11 @@ impl SessionState {
             (self.gateway_index + self.gateway_stride) % self.options.gateways.len();
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
         let backoff = if is_failover { &mut Backoff::default() } else { &mut self.backoff };
-        let delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
+        let mut delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
+        if is_idle && !self.options.idle_reconnect_spread.is_zero() {
+            delay_ns +=
+                self.random.random_range(0..convert_to_ns(self.options.idle_reconnect_spread));
+        }
         self.phase = Phase::Waiting { retry_time: now + delay_ns };
     }
 }
