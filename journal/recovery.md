@@ -16,6 +16,17 @@ lose data in only one of tens of thousands of random runs, so it needs a fast si
   timeout could never complete over a slow link, and any answer given after this start is valid.
 - **The floor is dropped when Recovery ends.** The log then holds a committed entry of a term no
   lower than the floor's, so Raft's own check of a candidate's log implies the floor.
+- **A reboot under `written` counts as data loss.** The log's directory holds a marker with the boot
+  id from a start until a clean stop. Treating every unclean stop as a loss would make a group wait
+  after two process kills, which lose nothing; a field in the manifest would need a new format and
+  a rewrite of the manifest at each stop. The crash fuzzer became stricter as a result: an open that
+  reports no loss must have every completed append, synced or not.
+- **The override needs the answers that can come.** It first completed whatever round was open. A
+  waiting replica repeats its round every election timeout, so an override in that instant would
+  have taken an empty floor. It now requires a majority and the answer of every reachable voter.
+- **A failed read for a catch-up stops the source**, as a failed replay does. Before, the source
+  kept a damaged archive until someone restarted it. The cost: if the replica that is catching up
+  is still in Recovery, the group has no quorum until it finishes.
 
 ## Simulation
 

@@ -29,6 +29,8 @@ Seeds refer to the commit at which each bug was found.
 | 901, and 10 more of about 5,000 | No order accepted for over 1 s after a zone or gateway went silent | The client's next gateway was silent too, and its login timeout (400 ms and up) and backoff used up the second | Six quick attempts after a lost connection. A client that meets more than six silent gateways in a row can still exceed 1 s. |
 | Script for the gateway epoch, seed 1 | A cancel overtook its order | After a fence the gateway resent both. The order's void copy left the mailbox first and released the cancel. | The queue's keys include the gateway epoch |
 | 9638 | One session was refused for ever on a healthy partition | The leader stopped serving and resumed in the same term. In between, an earlier fence opened a stream, and the attach sent on it was dropped with no later `Closed`. | Only a fence proposed while serving opens a stream |
+| 3125, 12351, 15710, 26085 and 44064 of 52,000, once deadlines and limits varied | A cancel overtook its order or replace | Traced in 3125: the cancel was journaled, the order was not, and the gateway resent the order after the fence. A script shows the same for a replace whose cancel succeeds through the previous id, which a fix for rejected cancels alone misses. | No order or replace is resent after a later cancel was journaled |
+| Script for silent gateways, once `order_deadline` varied | No order accepted for over 1 s | The client waited four order deadlines on top of its response timeout | Two, after which a gateway sends `Pending` |
 
 ## Mistakes in the simulator
 
@@ -39,6 +41,13 @@ Seeds refer to the commit at which each bug was found.
 - Seed 17127 never caught up. Its plan had 427-byte chunks and jobs of up to 9 ms, which made catch-up
   about as slow as the live traffic. The chunk size now has a floor that depends on the job latency.
 - Seed 31949 exited with a full disk after that fault had ended: a backup had copied the disk's limit.
+- Seed 69816 missed the failover time because two nodes were down. A write had failed during an
+  earlier fault, and a slow disk delivered the error after the cluster had been judged healthy. A
+  node with a failed disk operation now counts as healthy only after it has exited and restarted.
+- Single sessions and subscribers were never crashed, because the supervision tree only counts them.
+  A test now requires every kind of fault and of process crash to take effect in the first 400 seeds.
+- A first script for seed 9638 passed with the fix reverted: its faults also isolated the gateway,
+  which logged the stuck session out. Revert the fix to check a regression script.
 
 ## Planted bugs
 
