@@ -103,6 +103,9 @@ impl Simulation {
     fn check_replicas(&self, requires_idle: bool) -> Result<(), String> {
         let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
         for (host, node) in self.nodes.iter().enumerate() {
+            if node.has_failed_disk() {
+                return Err(format!("node {host} has not exited after a failed disk operation"));
+            }
             let status = node.get_status().filter(|_| node.is_running(self.now));
             for partition in status.ok_or(format!("node {host} is not running"))?.partitions {
                 replicas.entry(partition.partition).or_default().push((host, partition));

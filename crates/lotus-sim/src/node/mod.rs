@@ -317,6 +317,11 @@ impl SimulatedNode {
         })
     }
 
+    /// Returns whether a disk operation has failed, which stops the node once it learns of it.
+    pub fn has_failed_disk(&self) -> bool {
+        self.disk.files.has_failed()
+    }
+
     /// Returns the OS process, if it can handle an administrative request at `now`.
     fn get_responsive_incarnation(&mut self, now: u64) -> Option<&mut Incarnation> {
         let is_responsive = self.is_running(now) && self.faults.pause_count == 0;

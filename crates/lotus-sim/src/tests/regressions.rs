@@ -200,3 +200,25 @@ fn does_not_resend_a_replace_whose_cancel_succeeded_while_its_refusal_was_lost()
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
+
+#[test]
+fn starts_the_tolerated_fault_only_after_a_slow_failed_write_has_stopped_its_node() {
+    run_scenario(|simulation, Roles { leader, successor, .. }| {
+        let slow_disk = Fault::SlowDisk { node: successor, delay: 90 * MILLISECOND };
+        simulation.start_fault(&slow_disk);
+        simulation.send_probe(PARTITION);
+        run_fault(
+            simulation,
+            &Fault::FailDisk { node: successor, operation_count: 0 },
+            ROUND_TRIP,
+        )?;
+        simulation.end_fault(&slow_disk);
+        assert!(simulation.nodes[successor].has_failed_disk());
+
+        simulation.wait_until_healthy()?;
+        let kill = create_kill(&[leader]);
+        simulation.check_failover(&kill)?;
+        simulation.end_fault(&kill);
+        Ok(())
+    });
+}
