@@ -55,3 +55,13 @@ Random seeds caught seven of ten planted bugs within the first 30 seeds. Three w
 minute of seeds each and have scripts instead: an acknowledgement before the sync, a skipped Recovery
 and an ignored gateway epoch. Writing the last script exposed the cancel bug above, which 30,000
 random seeds had missed: with a 5 ms deadline, orders rarely stay queued across a fence.
+
+## Long runs
+
+Whole-cluster seeds with varied deadlines and limits, on 7 shared cores:
+
+| Code | Seeds | Requests checked | Time | Failed |
+|---|---|---|---|---|
+| `6e90403` | 0 to 99,999 | 38.4 million | 350 s | 69816, a mistake in the simulator |
+| `6e90403` with that mistake corrected | 0 to 119,999 | 46.0 million | 304 s | none |
+| `7730352` | 120,000 to 219,999 | 38.1 million | 226 s | none |
