@@ -11,8 +11,8 @@ about 18,000 synchronous writes per second.
 1. **Serialize the live state in slices.** Needs copy-on-write in the book, whose hot path then pays for it
    all day, or one stall per book; a book has up to 37,000 orders.
 2. **Fork.** Copying page tables stalls the thread, every later write faults, and the simulator cannot run it.
-3. **Write reports and feed messages to indexed files.** A command is about 25 bytes in the log. Its report and
-   feed message are several times that, on three replicas, for data that is rarely read.
+3. **Write reports and feed messages to indexed files.** A command's report and feed message are larger
+   than the command, so this would multiply the writes of three replicas for data that is rarely read.
 4. **Replay the log on a background thread.** The state is a pure function of the log, so a job can load the
    last snapshot, apply the segment files and write the next snapshot without touching live state.
 

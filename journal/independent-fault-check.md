@@ -83,3 +83,8 @@ the first rule. Two of those reruns also applied the 1 s limit to killing all no
 The last change still stands in for something that the product lacks. Nothing scrubs old archive files or removes
 a corrupt snapshot, so a replica can count as healthy while part of its history is unreadable. The simulator does
 not damage another zone during that time.
+
+## Second review of the checker's correction
+
+A second model reviewed the change under "A mistake in the checker" and accepts it: a venue cannot date bytes
+that have not left the client, and the client's `expiry`, which covers them, is checked as before.

@@ -17,7 +17,7 @@ These were compared by reasoning; only the chosen design was built.
 | Clock | once per turn: a pause in mid-turn would go unseen and stale orders would be sequenced | once per activation |
 | Restart | inside the failing call: siblings may be on the stack | by the supervisor's own process, in the highest class of the same turn |
 | Socket buffers | one pair per socket: idle sessions keep their peak size | a pool; a socket holds a buffer only while it has bytes |
-| End of a turn | when all foreground work is done: two processes that wake each other would stop I/O and timers | that, or after 1 ms, followed by one pass of the `Flush` class |
+| End of a turn | when all foreground work is done: two processes that wake each other would stop I/O and timers | that, or after 3 ms (at first 1 ms; see [latency.md](latency.md)), followed by one pass of the `Flush` class |
 
 ## Measurements
 

@@ -263,3 +263,56 @@ fn demo_shows_trades_and_removes_its_directory_on_interrupt() {
     assert!(output.contains("The book of AAPL") && output.contains("latency: p50"), "{output}");
     assert_eq!(fs::read_dir(&workspace.0).unwrap().count(), 0);
 }
+
+#[test]
+fn exports_every_acknowledged_request_after_all_nodes_are_killed() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format!("up --dir cluster --detach {OPTIONS}"));
+    workspace.run_command("order --dir cluster new sell AAPL 100 187.50 --order-id 7");
+    workspace.run_command("order --dir cluster --session 3 market buy AAPL 40 --order-id 8");
+    workspace.run_command("order --dir cluster cancel sell AAPL 7");
+    workspace.open_cluster().kill_nodes(&[0, 1, 2]).unwrap();
+
+    let commands = workspace.run_command("journal export --dir cluster --kind commands");
+    let trades = workspace.run_command("journal export --dir cluster --kind trades");
+
+    let rows: Vec<_> = commands.lines().map(|row| row.split_once(',').unwrap().1).collect();
+    let expected_rows = [
+        "session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence",
+        "1,1,new,7,,AAPL,S,1875000,100,day,1",
+        "3,3,new,8,,AAPL,B,,40,day,2",
+        "1,1,cancel,7,,AAPL,S,,,,4",
+    ];
+    assert_eq!(rows, expected_rows);
+    assert_eq!(trades.lines().skip(1).collect::<Vec<_>>(), ["AAPL,3,1875000,40,1,7,3,8"]);
+    assert!(workspace.run_command("journal verify --dir cluster").contains("All replicas agree"));
+}
+
+#[test]
+fn verify_fails_on_a_replica_from_another_history() {
+    let workspace = Workspace::new();
+    let copy_directory = |source: &str, target: &str| {
+        let _ = fs::remove_dir_all(workspace.get_path(target));
+        let paths = [source, target].map(|name| workspace.get_path(name));
+        assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+    };
+    let trade_at = |price: u32| {
+        workspace.run_command("up --dir cluster --detach");
+        for _ in 0..5 {
+            workspace.run_command(&format!("order --dir cluster new buy AAPL 1 {price}"));
+        }
+        workspace.run_command("down --dir cluster");
+    };
+    workspace.run_command(&format!("up --dir cluster --detach {OPTIONS}"));
+    workspace.run_command("down --dir cluster");
+    copy_directory("cluster", "original");
+    trade_at(100);
+    copy_directory("cluster", "first");
+    copy_directory("original", "cluster");
+    trade_at(101);
+    workspace.run_command("journal verify --dir cluster");
+
+    copy_directory("first/node-2/data", "cluster/node-2/data");
+
+    workspace.assert_failure("journal verify --dir cluster", 1, "differs from the log");
+}

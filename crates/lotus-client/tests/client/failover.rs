@@ -169,3 +169,20 @@ fn ignores_an_abandoned_connection() {
     harness.machine.handle_close(0, id, &mut harness.events);
     assert_eq!(harness.events, []);
 }
+
+#[test]
+fn delays_only_an_idle_session_by_its_reconnect_spread() {
+    for is_busy in [false, true] {
+        let mut options = create_session_options();
+        options.idle_reconnect_spread = std::time::Duration::from_hours(1);
+        let mut harness = Harness::start_session(options, None);
+        harness.deliver(create_login_accepted(harness.now));
+        if is_busy {
+            harness.send_order(0);
+        }
+        harness.close();
+
+        let delay_ns = harness.machine.get_next_deadline().unwrap() - harness.now;
+        assert_eq!(delay_ns <= 5_000_000, is_busy, "the delay is {delay_ns} ns");
+    }
+}
