@@ -81,3 +81,16 @@ per request that it leads, and iterations last 0.5 to 1 ms, which six hops turn 
 Next to try: prefetch the sessions and books of a log entry's commands; index sessions directly instead of by
 hash; touch the heap at start; batch sends with `io_uring`; detect a killed node before its sockets close, since
 an outage after a kill equals the 60 ms timeout rather than the time of a reset.
+
+## Open: stalls during a long catch-up
+
+Wiping a node that held 2.5 GB, under the steady load, produced scheduler pauses of 30, 48, 144 and 256 ms, the
+first 18 s and the last 32 s after its restart. The long ones caused elections, which a rejoining standby must
+not. Six more partitions changed leader one at a time, 12 to 18 s after the restart, and two before the wipe;
+those look like hand-overs by leaders whose disk seemed stalled, but that is a guess. Nothing was lost. The nodes
+were unpinned and the page cache was cold. Suspects for the pauses: a log write that blocks at submission behind
+archive writeback, and the address-space lock while a rebuild job maps or frees its state. Neither was tested.
+
+To reproduce: run `steady` for 1,800 s with `--dir`, give the cluster new logins and the reserved symbols,
+restart it with `--enable-faults`, and run `lotus bench --cluster DIR --scenario steady --seconds 60 --fault
+10:wipe:standby=S0000:1`.
