@@ -94,3 +94,5 @@ archive writeback, and the address-space lock while a rebuild job maps or frees 
 To reproduce: run `steady` for 1,800 s with `--dir`, give the cluster new logins and the reserved symbols,
 restart it with `--enable-faults`, and run `lotus bench --cluster DIR --scenario steady --seconds 60 --fault
 10:wipe:standby=S0000:1`.
+
+Both long pauses were on node 2, a source of the copy, and not on the wiped node.

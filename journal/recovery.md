@@ -71,4 +71,5 @@ shows that the rule is enforced but not that the simulation would notice its abs
 | `IgnoreMajorityDataLoss`, `CopyFromHolderOnly` | The simulation never lets a majority lose data, and requires progress only once every node is back |
 | `VoteBelowFloor`, `ReleaseVotesBelowFloor`, `AcceptStaleChunk`, `CopyFromOutdatedLog`, `OverwriteCommittedEntry`, `SkipCopyTerm`, `SkipCopyFence`, `RewriteMatchingEntries`, `SkipArchiveTerm` | Not established: either other clauses cover for each, or the fault mix does not reach the case |
 
-After the changes for lost unsynced data and the operator's override, seeds 0 to 1,999,999 passed again.
+After the changes for lost unsynced data and the operator's override, seeds 0 to 1,999,999 passed again, in two
+overlapping runs.

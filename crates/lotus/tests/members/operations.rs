@@ -114,7 +114,15 @@ fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
     venue.start_after_reboot(&[0, 1, 2]);
     venue.wait_until_operator_is_needed();
-    let text = venue.run_operator_command("status", 0);
+    // A replica also waits while its links come up. Only a completed probe reveals the data loss.
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    let text = loop {
+        let text = venue.run_operator_command("status", 0);
+        if !text.contains("probing") || std::time::Instant::now() > deadline {
+            break text;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    };
     assert!(text.contains("an operator, because nodes [0, 1, 2], a majority, may have"), "{text}");
 
     venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
