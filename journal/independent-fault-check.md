@@ -9,7 +9,7 @@ hide a fault from both. [The guarantees](../docs/guarantees.md) needed a check t
 
 ## Method
 
-A Python client, price-time book and checker follow `docs/protocol.md` and `docs/matching.md`; their author had
+A Python client, price-time book and checker follow `docs/protocol.md` and `docs/rule-book.md`; their author had
 also read the gateway. They are kept
 outside the repository. Eight sessions trade 32 instruments on a `lotus up` cluster, with
 `order_deadline = "50ms"` because the machine was busy. Some never leave a silent gateway, so that a lost

@@ -1,56 +1,72 @@
-//! The matching rules.
+//! A book's state, and the entry, cancellation and replacement of orders.
 //!
 //! Every action is validated completely before it changes anything. Arithmetic cannot overflow:
-//! an order's open and executed quantities add up to at most `Quantity::MAX`, sums over orders
-//! have 128 bits, and prices are only compared.
+//! an order's open and executed quantities add up to at most `Quantity::MAX`, and sums over orders
+//! and products with prices have 128 bits.
+//!
+//! An order that rests without trading, and its cancel, run inline in [`Book::apply`]. Everything
+//! else is behind one test and out of line.
 
-use crate::event::{Event, EventKind, ReplaceEffect};
-use crate::store::{OrderKey, OrderStore, RestingOrder};
+use crate::event::{Event, EventKind, OrderState, ReplaceEffect};
+use crate::order::RestingOrder;
+use crate::price_controls::Anchor;
+use crate::store::{OrderKey, OrderStore};
 use lotus_types::{
-    Action, Instrument, OrderId, Price, Quantity, RejectReason, Sequence, SessionId, Side,
-    TimeInForce,
+    Action, CancelReason, Instrument, OrderId, OrderOptions, Origin, Price, Quantity, RejectReason,
+    Sequence, SessionId, Side, TradingPhase, TradingRules,
 };
+use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The order book of one instrument. Orders are keyed by session and order id.
 pub struct Book {
-    pub(crate) instrument: Instrument,
+    pub(crate) state: BookState,
     pub(crate) store: OrderStore,
-    pub(crate) last_sequence: Sequence,
-    pub(crate) is_halted: bool,
 }
 
-/// A new or repriced order that is not in the book.
-struct IncomingOrder {
-    key: OrderKey,
-    side: Side,
-    limit: Option<Price>,
-    open_quantity: Quantity,
-    executed_quantity: Quantity,
+/// Everything except the orders. The order of the fields is part of the book's encoding.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BookState {
+    pub instrument: Instrument,
+    pub last_sequence: Sequence,
+    /// The sides can cross in every phase but `Continuous`.
+    pub phase: TradingPhase,
+    pub rules: TradingRules,
+    pub last_price: Option<Price>,
+    pub anchor: Option<Anchor>,
 }
 
 impl Book {
-    /// Creates an empty book. Members choose order ids, so `hash_seed` should be unpredictable to
-    /// them. It has no effect on events or on the encoding.
+    /// Creates an empty book in continuous trading, with every control of [`TradingRules`] off.
+    /// Members choose order ids, so `hash_seed` should be unpredictable to them. It has no effect
+    /// on events or on the encoding.
     pub fn new(instrument: Instrument, hash_seed: u64) -> Self {
-        let store = OrderStore::new(hash_seed);
-        Self { instrument, store, last_sequence: Sequence(0), is_halted: false }
+        let state = BookState {
+            instrument,
+            last_sequence: Sequence(0),
+            phase: TradingPhase::Continuous,
+            rules: TradingRules::default(),
+            last_price: None,
+            anchor: None,
+        };
+        Self { state, store: OrderStore::new(hash_seed) }
     }
 
     /// Returns the reference data.
     pub fn get_instrument(&self) -> Instrument {
-        self.instrument
+        self.state.instrument
     }
 
     /// Changes the tick and lot size for later requests. Resting orders stay as they are.
     pub fn set_instrument(&mut self, instrument: Instrument) {
-        assert_eq!(instrument.symbol, self.instrument.symbol, "a book cannot change its symbol");
-        self.instrument = instrument;
+        let symbol = self.state.instrument.symbol;
+        assert_eq!(instrument.symbol, symbol, "a book cannot change its symbol");
+        self.state.instrument = instrument;
     }
 
     /// Returns the sequence number of the latest event, or 0 before the first.
     pub fn get_last_sequence(&self) -> Sequence {
-        self.last_sequence
+        self.state.last_sequence
     }
 
     /// Returns the number of resting orders.
@@ -58,14 +74,29 @@ impl Book {
         self.store.get_order_count()
     }
 
-    /// Returns whether the book accepts only cancels.
-    pub fn is_halted(&self) -> bool {
-        self.is_halted
+    /// Returns the trading phase.
+    pub fn get_phase(&self) -> TradingPhase {
+        self.state.phase
+    }
+
+    /// Returns the price of the latest trade.
+    pub fn get_last_price(&self) -> Option<Price> {
+        self.state.last_price
+    }
+
+    /// Returns the highest bid or the lowest offer.
+    pub fn get_best_price(&self, side: Side) -> Option<Price> {
+        self.store.get_best_price(side)
     }
 
     /// Returns whether `session` has a resting order named `order_id`.
     pub fn contains_order(&self, session: SessionId, order_id: OrderId) -> bool {
-        self.store.find_slot(self.store.create_key(session, order_id)).is_some()
+        self.find_slot(session, order_id).is_some()
+    }
+
+    /// Returns the resting order that `session` calls `order_id`.
+    pub fn get_order(&self, session: SessionId, order_id: OrderId) -> Option<RestingOrder> {
+        self.find_slot(session, order_id).map(|slot| self.store.get_order(slot))
     }
 
     /// Returns bids and then offers, best price first, each level in queue order.
@@ -73,59 +104,83 @@ impl Book {
         self.store.iterate_orders()
     }
 
-    /// Rejects new orders and replaces from now on. Every call takes a sequence number.
-    pub fn halt(&mut self) -> Event {
-        self.is_halted = true;
-        self.create_event(EventKind::Halted)
-    }
-
-    /// Applies an action of `session` and appends its events, the acknowledgement first.
+    /// Applies an action and appends its events, the acknowledgement first.
     /// A rejection changes nothing and appends nothing.
     pub fn apply(
         &mut self,
-        session: SessionId,
+        origin: Origin,
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
-        if self.is_halted && !action.is_cancel() {
-            return Err(RejectReason::Halted);
+        if self.state.phase != TradingPhase::Continuous {
+            self.check_phase(action)?;
         }
-        let key = self.store.create_key(session, action.get_order_id());
+        let key = self.store.create_key(origin.session, action.get_order_id());
         match *action {
-            Action::New { side, price, quantity, time_in_force, .. } => {
-                let order = self.validate_order(key, side, price, quantity)?;
-                self.enter_order(order, time_in_force, events);
+            Action::New { order_id, side, price: limit, quantity, time_in_force, options } => {
+                self.validate_order(key, limit, quantity)?;
+                let can_rest = limit.is_some() && time_in_force.can_rest();
+                if options.is_post_only || options.display_quantity != 0 {
+                    self.check_options(options, quantity, can_rest)?;
+                }
+                if let Some(price) = limit {
+                    self.check_price(side, price, options)?;
+                }
+                let order = RestingOrder {
+                    reference: Sequence(0),
+                    session: origin.session,
+                    firm: origin.firm,
+                    order_id,
+                    side,
+                    price: limit.unwrap_or_default(),
+                    open_quantity: quantity,
+                    hidden_quantity: Quantity(0),
+                    executed_quantity: Quantity(0),
+                    traded_value: 0,
+                    time_in_force,
+                    options,
+                };
+                self.enter_order(origin, key, order, limit, events);
             }
             Action::Cancel { .. } => {
                 let slot = self.store.find_slot(key).ok_or(RejectReason::UnknownOrder)?;
-                self.cancel_order(slot, events);
+                self.cancel_slot(slot, CancelReason::Requested, events);
             }
             Action::Replace { new_order_id, side, price, quantity, .. } => {
                 let slot = self.store.find_slot(key).ok_or(RejectReason::UnknownOrder)?;
-                if self.store.get_order(slot).side != side {
-                    return Err(RejectReason::SideMismatch);
-                }
-                let new_key = self.store.create_key(session, new_order_id);
-                let order = self.validate_order(new_key, side, Some(price), quantity)?;
-                self.replace_order(slot, order, price, events);
+                self.replace_order(origin, slot, new_order_id, (side, price, quantity), events)?;
             }
         }
         self.store.shrink_if_sparse();
         Ok(())
     }
 
+    #[cold]
+    fn check_phase(&self, action: &Action) -> Result<(), RejectReason> {
+        match (*action, self.state.phase) {
+            (Action::Cancel { .. }, _) => Ok(()),
+            (_, TradingPhase::Halted) => Err(RejectReason::Halted),
+            (_, TradingPhase::Closed) => Err(RejectReason::Closed),
+            (Action::New { price, time_in_force, .. }, _)
+                if price.is_none() || !time_in_force.can_rest() =>
+            {
+                Err(RejectReason::AuctionInProgress)
+            }
+            _ => Ok(()),
+        }
+    }
+
     #[inline(always)]
     fn validate_order(
         &self,
         key: OrderKey,
-        side: Side,
         limit: Option<Price>,
         quantity: Quantity,
-    ) -> Result<IncomingOrder, RejectReason> {
+    ) -> Result<(), RejectReason> {
         let is_valid = |value: u64, maximum: u64, step: u64| {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
         };
-        let Instrument { tick_size, lot_size, .. } = self.instrument;
+        let Instrument { tick_size, lot_size, .. } = self.state.instrument;
         if !is_valid(quantity.0, Quantity::MAX.0, lot_size.0) {
             return Err(RejectReason::InvalidQuantity);
         }
@@ -135,165 +190,158 @@ impl Book {
         if self.store.find_slot(key).is_some() {
             return Err(RejectReason::DuplicateOrderId);
         }
-        Ok(IncomingOrder {
-            key,
-            side,
-            limit,
-            open_quantity: quantity,
-            executed_quantity: Quantity(0),
-        })
+        Ok(())
+    }
+
+    /// Checks a post-only or iceberg order.
+    #[inline(never)]
+    fn check_options(
+        &self,
+        options: OrderOptions,
+        quantity: Quantity,
+        can_rest: bool,
+    ) -> Result<(), RejectReason> {
+        let display_quantity = u64::from(options.display_quantity);
+        let is_display_valid = display_quantity == 0
+            || display_quantity.is_multiple_of(self.state.instrument.lot_size.0)
+                && quantity.0 <= display_quantity * OrderOptions::MAX_ICEBERG_RATIO;
+        if can_rest && is_display_valid { Ok(()) } else { Err(RejectReason::InvalidOptions) }
+    }
+
+    /// Checks a price that the order does not have yet.
+    #[inline(always)]
+    fn check_price(
+        &self,
+        side: Side,
+        price: Price,
+        options: OrderOptions,
+    ) -> Result<(), RejectReason> {
+        if self.is_outside_price_band(side, price) {
+            return Err(RejectReason::PriceOutOfBand);
+        }
+        if options.is_post_only && self.store.is_crossing(side, Some(price)) {
+            return Err(RejectReason::WouldTrade);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn is_marketable(&self, side: Side, limit: Option<Price>) -> bool {
+        self.store.is_crossing(side, limit) && self.state.phase == TradingPhase::Continuous
     }
 
     #[inline(always)]
     fn enter_order(
         &mut self,
-        order: IncomingOrder,
-        time_in_force: TimeInForce,
+        origin: Origin,
+        key: OrderKey,
+        mut order: RestingOrder,
+        limit: Option<Price>,
         events: &mut Vec<Event>,
     ) {
-        let IncomingOrder { key, side, limit, open_quantity: quantity, .. } = order;
-        let resting_price = limit.filter(|_| time_in_force == TimeInForce::Day);
-        let is_crossing = self.store.find_maker(side, limit).is_some();
-        events.push(self.create_event(EventKind::Accepted {
-            session: key.session,
-            order_id: key.order_id,
+        let RestingOrder { session, order_id, side, time_in_force, options, .. } = order;
+        let is_resting =
+            limit.is_some() && time_in_force.can_rest() && !self.is_marketable(side, limit);
+        order.refresh_display();
+        let kind = EventKind::Accepted {
+            session,
+            order_id,
             side,
             price: limit,
-            quantity,
+            quantity: order.open_quantity,
+            displayed_quantity: order.get_displayed_quantity(),
             time_in_force,
-            is_resting: resting_price.is_some() && !is_crossing,
-        }));
-        if let (Some(price), false) = (resting_price, is_crossing) {
-            self.rest_order(&order, price);
-        } else if time_in_force == TimeInForce::FillOrKill
-            && !self.store.can_fill(side, limit, quantity)
-        {
-            self.drop_remainder(&order, events);
+            options,
+            is_resting,
+        };
+        order.reference = self.emit_event(kind, events);
+        if is_resting {
+            self.store.insert_order(key, order);
         } else {
-            self.match_order(order, resting_price, events);
+            // The copy keeps `order` in registers on the other path.
+            self.match_order(key, RestingOrder { ..order }, limit, origin.timestamp, events);
         }
     }
 
     #[inline(always)]
-    fn cancel_order(&mut self, slot: u32, events: &mut Vec<Event>) {
-        let RestingOrder { session, order_id, open_quantity: quantity, reference, .. } =
-            self.store.get_order(slot);
+    pub(crate) fn cancel_slot(&mut self, slot: u32, reason: CancelReason, events: &mut Vec<Event>) {
+        let order = self.store.get_order(slot);
         self.store.remove_order(slot);
-        let kind = EventKind::Canceled { session, order_id, quantity, reference };
-        events.push(self.create_event(kind));
+        let (reference, order) = (order.reference, OrderState::new(&order));
+        self.emit_event(EventKind::Canceled { order, reference, reason }, events);
     }
 
-    /// Replaces the order in `slot`. On entry `order.open_quantity` is the new total quantity.
     fn replace_order(
         &mut self,
+        origin: Origin,
         slot: u32,
-        mut order: IncomingOrder,
-        price: Price,
+        order_id: OrderId,
+        (side, price, total_quantity): (Side, Price, Quantity),
         events: &mut Vec<Event>,
-    ) {
+    ) -> Result<(), RejectReason> {
         let previous = self.store.get_order(slot);
-        if order.open_quantity <= previous.executed_quantity {
-            return self.cancel_order(slot, events);
+        if previous.side != side {
+            return Err(RejectReason::SideMismatch);
         }
-        order.open_quantity.0 -= previous.executed_quantity.0;
-        order.executed_quantity = previous.executed_quantity;
-        let effect = if price == previous.price && order.open_quantity <= previous.open_quantity {
+        let key = self.store.create_key(origin.session, order_id);
+        self.validate_order(key, Some(price), total_quantity)?;
+        if previous.options.display_quantity != 0 {
+            self.check_options(previous.options, total_quantity, true)?;
+        }
+        if total_quantity <= previous.executed_quantity {
+            self.cancel_slot(slot, CancelReason::Requested, events);
+            return Ok(());
+        }
+        if price != previous.price {
+            self.check_price(side, price, previous.options)?;
+        }
+        let open_quantity = Quantity(total_quantity.0 - previous.executed_quantity.0);
+        let mut order = RestingOrder { order_id, price, open_quantity, ..previous };
+        let previous_displayed_quantity = previous.get_displayed_quantity();
+        order.refresh_display();
+        let effect = if price == previous.price && open_quantity <= previous.open_quantity {
+            order.hidden_quantity.0 = open_quantity.0.saturating_sub(previous_displayed_quantity.0);
             ReplaceEffect::KeepsPriority
-        } else if self.store.find_maker(order.side, order.limit).is_none() {
-            ReplaceEffect::Requeues
-        } else {
+        } else if self.is_marketable(side, Some(price)) {
             ReplaceEffect::Crosses
+        } else {
+            ReplaceEffect::Requeues
         };
-        events.push(self.create_event(EventKind::Replaced {
-            session: previous.session,
-            order_id: previous.order_id,
-            new_order_id: order.key.order_id,
+        let kind = EventKind::Replaced {
+            order: OrderState::new(&order),
+            previous_order_id: previous.order_id,
             reference: previous.reference,
             price,
-            open_quantity: order.open_quantity,
+            displayed_quantity: order.get_displayed_quantity(),
+            previous_displayed_quantity,
             effect,
-        }));
-        match effect {
-            ReplaceEffect::KeepsPriority => {
-                let reduction = Quantity(previous.open_quantity.0 - order.open_quantity.0);
-                self.store.reduce_order(slot, reduction);
-                self.store.rename_order(slot, order.key);
-            }
-            ReplaceEffect::Requeues => {
-                self.store.remove_order(slot);
-                self.rest_order(&order, price);
-            }
-            ReplaceEffect::Crosses => {
-                self.store.remove_order(slot);
-                self.match_order(order, Some(price), events);
-            }
-        }
-    }
-
-    /// Trades `taker` as far as its limit allows. The remainder rests at `resting_price`, or is
-    /// dropped if that is `None`.
-    fn match_order(
-        &mut self,
-        mut taker: IncomingOrder,
-        resting_price: Option<Price>,
-        events: &mut Vec<Event>,
-    ) {
-        while let Some(slot) = self.store.find_maker(taker.side, taker.limit) {
-            let maker = self.store.get_order(slot);
-            let quantity = maker.open_quantity.min(taker.open_quantity);
-            self.store.execute_order(slot, quantity);
-            taker.open_quantity.0 -= quantity.0;
-            taker.executed_quantity.0 += quantity.0;
-            events.push(self.create_event(EventKind::Traded {
-                sessions: [maker.session, taker.key.session],
-                order_ids: [maker.order_id, taker.key.order_id],
-                open_quantities: [
-                    Quantity(maker.open_quantity.0 - quantity.0),
-                    taker.open_quantity,
-                ],
-                sides: [maker.side, taker.side],
-                reference: maker.reference,
-                price: maker.price,
-                quantity,
-            }));
-            if taker.open_quantity.0 == 0 {
-                return;
-            }
-        }
-        let Some(price) = resting_price else {
-            return self.drop_remainder(&taker, events);
         };
-        let kind = EventKind::Rested { side: taker.side, price, quantity: taker.open_quantity };
-        events.push(self.create_event(kind));
-        self.rest_order(&taker, price);
+        let reference = self.emit_event(kind, events);
+        if effect == ReplaceEffect::KeepsPriority {
+            self.store.reduce_order(slot, &order);
+            self.store.rename_order(slot, key);
+            return Ok(());
+        }
+        self.store.remove_order(slot);
+        if effect == ReplaceEffect::Requeues {
+            self.store.insert_order(key, RestingOrder { reference, ..order });
+        } else {
+            self.match_order(key, RestingOrder { ..order }, Some(price), origin.timestamp, events);
+        }
+        Ok(())
     }
 
-    /// Queues `order` with the latest event as its reference.
+    pub(crate) fn find_slot(&self, session: SessionId, order_id: OrderId) -> Option<u32> {
+        self.store.find_slot(self.store.create_key(session, order_id))
+    }
+
+    /// Appends an event and returns its sequence number.
     #[inline(always)]
-    fn rest_order(&mut self, order: &IncomingOrder, price: Price) {
-        let IncomingOrder { key, side, open_quantity, executed_quantity, .. } = *order;
-        let order = RestingOrder {
-            reference: self.last_sequence,
-            session: key.session,
-            order_id: key.order_id,
-            side,
-            price,
-            open_quantity,
-            executed_quantity,
-        };
-        self.store.insert_order(key, order);
-    }
-
-    fn drop_remainder(&mut self, order: &IncomingOrder, events: &mut Vec<Event>) {
-        let OrderKey { session, order_id, .. } = order.key;
-        let kind = EventKind::Unfilled { session, order_id, quantity: order.open_quantity };
-        events.push(self.create_event(kind));
-    }
-
-    #[inline(always)]
-    fn create_event(&mut self, kind: EventKind) -> Event {
-        self.last_sequence.0 += 1;
-        Event { sequence: self.last_sequence, kind }
+    pub(crate) fn emit_event(&mut self, kind: EventKind, events: &mut Vec<Event>) -> Sequence {
+        self.state.last_sequence.0 += 1;
+        let sequence = self.state.last_sequence;
+        events.push(Event { sequence, kind });
+        sequence
     }
 }
 
@@ -301,9 +349,7 @@ impl fmt::Debug for Book {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("Book")
-            .field("instrument", &self.instrument)
-            .field("last_sequence", &self.last_sequence)
-            .field("is_halted", &self.is_halted)
+            .field("state", &self.state)
             .field("order_count", &self.get_order_count())
             .finish()
     }

@@ -3,19 +3,21 @@
 //! It contains nothing that depends on slots or hashes, so equal books give equal bytes. The
 //! enclosing snapshot supplies the format version and the checksum.
 
+use crate::book::BookState;
+use crate::store::OrderStore;
 use crate::{Book, RestingOrder};
-use lotus_types::{Instrument, Price, Quantity, Sequence, Side};
+use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 /// Leaves room for 2^63 further events.
 const MAX_SEQUENCE: Sequence = Sequence(1 << 63);
+const VALID_PRICES: RangeInclusive<Price> = Price(1)..=Price::MAX;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    instrument: Instrument,
-    last_sequence: Sequence,
-    is_halted: bool,
+    state: BookState,
     order_count: u64,
 }
 
@@ -31,6 +33,9 @@ pub enum DecodeError {
     /// The sequence number could overflow.
     #[error("last_sequence {0} exceeds {MAX_SEQUENCE}")]
     InvalidSequence(Sequence),
+    /// The last price or the anchor price is not a valid price.
+    #[error("the reference price {0} is out of range")]
+    InvalidPrice(Price),
     /// An order violates an invariant of the book.
     #[error("{order:?} {cause}")]
     InvalidOrder {
@@ -47,9 +52,8 @@ pub enum DecodeError {
 impl Book {
     /// Appends the canonical encoding of the book to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        let Self { instrument, last_sequence, is_halted, .. } = *self;
         let order_count = self.get_order_count() as u64;
-        append_value(&Header { instrument, last_sequence, is_halted, order_count }, output);
+        append_value(&Header { state: self.state, order_count }, output);
         self.iterate_orders().for_each(|order| append_value(&order, output));
     }
 
@@ -57,11 +61,16 @@ impl Book {
     /// every invariant that matching relies on. See [`new`](Self::new) for `hash_seed`.
     pub fn decode(bytes: &[u8], hash_seed: u64) -> Result<Self, DecodeError> {
         let (header, mut remainder) = postcard::take_from_bytes::<Header>(bytes)?;
-        let Header { instrument, last_sequence, is_halted, order_count } = header;
-        if last_sequence > MAX_SEQUENCE {
-            return Err(DecodeError::InvalidSequence(last_sequence));
+        let Header { state, order_count } = header;
+        if state.last_sequence > MAX_SEQUENCE {
+            return Err(DecodeError::InvalidSequence(state.last_sequence));
         }
-        let mut book = Self { last_sequence, is_halted, ..Self::new(instrument, hash_seed) };
+        let mut prices =
+            state.last_price.into_iter().chain(state.anchor.map(|anchor| anchor.price));
+        if let Some(price) = prices.find(|price| !VALID_PRICES.contains(price)) {
+            return Err(DecodeError::InvalidPrice(price));
+        }
+        let mut book = Self { state, store: OrderStore::new(hash_seed) };
         let mut previous = None;
         let mut references = Vec::new();
         for _ in 0..order_count {
@@ -90,20 +99,40 @@ impl Book {
         previous: Option<RestingOrder>,
     ) -> Option<&'static str> {
         let total_quantity = order.open_quantity.0.saturating_add(order.executed_quantity.0);
-        if !(Price(1)..=Price::MAX).contains(&order.price) {
+        let max_traded_value = u128::from(order.executed_quantity.0) * u128::from(Price::MAX.0);
+        if !VALID_PRICES.contains(&order.price) {
             Some("has a price out of range")
         } else if order.open_quantity.0 == 0 || total_quantity > Quantity::MAX.0 {
             Some("has a quantity out of range")
-        } else if !(Sequence(1)..=self.last_sequence).contains(&order.reference) {
+        } else if order.traded_value > max_traded_value {
+            Some("has a traded value out of range")
+        } else if !has_valid_display(order) {
+            Some("has a hidden quantity that does not fit its display quantity")
+        } else if !order.time_in_force.can_rest() {
+            Some("has a time in force that cannot rest")
+        } else if !(Sequence(1)..=self.state.last_sequence).contains(&order.reference) {
             Some("has a reference outside 1..=last_sequence")
         } else if previous.is_some_and(|previous| get_rank(&previous) >= get_rank(order)) {
             Some("is out of priority order")
-        } else if self.store.find_maker(order.side, Some(order.price)).is_some() {
+        } else if self.state.phase == TradingPhase::Continuous
+            && self.store.is_crossing(order.side, Some(order.price))
+        {
             Some("crosses the opposite side")
         } else if self.contains_order(order.session, order.order_id) {
             Some("repeats a session and order id")
         } else {
             None
+        }
+    }
+}
+
+fn has_valid_display(order: &RestingOrder) -> bool {
+    let displayed_quantity = order.open_quantity.0.saturating_sub(order.hidden_quantity.0);
+    match u64::from(order.options.display_quantity) {
+        0 => order.hidden_quantity.0 == 0,
+        display_quantity => {
+            (1..=display_quantity).contains(&displayed_quantity)
+                && order.open_quantity.0 <= display_quantity * OrderOptions::MAX_ICEBERG_RATIO
         }
     }
 }
@@ -121,7 +150,7 @@ fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{OrderId, SessionId, Symbol};
+    use lotus_types::{FirmId, Instrument, OrderId, SessionId, Symbol, TimeInForce};
 
     /// Two bids at one price and one offer, after ten events.
     fn create_contents() -> (Header, [RestingOrder; 3]) {
@@ -131,16 +160,19 @@ mod tests {
         let orders = orders.map(|(id, side, price)| RestingOrder {
             reference: Sequence(id),
             session: SessionId(7),
+            firm: FirmId(4),
             order_id: OrderId(id),
             side,
             price: Price(price),
             open_quantity: Quantity(5),
+            hidden_quantity: Quantity(0),
             executed_quantity: Quantity(0),
+            traded_value: 0,
+            time_in_force: TimeInForce::Day,
+            options: OrderOptions::NONE,
         });
-        (
-            Header { instrument, last_sequence: Sequence(10), is_halted: false, order_count: 3 },
-            orders,
-        )
+        let state = BookState { last_sequence: Sequence(10), ..Book::new(instrument, 1).state };
+        (Header { state, order_count: 3 }, orders)
     }
 
     fn encode_contents((header, orders): (Header, [RestingOrder; 3])) -> Vec<u8> {
@@ -149,8 +181,10 @@ mod tests {
 
     #[test]
     fn keeps_the_stored_format() {
-        let expected = b"TEST\0\0\0\0\x01\x01\x0a\0\x03\
-            \x01\x07\x01\0\x0a\x05\0\x02\x07\x02\0\x0a\x05\0\x03\x07\x03\x01\x0b\x05\0";
+        let expected = b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\x03\
+            \x01\x07\x04\x01\0\x0a\x05\0\0\0\0\0\0\0\
+            \x02\x07\x04\x02\0\x0a\x05\0\0\0\0\0\0\0\
+            \x03\x07\x04\x03\x01\x0b\x05\0\0\0\0\0\0\0";
         let (book, mut actual) = (Book::decode(expected, 1).unwrap(), Vec::new());
 
         book.encode(&mut actual);
@@ -162,10 +196,15 @@ mod tests {
     #[test]
     fn rejects_each_violated_invariant() {
         type Mutation = fn(&mut Header, &mut [RestingOrder; 3]);
-        let cases: [(Mutation, &str); 14] = [
-            (|header, _| header.last_sequence.0 = u64::MAX, "exceeds"),
+        let cases: [(Mutation, &str); 19] = [
+            (|header, _| header.state.last_sequence.0 = u64::MAX, "exceeds"),
+            (|header, _| header.state.last_price = Some(Price(u64::MAX)), "reference price"),
+            (|_, orders| orders[0].traded_value = 1, "traded value"),
+            (|_, orders| orders[0].hidden_quantity.0 = 1, "hidden quantity"),
+            (|_, orders| orders[0].options.display_quantity = 4, "hidden quantity"),
+            (|_, orders| orders[0].time_in_force = TimeInForce::FillOrKill, "cannot rest"),
             (|header, _| header.order_count = u64::MAX, "malformed"),
-            (|header, _| header.order_count = 2, "7 trailing bytes"),
+            (|header, _| header.order_count = 2, "14 trailing bytes"),
             (|_, orders| orders[1].price.0 = 0, "price out of range"),
             (|_, orders| orders[2].price.0 = u64::MAX, "price out of range"),
             (|_, orders| orders[0].open_quantity.0 = 0, "quantity out of range"),

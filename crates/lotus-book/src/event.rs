@@ -1,8 +1,9 @@
 //! Book events and their two views: private reports and the public feed.
 
+use crate::RestingOrder;
 use lotus_types::{
-    CancelReason, FeedEvent, Liquidity, OrderId, Price, Quantity, ReportKind, RequestId, Sequence,
-    SessionId, Side, TimeInForce,
+    AveragePrice, CancelReason, FeedEvent, Liquidity, OrderId, OrderOptions, Price, Quantity,
+    ReportKind, RequestId, Sequence, SessionId, Side, TimeInForce,
 };
 
 /// One step in an instrument's history.
@@ -21,56 +22,65 @@ pub(crate) enum ReplaceEffect {
     Crosses,
 }
 
+/// What a report says about its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OrderState {
+    session: SessionId,
+    order_id: OrderId,
+    side: Side,
+    open_quantity: Quantity,
+    executed_quantity: Quantity,
+    average_price: AveragePrice,
+}
+
+impl OrderState {
+    #[inline(always)]
+    pub fn new(order: &RestingOrder) -> Self {
+        let RestingOrder { session, order_id, side, open_quantity, executed_quantity, .. } = *order;
+        let average_price = order.get_average_price();
+        Self { session, order_id, side, open_quantity, executed_quantity, average_price }
+    }
+}
+
+/// The explicit tag is cheaper to test than one packed into a field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
 pub(crate) enum EventKind {
     Accepted {
-        session: SessionId,
-        order_id: OrderId,
         side: Side,
-        price: Option<Price>,
-        quantity: Quantity,
         time_in_force: TimeInForce,
         is_resting: bool,
+        session: SessionId,
+        order_id: OrderId,
+        price: Option<Price>,
+        quantity: Quantity,
+        displayed_quantity: Quantity,
+        options: OrderOptions,
     },
     Replaced {
-        session: SessionId,
-        order_id: OrderId,
-        new_order_id: OrderId,
-        reference: Sequence,
-        price: Price,
-        open_quantity: Quantity,
         effect: ReplaceEffect,
+        order: OrderState,
+        previous_order_id: OrderId,
+        reference: Sequence,
+        price: Price,
+        displayed_quantity: Quantity,
+        previous_displayed_quantity: Quantity,
     },
-    /// The arrays hold the maker and then the taker.
+    /// `orders` are the maker and the taker, or in an auction the buyer and the seller.
+    /// `reference` belongs to the first.
     Traded {
-        sessions: [SessionId; 2],
-        order_ids: [OrderId; 2],
-        open_quantities: [Quantity; 2],
-        sides: [Side; 2],
+        is_auction: bool,
+        orders: [OrderState; 2],
         reference: Sequence,
         price: Price,
         quantity: Quantity,
     },
-    /// The remainder of an order that traded on entry joined the book.
-    Rested {
-        side: Side,
-        price: Price,
-        quantity: Quantity,
-    },
-    /// A member removed a resting order.
-    Canceled {
-        session: SessionId,
-        order_id: OrderId,
-        quantity: Quantity,
-        reference: Sequence,
-    },
-    /// The remainder of an order that cannot rest was dropped.
-    Unfilled {
-        session: SessionId,
-        order_id: OrderId,
-        quantity: Quantity,
-    },
-    Halted,
+    /// A resting order was removed.
+    Canceled { reason: CancelReason, order: OrderState, reference: Sequence },
+    /// The remainder of an incoming order was canceled.
+    Dropped { reason: CancelReason, order: OrderState },
+    /// An event without a report.
+    Public(FeedEvent),
 }
 
 impl Event {
@@ -79,24 +89,36 @@ impl Event {
     pub fn get_feed_event(&self) -> FeedEvent {
         match self.kind {
             EventKind::Accepted {
-                is_resting: true, side, price: Some(price), quantity, ..
-            }
-            | EventKind::Rested { side, price, quantity } => {
-                FeedEvent::Added { side, price, quantity }
-            }
-            EventKind::Accepted { .. } | EventKind::Unfilled { .. } => FeedEvent::Unchanged,
-            EventKind::Replaced { reference, price, open_quantity, effect, .. } => match effect {
-                ReplaceEffect::KeepsPriority => FeedEvent::Reduced { reference, open_quantity },
-                ReplaceEffect::Requeues => {
-                    FeedEvent::Replaced { reference, price, quantity: open_quantity }
+                is_resting: true,
+                side,
+                price: Some(price),
+                displayed_quantity,
+                ..
+            } => FeedEvent::Added { side, price, quantity: displayed_quantity },
+            EventKind::Accepted { .. } | EventKind::Dropped { .. } => FeedEvent::Unchanged,
+            EventKind::Replaced {
+                reference,
+                price,
+                displayed_quantity: quantity,
+                previous_displayed_quantity,
+                effect,
+                ..
+            } => match effect {
+                ReplaceEffect::KeepsPriority => {
+                    let canceled_quantity = Quantity(previous_displayed_quantity.0 - quantity.0);
+                    FeedEvent::Reduced { reference, open_quantity: quantity, canceled_quantity }
                 }
+                ReplaceEffect::Requeues => FeedEvent::Replaced { reference, price, quantity },
                 ReplaceEffect::Crosses => FeedEvent::Deleted { reference },
             },
-            EventKind::Traded { reference, price, quantity, .. } => {
+            EventKind::Traded { reference, price, quantity, is_auction: false, .. } => {
                 FeedEvent::Executed { reference, price, quantity }
             }
+            EventKind::Traded { reference, price, quantity, is_auction: true, .. } => {
+                FeedEvent::AuctionExecuted { reference, side: Side::Buy, price, quantity }
+            }
             EventKind::Canceled { reference, .. } => FeedEvent::Deleted { reference },
-            EventKind::Halted => FeedEvent::Halted,
+            EventKind::Public(event) => event,
         }
     }
 
@@ -109,12 +131,16 @@ impl Event {
         mut deliver: impl FnMut(SessionId, ReportKind),
     ) {
         let sequence = self.sequence;
-        let create_canceled = |request_id, order_id, canceled_quantity, reason| {
-            ReportKind::Canceled { request_id, sequence, order_id, canceled_quantity, reason }
-        };
         match self.kind {
             EventKind::Accepted {
-                session, order_id, side, price, quantity, time_in_force, ..
+                session,
+                order_id,
+                side,
+                price,
+                quantity,
+                time_in_force,
+                options,
+                ..
             } => {
                 let report = ReportKind::Accepted {
                     request_id,
@@ -124,52 +150,55 @@ impl Event {
                     price,
                     quantity,
                     time_in_force,
+                    options,
                 };
                 deliver(session, report);
             }
-            EventKind::Replaced {
-                session, order_id, new_order_id, price, open_quantity, ..
-            } => {
+            EventKind::Replaced { ref order, previous_order_id, price, .. } => {
                 let report = ReportKind::Replaced {
                     request_id,
                     sequence,
-                    order_id,
-                    new_order_id,
+                    order_id: previous_order_id,
+                    new_order_id: order.order_id,
+                    side: order.side,
                     price,
-                    open_quantity,
+                    open_quantity: order.open_quantity,
+                    executed_quantity: order.executed_quantity,
+                    average_price: order.average_price,
                 };
-                deliver(session, report);
+                deliver(order.session, report);
             }
-            EventKind::Traded {
-                sessions,
-                order_ids,
-                open_quantities,
-                sides,
-                price,
-                quantity,
-                ..
-            } => {
-                for (index, liquidity) in [(0, Liquidity::Maker), (1, Liquidity::Taker)] {
+            EventKind::Traded { ref orders, price, quantity, is_auction, .. } => {
+                for (order, liquidity) in orders.iter().zip([Liquidity::Maker, Liquidity::Taker]) {
                     let report = ReportKind::Executed {
                         sequence,
-                        order_id: order_ids[index],
-                        side: sides[index],
+                        order_id: order.order_id,
+                        side: order.side,
                         price,
                         quantity,
-                        open_quantity: open_quantities[index],
-                        liquidity,
+                        open_quantity: order.open_quantity,
+                        executed_quantity: order.executed_quantity,
+                        average_price: order.average_price,
+                        liquidity: if is_auction { Liquidity::Auction } else { liquidity },
                     };
-                    deliver(sessions[index], report);
+                    deliver(order.session, report);
                 }
             }
-            EventKind::Canceled { session, order_id, quantity, .. } => {
-                let reason = CancelReason::Requested;
-                deliver(session, create_canceled(Some(request_id), order_id, quantity, reason));
+            EventKind::Canceled { ref order, reason, .. }
+            | EventKind::Dropped { ref order, reason } => {
+                let report = ReportKind::Canceled {
+                    request_id: (reason == CancelReason::Requested).then_some(request_id),
+                    sequence,
+                    order_id: order.order_id,
+                    side: order.side,
+                    canceled_quantity: order.open_quantity,
+                    executed_quantity: order.executed_quantity,
+                    average_price: order.average_price,
+                    reason,
+                };
+                deliver(order.session, report);
             }
-            EventKind::Unfilled { session, order_id, quantity } => {
-                deliver(session, create_canceled(None, order_id, quantity, CancelReason::Unfilled));
-            }
-            EventKind::Rested { .. } | EventKind::Halted => {}
+            EventKind::Public(_) => {}
         }
     }
 }

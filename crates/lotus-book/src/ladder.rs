@@ -7,7 +7,7 @@
 //! Invariants:
 //! - Every branch has at least two children, so there are fewer branches than levels.
 //! - A branch with `is_summed` holds the quantity below it, and all its children have `is_summed`.
-//!   Only fill-or-kill orders compute sums, so other orders pay one flag test for them.
+//!   Only fill-or-kill orders and auctions compute sums, so other orders pay one flag test.
 
 use crate::arena::{Arena, INDEX_LIMIT, NIL, Slot};
 use lotus_types::{Price, Side};
@@ -21,7 +21,7 @@ const FIBONACCI_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The orders at one price.
 pub struct Level {
     /// 2^31 orders of `Quantity::MAX` exceed 64 bits.
-    quantity: u128,
+    pub quantity: u128,
     key: u64,
     /// Oldest order.
     pub head: u32,
@@ -198,10 +198,41 @@ impl Ladder {
         if is_crossing { sum + self.sum_subtrees(&[link]) } else { sum }
     }
 
-    /// Returns the levels, best first.
-    pub fn iterate_levels(&self) -> impl Iterator<Item = u32> {
-        let best_level = self.find_crossing_level(None);
-        std::iter::successors(best_level, |&level| self.find_next_level(level))
+    #[inline(always)]
+    pub fn get_best_price(&self) -> Option<Price> {
+        (self.best_level != NIL).then_some(Price(self.best_key ^ self.key_mask))
+    }
+
+    /// Returns the levels from the price `first` to the price `last`, best first. `None` is the
+    /// respective end of the ladder.
+    pub fn iterate_levels(
+        &self,
+        first: Option<Price>,
+        last: Option<Price>,
+    ) -> impl Iterator<Item = (Price, &Level)> {
+        let first_level = match first {
+            Some(price) => self.find_level_from(self.root, price.0 ^ self.key_mask),
+            None => self.find_crossing_level(None),
+        };
+        let last_key = self.get_limit_key(last);
+        std::iter::successors(first_level, |&level| self.find_next_level(level))
+            .map(|level| &self.levels[level])
+            .take_while(move |level| level.key <= last_key)
+            .map(|level| (Price(level.key ^ self.key_mask), level))
+    }
+
+    /// Returns the first level below `link` whose key is at least `key`.
+    fn find_level_from(&self, link: u32, key: u64) -> Option<u32> {
+        match link {
+            NIL => None,
+            LEVEL_TAG.. => Some(link ^ LEVEL_TAG).filter(|&level| self.levels[level].key >= key),
+            _ if self.branches[link].covers_key(key) => {
+                let branch = &self.branches[link];
+                let children = &branch.children[branch.get_digit(key)..];
+                children.iter().find_map(|&child| self.find_level_from(child, key))
+            }
+            _ => (self.branches[link].prefix > key).then(|| self.find_first_level(link)),
+        }
     }
 
     fn get_limit_key(&self, limit: Option<Price>) -> u64 {

@@ -5,10 +5,13 @@
 
 use crate::arena::{Arena, NIL, Slot};
 use crate::ladder::Ladder;
+use crate::order::RestingOrder;
 use crate::order_index::OrderIndex;
 use foldhash::quality::FixedState;
-use lotus_types::{OrderId, Price, Quantity, Sequence, SessionId, Side};
-use serde::{Deserialize, Serialize};
+use lotus_types::{
+    FirmId, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Sequence, SessionId, Side,
+    TimeInForce,
+};
 use std::hash::BuildHasher;
 
 /// A store is rebuilt when it has this many slots per order, which returns the vacant ones.
@@ -16,25 +19,6 @@ use std::hash::BuildHasher;
 const SPARSE_RATIO: usize = 64;
 /// Up to this many slots are always kept, so that a small book does not allocate repeatedly.
 const RETAINED_SLOT_COUNT: usize = 128;
-
-/// An order in the book. The order of the fields is part of the book's encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestingOrder {
-    /// Sequence number of the event that gave the order its queue position.
-    pub reference: Sequence,
-    /// The owner.
-    pub session: SessionId,
-    /// The owner's current name for the order.
-    pub order_id: OrderId,
-    /// Side of the order.
-    pub side: Side,
-    /// Limit price.
-    pub price: Price,
-    /// Quantity that can still trade.
-    pub open_quantity: Quantity,
-    /// Quantity that has traded, also under earlier order ids.
-    pub executed_quantity: Quantity,
-}
 
 /// Identifies a live order. It carries its hash so that a request computes that once.
 #[derive(Clone, Copy)]
@@ -50,12 +34,18 @@ struct QueuedOrder {
     key: OrderKey,
     reference: Sequence,
     price: Price,
+    /// 0 marks a vacant slot.
     open_quantity: Quantity,
-    executed_quantity: Quantity,
+    firm: FirmId,
+    /// [`NIL`] stands for the default [`Extension`].
+    extension: u32,
     level: u32,
     previous: u32,
     next: u32,
     side: Side,
+    time_in_force: TimeInForce,
+    is_post_only: bool,
+    self_trade_prevention: Option<SelfTradePrevention>,
 }
 
 const _: () = assert!(size_of::<QueuedOrder>() == 64);
@@ -66,8 +56,48 @@ impl Slot for QueuedOrder {
     }
 }
 
+/// The fields that only iceberg orders and partly filled orders need. Most orders are neither.
+#[derive(Clone, Copy, Default)]
+struct Extension {
+    traded_value: u128,
+    executed_quantity: Quantity,
+    hidden_quantity: Quantity,
+    display_quantity: u32,
+}
+
+impl Extension {
+    #[inline(always)]
+    fn from_order(order: &RestingOrder) -> Option<Self> {
+        let RestingOrder { traded_value, executed_quantity, hidden_quantity, .. } = *order;
+        let display_quantity = order.options.display_quantity;
+        (executed_quantity.0 != 0 || display_quantity != 0).then_some(Self {
+            traded_value,
+            executed_quantity,
+            hidden_quantity,
+            display_quantity,
+        })
+    }
+}
+
+impl Slot for Extension {
+    fn get_free_link(&mut self) -> &mut u32 {
+        &mut self.display_quantity
+    }
+}
+
+/// The orders at one price.
+#[derive(Clone, Copy)]
+pub struct PriceLevel {
+    pub price: Price,
+    /// Includes hidden quantity.
+    pub quantity: u128,
+    /// Slot of the oldest order.
+    pub head: u32,
+}
+
 pub struct OrderStore {
     orders: Arena<QueuedOrder>,
+    extensions: Arena<Extension>,
     index: OrderIndex,
     /// Indexed by `Side`.
     ladders: [Ladder; 2],
@@ -77,7 +107,13 @@ pub struct OrderStore {
 impl OrderStore {
     pub fn new(hash_seed: u64) -> Self {
         let ladders = [Side::Buy, Side::Sell].map(Ladder::new);
-        Self { orders: Arena::new(), index: OrderIndex::new(), ladders, hash_seed }
+        Self {
+            orders: Arena::new(),
+            extensions: Arena::new(),
+            index: OrderIndex::new(),
+            ladders,
+            hash_seed,
+        }
     }
 
     pub fn get_order_count(&self) -> usize {
@@ -100,10 +136,39 @@ impl OrderStore {
 
     #[inline(always)]
     pub fn get_order(&self, slot: u32) -> RestingOrder {
-        let QueuedOrder { key, reference, side, price, open_quantity, executed_quantity, .. } =
-            self.orders[slot];
-        let OrderKey { session, order_id, .. } = key;
-        RestingOrder { reference, session, order_id, side, price, open_quantity, executed_quantity }
+        let order = &self.orders[slot];
+        let Extension { traded_value, executed_quantity, hidden_quantity, display_quantity } =
+            if order.extension == NIL {
+                Extension::default()
+            } else {
+                self.extensions[order.extension]
+            };
+        let QueuedOrder { is_post_only, self_trade_prevention, .. } = *order;
+        RestingOrder {
+            reference: order.reference,
+            session: order.key.session,
+            firm: order.firm,
+            order_id: order.key.order_id,
+            side: order.side,
+            price: order.price,
+            open_quantity: order.open_quantity,
+            hidden_quantity,
+            executed_quantity,
+            traded_value,
+            time_in_force: order.time_in_force,
+            options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_best_price(&self, side: Side) -> Option<Price> {
+        self.ladders[side as usize].get_best_price()
+    }
+
+    /// Returns whether an incoming order on `taker_side` with `limit` reaches the opposite side.
+    #[inline(always)]
+    pub fn is_crossing(&self, taker_side: Side, limit: Option<Price>) -> bool {
+        self.ladders[taker_side as usize ^ 1].find_crossing_level(limit).is_some()
     }
 
     /// Returns the first order that an incoming order on `taker_side` with `limit` trades with.
@@ -113,15 +178,17 @@ impl OrderStore {
         ladder.find_crossing_level(limit).map(|level| ladder.get_level(level).head)
     }
 
-    /// Returns whether an incoming order on `taker_side` with `limit` would trade all `quantity`.
-    pub fn can_fill(&mut self, taker_side: Side, limit: Option<Price>, quantity: Quantity) -> bool {
-        self.ladders[taker_side as usize ^ 1].sum_crossing_quantity(limit) >= quantity.0.into()
+    /// Returns the quantity that an incoming order on `taker_side` with `limit` reaches.
+    pub fn sum_crossing_quantity(&mut self, taker_side: Side, limit: Option<Price>) -> u128 {
+        self.ladders[taker_side as usize ^ 1].sum_crossing_quantity(limit)
     }
 
     /// Appends `order` to its price level. `key` is its key, which must not be live.
     #[inline(always)]
     pub fn insert_order(&mut self, key: OrderKey, order: RestingOrder) {
-        let RestingOrder { reference, side, price, open_quantity, executed_quantity, .. } = order;
+        let RestingOrder { reference, side, price, open_quantity, firm, time_in_force, .. } = order;
+        let extension =
+            Extension::from_order(&order).map_or(NIL, |value| self.insert_extension(value));
         let ladder = &mut self.ladders[side as usize];
         let level = ladder.find_or_insert_level(price);
         let queue = ladder.add_quantity(level, open_quantity.0.into());
@@ -131,21 +198,35 @@ impl OrderStore {
             reference,
             price,
             open_quantity,
-            executed_quantity,
+            firm,
+            extension,
             level,
             previous,
             next: NIL,
             side,
+            time_in_force,
+            is_post_only: order.options.is_post_only,
+            self_trade_prevention: order.options.self_trade_prevention,
         });
         queue.tail = slot;
         *(if previous == NIL { &mut queue.head } else { &mut self.orders[previous].next }) = slot;
         self.index.insert_slot(key.hash, slot);
     }
 
+    #[inline(never)]
+    fn insert_extension(&mut self, extension: Extension) -> u32 {
+        self.extensions.insert(extension)
+    }
+
     #[inline(always)]
     pub fn remove_order(&mut self, slot: u32) {
-        let QueuedOrder { key, open_quantity, level, previous, next, side, .. } = self.orders[slot];
+        let order = &mut self.orders[slot];
+        let QueuedOrder { key, extension, level, previous, next, side, .. } = *order;
+        let open_quantity = std::mem::take(&mut order.open_quantity);
         self.orders.remove(slot);
+        if extension != NIL {
+            self.extensions.remove(extension);
+        }
         self.index.remove_slot(key.hash, slot);
         let ladder = &mut self.ladders[side as usize];
         let queue = ladder.add_quantity(level, -i128::from(open_quantity.0));
@@ -156,24 +237,20 @@ impl OrderStore {
         *(if next == NIL { &mut queue.tail } else { &mut self.orders[next].previous }) = previous;
     }
 
-    /// Trades `quantity` of the order, and removes the order if that fills it.
+    /// Stores the quantities of `order`, a changed copy of the order in `slot`, and keeps its queue
+    /// position. Its open quantity must be positive and must not have grown.
     #[inline(always)]
-    pub fn execute_order(&mut self, slot: u32, quantity: Quantity) {
-        if quantity == self.orders[slot].open_quantity {
-            return self.remove_order(slot);
+    pub fn reduce_order(&mut self, slot: u32, order: &RestingOrder) {
+        assert!(order.open_quantity.0 > 0, "the order in slot {slot} has no open quantity");
+        let stored = &mut self.orders[slot];
+        let reduction = stored.open_quantity.0 - order.open_quantity.0;
+        stored.open_quantity = order.open_quantity;
+        self.ladders[stored.side as usize].add_quantity(stored.level, -i128::from(reduction));
+        match (Extension::from_order(order), stored.extension) {
+            (None, _) => {}
+            (Some(value), NIL) => self.orders[slot].extension = self.insert_extension(value),
+            (Some(value), index) => self.extensions[index] = value,
         }
-        self.orders[slot].executed_quantity.0 += quantity.0;
-        self.reduce_order(slot, quantity);
-    }
-
-    /// Lowers the open quantity by `reduction`, which must be less than all of it.
-    #[inline(always)]
-    pub fn reduce_order(&mut self, slot: u32, reduction: Quantity) {
-        let order = &mut self.orders[slot];
-        let open_quantity = order.open_quantity;
-        assert!(reduction < open_quantity, "reduction {reduction}, open_quantity {open_quantity}");
-        order.open_quantity.0 -= reduction.0;
-        self.ladders[order.side as usize].add_quantity(order.level, -i128::from(reduction.0));
     }
 
     /// Gives the order `key`, which must not be live, and keeps its queue position.
@@ -185,12 +262,64 @@ impl OrderStore {
 
     /// Returns bids and then offers, best price first, each level in queue order.
     pub fn iterate_orders(&self) -> impl Iterator<Item = RestingOrder> {
+        self.iterate_orders_from(None)
+    }
+
+    /// Continues [`iterate_orders`](Self::iterate_orders) at the rank of `start`, which need not
+    /// be in the book any more.
+    pub fn iterate_orders_from(
+        &self,
+        start: Option<RestingOrder>,
+    ) -> impl Iterator<Item = RestingOrder> {
+        let first_side = start.map_or(0, |start| start.side as usize);
+        (first_side..self.ladders.len()).flat_map(move |side| {
+            let start = start.filter(|_| side == first_side);
+            let levels = self.ladders[side].iterate_levels(start.map(|start| start.price), None);
+            levels.flat_map(move |(price, level)| {
+                let start = start.filter(|start| start.price == price);
+                let slot = start.and_then(|start| {
+                    let slot = self.find_slot(self.create_key(start.session, start.order_id));
+                    slot.filter(|&slot| self.orders[slot].reference == start.reference)
+                });
+                let reference = start.map_or(Sequence(0), |start| start.reference);
+                self.iterate_queue(slot.unwrap_or(level.head))
+                    .skip_while(move |order| order.reference < reference)
+            })
+        })
+    }
+
+    /// Returns the order in `slot` and those behind it in its level.
+    pub fn iterate_queue(&self, slot: u32) -> impl Iterator<Item = RestingOrder> {
         let find_next = |&slot: &u32| Some(self.orders[slot].next).filter(|&next| next != NIL);
-        self.ladders
-            .iter()
-            .flat_map(|ladder| ladder.iterate_levels().map(|level| ladder.get_level(level).head))
-            .flat_map(move |head| std::iter::successors(Some(head), find_next))
-            .map(|slot| self.get_order(slot))
+        std::iter::successors(Some(slot), find_next).map(|slot| self.get_order(slot))
+    }
+
+    /// Returns the levels that an incoming order on `taker_side` with `limit` reaches, best first.
+    pub fn iterate_crossing_levels(
+        &self,
+        taker_side: Side,
+        limit: Option<Price>,
+    ) -> impl Iterator<Item = PriceLevel> {
+        let levels = self.ladders[taker_side as usize ^ 1].iterate_levels(None, limit);
+        levels.map(|(price, level)| PriceLevel {
+            price,
+            quantity: level.quantity,
+            head: level.head,
+        })
+    }
+
+    /// Visits the orders in `slot_count` slots from `first_slot`. Returns the next slot, if any.
+    pub fn scan_slots(
+        &self,
+        first_slot: usize,
+        slot_count: usize,
+        mut visit: impl FnMut(&RestingOrder),
+    ) -> Option<usize> {
+        let end = first_slot.saturating_add(slot_count).min(self.orders.get_slot_count());
+        (first_slot as u32..end as u32)
+            .filter(|&slot| self.orders[slot].open_quantity.0 != 0)
+            .for_each(|slot| visit(&self.get_order(slot)));
+        (end < self.orders.get_slot_count()).then_some(end)
     }
 
     /// Returns the memory of a book that has drained. This invalidates all slots.

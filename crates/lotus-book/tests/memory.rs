@@ -3,9 +3,9 @@
 mod common;
 
 use allocation_counter::measure;
-use common::{INSTRUMENT, create_cancel, create_order};
+use common::{INSTRUMENT, create_cancel, create_order, create_origin};
 use lotus_book::Book;
-use lotus_types::{Action, SessionId, Side, TimeInForce};
+use lotus_types::{Action, Side, TimeInForce};
 
 const DEEP_ORDER_COUNT: u64 = 37_000;
 
@@ -19,7 +19,7 @@ fn apply_actions(book: &mut Book, actions: impl Iterator<Item = Action>) -> (i64
     let usage = measure(|| {
         for action in actions {
             events.clear();
-            book.apply(SessionId(0), &action, &mut events).unwrap();
+            book.apply(create_origin(0, 0), &action, &mut events).unwrap();
         }
     });
     (usage.bytes_current, usage.count_total)

@@ -2,8 +2,8 @@
 
 mod common;
 
-use common::{INSTRUMENT, create_cancel, create_order};
-use lotus_book::{Book, Event, RestingOrder};
+use common::{INSTRUMENT, create_cancel, create_order, create_origin};
+use lotus_book::{Book, Event, ExpiryCursor, RestingOrder};
 use lotus_check::{ReferenceBook, ReferenceEvent, ReferenceOrder};
 use lotus_types::*;
 use proptest::prelude::*;
@@ -12,16 +12,18 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 
 const REQUEST_ID: RequestId = RequestId(9);
 const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
-const TIMES_IN_FORCE: [TimeInForce; 5] = {
+const TIMES_IN_FORCE: [TimeInForce; 6] = {
     use TimeInForce::*;
-    [Day, Day, Day, ImmediateOrCancel, FillOrKill]
+    [Day, Day, Day, GoodTillCancel, ImmediateOrCancel, FillOrKill]
 };
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Apply(SessionId, Action),
     SetInstrument(Price, Quantity),
-    Halt,
+    Control(BookControl),
+    /// Expires the day orders, this many at a time.
+    Expire(usize),
     /// Continues with a decoded copy that has this hash seed.
     Restore(u64),
 }
@@ -29,19 +31,26 @@ enum Step {
 struct BookPair {
     book: Book,
     reference: ReferenceBook,
+    timestamp: u64,
 }
 
 impl BookPair {
     fn new() -> Self {
-        Self { book: Book::new(INSTRUMENT, 1), reference: ReferenceBook::new(INSTRUMENT) }
+        Self {
+            book: Book::new(INSTRUMENT, 1),
+            reference: ReferenceBook::new(INSTRUMENT),
+            timestamp: 0,
+        }
     }
 
     fn run_step(&mut self, step: Step) {
+        let mut events = Vec::new();
+        self.timestamp += 1_000_000;
         match step {
             Step::Apply(session, action) => {
-                let mut events = Vec::new();
-                let actual = self.book.apply(session, &action, &mut events);
-                let expected = self.reference.apply(session, REQUEST_ID, &action);
+                let origin = create_origin(session.0, self.timestamp);
+                let actual = self.book.apply(origin, &action, &mut events);
+                let expected = self.reference.apply(origin, REQUEST_ID, &action);
                 assert_eq!(actual, expected.map(drop), "{step:?}");
                 assert_same_events(&events, expected.unwrap_or_default());
             }
@@ -49,7 +58,28 @@ impl BookPair {
                 self.book.set_instrument(Instrument { tick_size, lot_size, ..INSTRUMENT });
                 self.reference.set_instrument(self.book.get_instrument());
             }
-            Step::Halt => assert_same_events(&[self.book.halt()], &[self.reference.halt()]),
+            Step::Control(control) => {
+                self.book.apply_control(control, &mut events);
+                assert_same_events(&events, self.reference.apply_control(control));
+            }
+            Step::Expire(limit) => {
+                let mut next_cursor = Some(ExpiryCursor::default());
+                while let Some(cursor) = next_cursor {
+                    let previous_count = events.len();
+                    next_cursor = self.book.expire_orders(cursor, limit, &mut events);
+                    assert!(events.len() - previous_count <= limit);
+                }
+                let mut orders: Vec<_> = self.reference.iterate_orders().copied().collect();
+                orders.retain(|order| order.time_in_force == TimeInForce::Day);
+                let expected = orders.iter().filter_map(|order| {
+                    self.reference.cancel_order(
+                        order.session,
+                        order.order_id,
+                        CancelReason::Expired,
+                    )
+                });
+                assert_same_events(&events, &expected.collect::<Vec<_>>());
+            }
             Step::Restore(hash_seed) => {
                 let (mut bytes, mut restored_bytes) = (Vec::new(), Vec::new());
                 self.book.encode(&mut bytes);
@@ -64,17 +94,28 @@ impl BookPair {
         let convert_order = |order: &ReferenceOrder| RestingOrder {
             reference: order.reference,
             session: order.session,
+            firm: order.firm,
             order_id: order.order_id,
             side: order.side,
             price: order.price,
             open_quantity: order.open_quantity,
+            hidden_quantity: Quantity(order.open_quantity.0 - order.displayed_quantity.0),
             executed_quantity: order.executed_quantity,
+            traded_value: order.traded_value,
+            time_in_force: order.time_in_force,
+            options: order.options,
         };
         let expected: Vec<_> = self.reference.iterate_orders().map(convert_order).collect();
         assert_eq!(self.book.iterate_orders().collect::<Vec<_>>(), expected);
         assert_eq!(self.book.get_order_count(), expected.len());
+        let mut scanned_count = 0;
+        assert_eq!(self.book.scan_orders(0, usize::MAX, |_| scanned_count += 1), None);
+        assert_eq!(scanned_count, expected.len());
+        if self.book.get_phase() == TradingPhase::Continuous {
+            assert_eq!(self.book.count_crossing_orders(1), 0);
+        }
         assert_eq!(self.book.get_last_sequence(), self.reference.get_last_sequence());
-        assert_eq!(self.book.is_halted(), self.reference.is_halted());
+        assert_eq!(self.book.get_phase(), self.reference.get_phase());
         assert!(
             expected.iter().all(|order| self.book.contains_order(order.session, order.order_id))
         );
@@ -99,15 +140,17 @@ fn generate_step() -> impl Strategy<Value = Step> {
     let magnitudes = || (1..4_u64, 0..49).prop_map(|(digit, shift)| digit << shift);
     let price = prop_oneof![12 => 252..260_u64, 4 => magnitudes(), 1 => limits()];
     let quantity = prop_oneof![30 => 1..8_u64, 1 => magnitudes(), 1 => limits()];
-    let ids = (0..2_u32, 0..10_u64, 0..20_u64);
+    let ids = (0..4_u32, 0..10_u64, 0..20_u64);
     let order = (select(&SIDES), price, quantity, select(&TIMES_IN_FORCE));
-    let apply = (0..20, ids, order).prop_map(|(kind, ids, order)| {
+    let apply = (0..20, ids, order, generate_options()).prop_map(|(kind, ids, order, options)| {
         let ((session, id, new_id), (side, price, quantity, time_in_force)) = (ids, order);
         let (order_id, new_order_id) = (OrderId(id), OrderId(new_id));
         let (price, quantity) = (Price(price), Quantity(quantity));
         let action = match kind {
-            0 => Action::New { order_id, side, price: None, quantity, time_in_force },
-            1..10 => Action::New { order_id, side, price: Some(price), quantity, time_in_force },
+            0 => Action::New { order_id, side, price: None, quantity, time_in_force, options },
+            1..10 => {
+                Action::New { order_id, side, price: Some(price), quantity, time_in_force, options }
+            }
             10..13 => Action::Cancel { order_id: new_order_id, side },
             _ => Action::Replace { order_id, new_order_id, side, price, quantity },
         };
@@ -118,7 +161,48 @@ fn generate_step() -> impl Strategy<Value = Step> {
         1000 => apply,
         10 => sizes.prop_map(|(tick, lot)| Step::SetInstrument(Price(tick), Quantity(lot))),
         10 => any::<u64>().prop_map(Step::Restore),
-        1 => Just(Step::Halt),
+        60 => generate_control().prop_map(Step::Control),
+        2 => (1..4_usize).prop_map(Step::Expire),
+    ]
+}
+
+fn generate_prevention() -> impl Strategy<Value = SelfTradePrevention> {
+    use SelfTradePrevention::*;
+    select(&[Off, Off, CancelIncoming, CancelResting, CancelBoth])
+}
+
+fn generate_options() -> impl Strategy<Value = OrderOptions> {
+    let prevention = proptest::option::weighted(0.3, generate_prevention());
+    (select(&[0, 0, 0, 0, 0, 1, 2, 3]), proptest::bool::weighted(0.1), prevention).prop_map(
+        |(display_quantity, is_post_only, self_trade_prevention)| OrderOptions {
+            display_quantity,
+            is_post_only,
+            self_trade_prevention,
+        },
+    )
+}
+
+/// One tick is about 40 basis points of the usual prices, and each step takes one millisecond.
+fn generate_control() -> impl Strategy<Value = BookControl> {
+    use TradingPhase::*;
+    let widths = prop::array::uniform3(select(&[0, 0, 40, 80, 160, 10_000, u16::MAX]));
+    let rules = (generate_prevention(), widths, 0..40_u32).prop_map(|(mode, widths, window)| {
+        BookControl::SetRules(TradingRules {
+            self_trade_prevention: mode,
+            price_band_bps: widths[0],
+            market_protection_bps: widths[1],
+            volatility_band_bps: widths[2],
+            volatility_window_ms: window,
+            reopening_auction_ms: 0,
+        })
+    });
+    let phases =
+        select(&[Closed, PreOpen, OpeningAuction, ClosingAuction, Halted, ReopeningAuction]);
+    prop_oneof![
+        1 => rules,
+        1 => phases.prop_map(BookControl::SetPhase),
+        2 => Just(BookControl::SetPhase(Continuous)),
+        2 => Just(BookControl::PublishImbalance),
     ]
 }
 

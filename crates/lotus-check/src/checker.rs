@@ -5,7 +5,7 @@ use crate::recording::{Event, PartitionRecording};
 use crate::session::SessionHistory;
 use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
-use lotus_types::{AppliedRequest, FeedEvent, JournalRecord, PartitionId, RejectReason, SessionId};
+use lotus_types::{AppliedRequest, JournalRecord, PartitionId, RejectReason, SessionId};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -80,14 +80,17 @@ impl PartitionChecker {
                     history.check_report(report, &self.options, &mut self.violations);
                 }
             }
+            JournalRecord::Control { timestamp, symbol, control } => {
+                self.subscribers.check_snapshots(&self.model, &mut self.violations);
+                self.model.check_control(*timestamp, *symbol, *control, &mut self.violations);
+            }
+            JournalRecord::Skipped(symbol) => {
+                if !self.options.has_poisoned_commands {
+                    add_violation!(self.violations, "a command was skipped in {symbol}");
+                }
+            }
+            JournalRecord::DayEnded(_) => self.model.check_output_complete(&mut self.violations),
             JournalRecord::Feed(message) => {
-                if message.event == FeedEvent::Halted {
-                    self.subscribers.check_snapshots(&self.model, &mut self.violations);
-                }
-                if self.model.apply_unrequested_halt(message) && !self.options.has_poisoned_commands
-                {
-                    add_violation!(self.violations, "a command was skipped: {message:?}");
-                }
                 self.model.check_feed_message(*message, &mut self.violations);
                 self.subscribers.check_message(message, &mut self.violations);
             }

@@ -6,7 +6,7 @@
 use crate::reference_book::{ReferenceBook, ReferenceEvent};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    AppliedRequest, FeedEvent, FeedMessage, Instrument, RejectReason, Report, ReportKind,
+    AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, Report, ReportKind,
     SessionId, Symbol, Timestamp,
 };
 use rustc_hash::FxHashMap;
@@ -71,7 +71,7 @@ impl JournalModel {
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
         self.check_output_complete(violations);
-        let AppliedRequest { timestamp, session, request, .. } = *applied;
+        let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
         let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
         if timestamp < previous {
             add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
@@ -79,17 +79,17 @@ impl JournalModel {
         let Some(book) = self.books.get_mut(&request.symbol) else {
             return add_violation!(violations, "the symbol is not listed: {applied:?}");
         };
-        // A skipped command never reaches the book, and halts the instrument.
+        // A skipped command never reaches the book.
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
-            self.output.add_event(timestamp, request.symbol, &book.halt());
             applied.outcome
         } else {
-            book.apply(session, request.request_id, &request.action).map(|events| {
-                events
-                    .iter()
-                    .for_each(|event| self.output.add_event(timestamp, request.symbol, event));
-                events[0].sequence
-            })
+            book.apply(Origin { session, firm, timestamp }, request.request_id, &request.action)
+                .map(|events| {
+                    events
+                        .iter()
+                        .for_each(|event| self.output.add_event(timestamp, request.symbol, event));
+                    events[0].sequence
+                })
         };
         if let Err(reason) = expected {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());
@@ -112,14 +112,20 @@ impl JournalModel {
         }
     }
 
-    /// Halts the book if `message` is a halt that no request caused, which a skipped command
-    /// other than a member request produces. Returns whether it is one.
-    pub(crate) fn apply_unrequested_halt(&mut self, message: &FeedMessage) -> bool {
-        let is_unrequested =
-            message.event == FeedEvent::Halted && self.output.feed_messages.is_empty();
-        let book = self.books.get_mut(&message.symbol).filter(|_| is_unrequested);
-        book.map(|book| self.output.add_event(message.timestamp, message.symbol, &book.halt()))
-            .is_some()
+    pub(crate) fn check_control(
+        &mut self,
+        timestamp: Timestamp,
+        symbol: Symbol,
+        control: BookControl,
+        violations: &mut Violations,
+    ) {
+        self.check_output_complete(violations);
+        let Some(book) = self.books.get_mut(&symbol) else {
+            return add_violation!(violations, "{symbol} is not listed: {control:?}");
+        };
+        for event in book.apply_control(control) {
+            self.output.add_event(timestamp, symbol, event);
+        }
     }
 
     pub(crate) fn check_feed_message(&mut self, actual: FeedMessage, violations: &mut Violations) {

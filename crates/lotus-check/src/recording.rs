@@ -5,7 +5,7 @@
 
 use lotus_types::{
     FeedMessage, PartitionId, Price, Quantity, Report, Request, RequestId, Sequence, SessionId,
-    Side, Symbol, Timestamp,
+    Side, Symbol, Timestamp, TradingPhase,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,8 @@ pub struct InstrumentSnapshot {
     pub symbol: Symbol,
     /// Sequence number of the last event that the snapshot includes.
     pub last_sequence: Sequence,
-    /// Whether the instrument is halted.
-    pub is_halted: bool,
+    /// Trading phase of the instrument.
+    pub phase: TradingPhase,
     /// Bids, then offers, each in priority order.
     pub orders: Vec<VisibleOrder>,
 }

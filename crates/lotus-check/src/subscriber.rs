@@ -130,18 +130,18 @@ impl Subscribers {
 }
 
 fn find_difference(actual: &InstrumentSnapshot, book: &ReferenceBook) -> Option<String> {
-    let actual_state = (actual.last_sequence, actual.is_halted);
-    let expected_state = (book.get_last_sequence(), book.is_halted());
+    let actual_state = (actual.last_sequence, actual.phase);
+    let expected_state = (book.get_last_sequence(), book.get_phase());
     if actual_state != expected_state {
         return Some(format!(
-            "(last_sequence, is_halted) is {actual_state:?}, expected {expected_state:?}"
+            "(last_sequence, phase) is {actual_state:?}, expected {expected_state:?}"
         ));
     }
     let mut expected_orders = book.iterate_orders().map(|order| VisibleOrder {
         reference: order.reference,
         side: order.side,
         price: order.price,
-        quantity: order.open_quantity,
+        quantity: order.displayed_quantity,
     });
     (0..=actual.orders.len()).find_map(|index| {
         let (actual, expected) = (actual.orders.get(index).copied(), expected_orders.next());

@@ -1,6 +1,8 @@
 //! The public order book of one instrument, built from a snapshot and the feed.
 
-use lotus_types::{FeedEvent, FeedMessage, Instrument, Price, Quantity, Sequence, Side, Symbol};
+use lotus_types::{
+    FeedEvent, FeedMessage, Instrument, Price, Quantity, Sequence, Side, Symbol, TradingPhase,
+};
 use std::collections::BTreeMap;
 
 /// An order as the feed shows it.
@@ -23,8 +25,8 @@ pub struct InstrumentSnapshot {
     pub instrument: Instrument,
     /// Sequence number of the last event included, or 0.
     pub last_sequence: Sequence,
-    /// Whether the instrument accepts only cancels.
-    pub is_halted: bool,
+    /// Trading phase of the instrument.
+    pub phase: TradingPhase,
     /// Bids, then offers, in priority order.
     pub orders: Vec<RestingOrder>,
 }
@@ -61,14 +63,19 @@ pub struct BookError {
 pub struct OrderBook {
     symbol: Symbol,
     last_sequence: Sequence,
-    is_halted: bool,
+    phase: TradingPhase,
     orders: BTreeMap<Sequence, RestingOrder>,
 }
 
 impl OrderBook {
     /// Returns the book before the instrument's first event.
     pub fn new(symbol: Symbol) -> Self {
-        Self { symbol, last_sequence: Sequence(0), is_halted: false, orders: BTreeMap::new() }
+        Self {
+            symbol,
+            last_sequence: Sequence(0),
+            phase: TradingPhase::Continuous,
+            orders: BTreeMap::new(),
+        }
     }
 
     /// Returns the book that `snapshot` describes.
@@ -76,7 +83,7 @@ impl OrderBook {
         Self {
             symbol: snapshot.instrument.symbol,
             last_sequence: snapshot.last_sequence,
-            is_halted: snapshot.is_halted,
+            phase: snapshot.phase,
             orders: snapshot.orders.iter().map(|order| (order.reference, *order)).collect(),
         }
     }
@@ -98,9 +105,9 @@ impl OrderBook {
         self.last_sequence
     }
 
-    /// Returns whether the instrument accepts only cancels.
-    pub fn is_halted(&self) -> bool {
-        self.is_halted
+    /// Returns the trading phase. The sides can cross in every phase but `Continuous`.
+    pub fn get_phase(&self) -> TradingPhase {
+        self.phase
     }
 
     /// Returns the orders of `side` in price-time priority.
@@ -132,14 +139,15 @@ impl OrderBook {
                 let order = RestingOrder { reference: sequence, side, price, quantity };
                 self.orders.insert(sequence, order);
             }
-            FeedEvent::Executed { reference, quantity, .. } => {
+            FeedEvent::Executed { reference, quantity, .. }
+            | FeedEvent::AuctionExecuted { reference, quantity, .. } => {
                 let order = self.orders.get_mut(&reference)?;
                 order.quantity = Quantity(order.quantity.0.checked_sub(quantity.0)?);
                 if order.quantity.0 == 0 {
                     self.orders.remove(&reference);
                 }
             }
-            FeedEvent::Reduced { reference, open_quantity } => {
+            FeedEvent::Reduced { reference, open_quantity, .. } => {
                 let order = self.orders.get_mut(&reference);
                 order.filter(|order| open_quantity <= order.quantity)?.quantity = open_quantity;
             }
@@ -150,8 +158,11 @@ impl OrderBook {
             FeedEvent::Deleted { reference } => {
                 self.orders.remove(&reference)?;
             }
-            FeedEvent::Unchanged => {}
-            FeedEvent::Halted => self.is_halted = true,
+            FeedEvent::Unchanged
+            | FeedEvent::Imbalance { .. }
+            | FeedEvent::Uncrossed { .. }
+            | FeedEvent::DayEnded { .. } => {}
+            FeedEvent::PhaseChanged { phase } => self.phase = phase,
         }
         Some(())
     }

@@ -13,7 +13,7 @@
 //!
 //! ```no_run
 //! use lotus_client::{Client, Credentials, Outcome, SessionOptions};
-//! use lotus_types::{Action, OrderId, Price, Quantity, SessionId, Side, TimeInForce};
+//! use lotus_types::{OrderOptions, Action, OrderId, Price, Quantity, SessionId, Side, TimeInForce};
 //! use std::time::Duration;
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -29,6 +29,7 @@
 //!     price: Some(Price::parse_decimal("101.25")?),
 //!     quantity: Quantity(100),
 //!     time_in_force: TimeInForce::Day,
+//!     options: OrderOptions::NONE,
 //! };
 //! match client.submit("AAPL".parse()?, action, timeout)? {
 //!     Outcome::Report(report) => println!("journaled: {report:?}"),

@@ -7,9 +7,9 @@ use lotus_protocol::{
     SubscribeRejectReason,
 };
 use lotus_types::{
-    Action, FeedMessage, FirmId, Instrument, OrderId, PartitionId, Price, Quantity, RefuseReason,
-    RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol,
-    TimeInForce, Timestamp,
+    Action, FeedMessage, FirmId, Instrument, OrderId, OrderOptions, Origin, PartitionId, Price,
+    Quantity, RefuseReason, RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId,
+    Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -17,6 +17,8 @@ pub const SYMBOL: Symbol = Symbol(*b"ACME\0\0\0\0");
 pub const INSTRUMENT: Instrument =
     Instrument { symbol: SYMBOL, tick_size: Price(1), lot_size: Quantity(1) };
 pub const CREDENTIALS: Credentials = Credentials { session: SessionId(1), secret: Secret([1; 32]) };
+pub const ORIGIN: Origin =
+    Origin { session: CREDENTIALS.session, firm: FirmId(0), timestamp: Timestamp(0) };
 pub const PARTITION: PartitionId = PartitionId(0);
 pub const WALL_TIME: Timestamp = Timestamp(1_700_000_000_000_000_000);
 
@@ -39,7 +41,14 @@ const fn create_order(
     quantity: u64,
     time_in_force: TimeInForce,
 ) -> Action {
-    Action::New { order_id: OrderId(id), side, price, quantity: Quantity(quantity), time_in_force }
+    Action::New {
+        order_id: OrderId(id),
+        side,
+        price,
+        quantity: Quantity(quantity),
+        time_in_force,
+        options: OrderOptions::NONE,
+    }
 }
 
 const fn create_replace(id: u64, new_id: u64, price: Price) -> Action {
@@ -65,7 +74,7 @@ pub fn create_book() -> (Book, Vec<(RequestId, Event)>) {
     let (mut book, mut history) = (Book::new(INSTRUMENT, 1), Vec::new());
     for Request { request_id, action, .. } in list_requests() {
         let mut events = Vec::new();
-        book.apply(CREDENTIALS.session, &action, &mut events).expect("the sample action is valid");
+        book.apply(ORIGIN, &action, &mut events).expect("the sample action is valid");
         history.extend(events.into_iter().map(|event| (request_id, event)));
     }
     (book, history)
@@ -153,7 +162,7 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
         ServerMessage::SnapshotInstrument {
             instrument: INSTRUMENT,
             last_sequence: Sequence(0),
-            is_halted: false,
+            phase: TradingPhase::Continuous,
         },
         ServerMessage::SnapshotOrder {
             symbol,

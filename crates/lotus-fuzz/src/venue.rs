@@ -1,7 +1,7 @@
 //! The venue's formats: frames between nodes, log entries, snapshots and books.
 
 use crate::chunks::{join_chunks, split_chunks};
-use crate::samples::{self, ACTIONS, CREDENTIALS, INSTRUMENT};
+use crate::samples::{self, ACTIONS, INSTRUMENT, ORIGIN};
 use lotus_book::Book;
 use lotus_venue::fuzzing;
 
@@ -33,7 +33,7 @@ pub fn check_book(input: &[u8]) -> bool {
     let restored = Book::decode(&encode_book(&original), 2).expect("a book decodes its encoding");
     let [expected, actual] = [original, restored].map(|mut book| {
         let mut events = Vec::new();
-        let results = ACTIONS.map(|action| book.apply(CREDENTIALS.session, &action, &mut events));
+        let results = ACTIONS.map(|action| book.apply(ORIGIN, &action, &mut events));
         (results, events, encode_book(&book))
     });
     assert_eq!(actual, expected);

@@ -28,7 +28,8 @@
     <type name="IpAddress" primitiveType="uint8" length="16" description="IPv6, or IPv4 as ::ffff:a.b.c.d"/>
     <type name="Timestamp" primitiveType="uint64" description="Nanoseconds since the Unix epoch"/>
     <type name="Price" primitiveType="uint64" description="Units of 0.0001"/>
-    <type name="OptionalPrice" primitiveType="uint64" presence="optional" description="Null (2^64 - 1) is a market order"/>
+    <type name="AveragePrice" primitiveType="uint64" description="Units of 0.00000001; 0 without a trade"/>
+    <type name="OptionalPrice" primitiveType="uint64" presence="optional" description="Null (2^64 - 1) is a market order, or no price"/>
     <type name="OptionalRequestId" primitiveType="uint64" presence="optional" minValue="1" nullValue="0"/>
     <enum name="Boolean" encodingType="uint8">
       <validValue name="False">0</validValue>
@@ -38,18 +39,54 @@
       <validValue name="Buy">1</validValue>
       <validValue name="Sell">2</validValue>
     </enum>
+    <enum name="OptionalSide" encodingType="uint8">
+      <validValue name="None">0</validValue>
+      <validValue name="Buy">1</validValue>
+      <validValue name="Sell">2</validValue>
+    </enum>
     <enum name="TimeInForce" encodingType="uint8">
       <validValue name="Day">1</validValue>
       <validValue name="ImmediateOrCancel">2</validValue>
       <validValue name="FillOrKill">3</validValue>
+      <validValue name="GoodTillCancel">4</validValue>
+    </enum>
+    <enum name="SelfTradePrevention" encodingType="uint8" description="None selects the venue's default">
+      <validValue name="None">0</validValue>
+      <validValue name="Off">1</validValue>
+      <validValue name="CancelIncoming">2</validValue>
+      <validValue name="CancelResting">3</validValue>
+      <validValue name="CancelBoth">4</validValue>
+    </enum>
+    <enum name="TradingPhase" encodingType="uint8">
+      <validValue name="Closed">1</validValue>
+      <validValue name="PreOpen">2</validValue>
+      <validValue name="OpeningAuction">3</validValue>
+      <validValue name="Continuous">4</validValue>
+      <validValue name="ClosingAuction">5</validValue>
+      <validValue name="Halted">6</validValue>
+      <validValue name="ReopeningAuction">7</validValue>
+      <validValue name="VolatilityAuction">8</validValue>
+    </enum>
+    <enum name="Auction" encodingType="uint8">
+      <validValue name="Opening">1</validValue>
+      <validValue name="Closing">2</validValue>
+      <validValue name="Reopening">3</validValue>
     </enum>
     <enum name="Liquidity" encodingType="uint8">
       <validValue name="Maker">1</validValue>
       <validValue name="Taker">2</validValue>
+      <validValue name="Auction">3</validValue>
     </enum>
     <enum name="CancelReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
       <validValue name="Unfilled">2</validValue>
+      <validValue name="Expired">3</validValue>
+      <validValue name="SelfTrade">4</validValue>
+      <validValue name="PriceProtection">5</validValue>
+      <validValue name="MassCancel">32</validValue>
+      <validValue name="Disconnected">33</validValue>
+      <validValue name="KillSwitch">34</validValue>
+      <validValue name="Operator">35</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="InvalidPrice">1</validValue>
@@ -61,6 +98,11 @@
       <validValue name="InternalError">7</validValue>
       <validValue name="UnknownSymbol">8</validValue>
       <validValue name="DuplicateRequestId">9</validValue>
+      <validValue name="Closed">10</validValue>
+      <validValue name="InvalidOptions">11</validValue>
+      <validValue name="WouldTrade">12</validValue>
+      <validValue name="PriceOutOfBand">13</validValue>
+      <validValue name="AuctionInProgress">14</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
@@ -97,7 +139,7 @@
     </group>
   </sbe:message>
 
-  <sbe:message name="NewOrder" id="2" blockLength="50" description="Enters a limit or market order">
+  <sbe:message name="NewOrder" id="2" blockLength="56" description="Enters a limit or market order">
     <field name="request_id" id="9" type="uint64" offset="0"/>
     <field name="symbol" id="10" type="Symbol" offset="8"/>
     <field name="expiry" id="11" type="uint64" offset="16"/>
@@ -106,6 +148,9 @@
     <field name="quantity" id="14" type="uint64" offset="40"/>
     <field name="side" id="15" type="Side" offset="48"/>
     <field name="time_in_force" id="16" type="TimeInForce" offset="49"/>
+    <field name="display_quantity" id="54" type="uint32" offset="50"/>
+    <field name="is_post_only" id="55" type="Boolean" offset="54"/>
+    <field name="self_trade_prevention" id="56" type="SelfTradePrevention" offset="55"/>
   </sbe:message>
 
   <sbe:message name="Cancel" id="3" blockLength="33" description="Removes the open quantity of an order">
@@ -191,7 +236,7 @@
     <data name="text" id="34" type="Text"/>
   </sbe:message>
 
-  <sbe:message name="Accepted" id="111" blockLength="66" description="Report: a new order was sequenced">
+  <sbe:message name="Accepted" id="111" blockLength="72" description="Report: a new order was sequenced">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -202,9 +247,12 @@
     <field name="quantity" id="14" type="uint64" offset="56"/>
     <field name="side" id="15" type="Side" offset="64"/>
     <field name="time_in_force" id="16" type="TimeInForce" offset="65"/>
+    <field name="display_quantity" id="54" type="uint32" offset="66"/>
+    <field name="is_post_only" id="55" type="Boolean" offset="70"/>
+    <field name="self_trade_prevention" id="56" type="SelfTradePrevention" offset="71"/>
   </sbe:message>
 
-  <sbe:message name="Replaced" id="112" blockLength="72" description="Report: an order was replaced">
+  <sbe:message name="Replaced" id="112" blockLength="89" description="Report: an order was replaced">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -214,9 +262,12 @@
     <field name="new_order_id" id="17" type="uint64" offset="48"/>
     <field name="price" id="18" type="Price" offset="56"/>
     <field name="open_quantity" id="38" type="uint64" offset="64"/>
+    <field name="executed_quantity" id="57" type="uint64" offset="72"/>
+    <field name="average_price" id="58" type="AveragePrice" offset="80"/>
+    <field name="side" id="15" type="Side" offset="88"/>
   </sbe:message>
 
-  <sbe:message name="Canceled" id="113" blockLength="57" description="Report: the open quantity of an order was removed">
+  <sbe:message name="Canceled" id="113" blockLength="74" description="Report: the open quantity of an order was removed">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -224,10 +275,13 @@
     <field name="request_id" id="39" type="OptionalRequestId" offset="32"/>
     <field name="order_id" id="12" type="uint64" offset="40"/>
     <field name="canceled_quantity" id="40" type="uint64" offset="48"/>
-    <field name="reason" id="41" type="CancelReason" offset="56"/>
+    <field name="executed_quantity" id="57" type="uint64" offset="56"/>
+    <field name="average_price" id="58" type="AveragePrice" offset="64"/>
+    <field name="side" id="15" type="Side" offset="72"/>
+    <field name="reason" id="41" type="CancelReason" offset="73"/>
   </sbe:message>
 
-  <sbe:message name="Executed" id="114" blockLength="66" description="Report: an order traded">
+  <sbe:message name="Executed" id="114" blockLength="82" description="Report: an order traded">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -236,8 +290,10 @@
     <field name="price" id="18" type="Price" offset="40"/>
     <field name="quantity" id="14" type="uint64" offset="48"/>
     <field name="open_quantity" id="38" type="uint64" offset="56"/>
-    <field name="side" id="15" type="Side" offset="64"/>
-    <field name="liquidity" id="42" type="Liquidity" offset="65"/>
+    <field name="executed_quantity" id="57" type="uint64" offset="64"/>
+    <field name="average_price" id="58" type="AveragePrice" offset="72"/>
+    <field name="side" id="15" type="Side" offset="80"/>
+    <field name="liquidity" id="42" type="Liquidity" offset="81"/>
   </sbe:message>
 
   <sbe:message name="Rejected" id="115" blockLength="41" description="Report: a request was journaled and found invalid">
@@ -283,7 +339,7 @@
     <field name="tick_size" id="49" type="Price" offset="8"/>
     <field name="lot_size" id="50" type="uint64" offset="16"/>
     <field name="last_sequence" id="51" type="uint64" offset="24"/>
-    <field name="is_halted" id="52" type="Boolean" offset="32"/>
+    <field name="phase" id="52" type="TradingPhase" offset="32"/>
   </sbe:message>
 
   <sbe:message name="SnapshotOrder" id="127" blockLength="33" description="A resting order, in priority order">
@@ -319,13 +375,14 @@
     <field name="quantity" id="14" type="uint64" offset="48"/>
   </sbe:message>
 
-  <sbe:message name="FeedReduced" id="133" blockLength="48" description="A resting order kept its priority with a new open quantity">
+  <sbe:message name="FeedReduced" id="133" blockLength="56" description="A resting order kept its priority with a new open quantity">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
     <field name="sequence" id="37" type="uint64" offset="24"/>
     <field name="reference" id="53" type="uint64" offset="32"/>
     <field name="open_quantity" id="38" type="uint64" offset="40"/>
+    <field name="canceled_quantity" id="40" type="uint64" offset="48"/>
   </sbe:message>
 
   <sbe:message name="FeedReplaced" id="134" blockLength="56" description="A resting order left, and a new one joined its side">
@@ -353,10 +410,52 @@
     <field name="sequence" id="37" type="uint64" offset="24"/>
   </sbe:message>
 
-  <sbe:message name="FeedHalted" id="137" blockLength="32" description="The instrument accepts only cancels">
+  <sbe:message name="FeedPhaseChanged" id="137" blockLength="33" description="The instrument entered a trading phase">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
     <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="phase" id="52" type="TradingPhase" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="FeedImbalance" id="138" blockLength="58" description="Indicative result of an auction; price 0 means no cross">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="price" id="18" type="Price" offset="32"/>
+    <field name="paired_quantity" id="59" type="uint64" offset="40"/>
+    <field name="imbalance_quantity" id="60" type="uint64" offset="48"/>
+    <field name="imbalance_side" id="61" type="OptionalSide" offset="56"/>
+    <field name="auction" id="62" type="Auction" offset="57"/>
+  </sbe:message>
+
+  <sbe:message name="FeedAuctionExecuted" id="139" blockLength="57" description="A resting order traded in an uncross">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="reference" id="53" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="quantity" id="14" type="uint64" offset="48"/>
+    <field name="side" id="15" type="Side" offset="56"/>
+  </sbe:message>
+
+  <sbe:message name="FeedUncrossed" id="140" blockLength="49" description="Price and volume of an uncross">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="price" id="18" type="Price" offset="32"/>
+    <field name="quantity" id="14" type="uint64" offset="40"/>
+    <field name="auction" id="62" type="Auction" offset="48"/>
+  </sbe:message>
+
+  <sbe:message name="FeedDayEnded" id="141" blockLength="40" description="The trading day of the instrument ended">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="closing_price" id="63" type="OptionalPrice" offset="32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -2,8 +2,9 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    CancelReason, FirmId, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason,
-    RejectReason, RequestId, Secret, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+    Auction, AveragePrice, CancelReason, FirmId, Liquidity, OrderId, PartitionId, Price, Quantity,
+    RefuseReason, RejectReason, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side,
+    Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -86,6 +87,7 @@ define_newtypes! {
     Sequence(u64) as "uint64" [8];
     Quantity(u64) as "uint64" [8];
     Price(u64) as "Price" [8];
+    AveragePrice(u64) as "AveragePrice" [8];
     Timestamp(u64) as "Timestamp" [8];
 }
 
@@ -118,17 +120,47 @@ macro_rules! define_enumerations {
     };
 }
 
-// Apart from `Boolean`, 0 is undefined, so a field that a client forgot to set is an error.
+// In a required field 0 is undefined, so one that a client forgot to set is an error.
 define_enumerations! {
     bool as "Boolean" { 0 => [false], 1 => [true], }
     Side as "Side" { 1 => [Self::Buy], 2 => [Self::Sell], }
+    Option<Side> as "OptionalSide" { 0 => [None], 1 => [Some(Side::Buy)], 2 => [Some(Side::Sell)], }
     TimeInForce as "TimeInForce" {
         1 => [Self::Day],
         2 => [Self::ImmediateOrCancel],
         3 => [Self::FillOrKill],
+        4 => [Self::GoodTillCancel],
     }
-    Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], }
-    CancelReason as "CancelReason" { 1 => [Self::Requested], 2 => [Self::Unfilled], }
+    Option<SelfTradePrevention> as "SelfTradePrevention" {
+        0 => [None],
+        1 => [Some(SelfTradePrevention::Off)],
+        2 => [Some(SelfTradePrevention::CancelIncoming)],
+        3 => [Some(SelfTradePrevention::CancelResting)],
+        4 => [Some(SelfTradePrevention::CancelBoth)],
+    }
+    TradingPhase as "TradingPhase" {
+        1 => [Self::Closed],
+        2 => [Self::PreOpen],
+        3 => [Self::OpeningAuction],
+        4 => [Self::Continuous],
+        5 => [Self::ClosingAuction],
+        6 => [Self::Halted],
+        7 => [Self::ReopeningAuction],
+        8 => [Self::VolatilityAuction],
+    }
+    Auction as "Auction" { 1 => [Self::Opening], 2 => [Self::Closing], 3 => [Self::Reopening], }
+    Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], 3 => [Self::Auction], }
+    CancelReason as "CancelReason" {
+        1 => [Self::Requested],
+        2 => [Self::Unfilled],
+        3 => [Self::Expired],
+        4 => [Self::SelfTrade],
+        5 => [Self::PriceProtection],
+        32 => [Self::MassCancel],
+        33 => [Self::Disconnected],
+        34 => [Self::KillSwitch],
+        35 => [Self::Operator],
+    }
     RejectReason as "RejectReason" {
         1 => [Self::InvalidPrice],
         2 => [Self::InvalidQuantity],
@@ -139,6 +171,11 @@ define_enumerations! {
         7 => [Self::InternalError],
         8 => [Self::UnknownSymbol],
         9 => [Self::DuplicateRequestId],
+        10 => [Self::Closed],
+        11 => [Self::InvalidOptions],
+        12 => [Self::WouldTrade],
+        13 => [Self::PriceOutOfBand],
+        14 => [Self::AuctionInProgress],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],

@@ -12,9 +12,10 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Action, CancelReason, FeedEvent, FeedMessage, FirmId, Instrument, Liquidity, OrderId,
-    PartitionId, Price, Quantity, RefuseReason, RejectReason, Report, ReportKind, Request,
-    RequestId, Secret, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+    Action, Auction, AveragePrice, CancelReason, FeedEvent, FeedMessage, FirmId, Instrument,
+    Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RefuseReason, RejectReason,
+    Report, ReportKind, Request, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side,
+    Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -117,8 +118,13 @@ define_codec! { ClientMessage:
     2 NewOrder {
         request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId,
         price: Option<Price>, quantity: Quantity, side: Side, time_in_force: TimeInForce,
+        display_quantity: u32, is_post_only: bool,
+        self_trade_prevention: Option<SelfTradePrevention>,
     } = [Self::Request { expiry, request: Request {
-        request_id, symbol, action: Action::New { order_id, side, price, quantity, time_in_force },
+        request_id, symbol, action: Action::New {
+            order_id, side, price, quantity, time_in_force,
+            options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+        },
     } }]
 
     3 Cancel { request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId, side: Side }
@@ -178,32 +184,39 @@ define_codec! { ServerMessage:
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
         request_id: RequestId, order_id: OrderId, price: Option<Price>, quantity: Quantity,
         side: Side, time_in_force: TimeInForce,
+        display_quantity: u32, is_post_only: bool,
+        self_trade_prevention: Option<SelfTradePrevention>,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Accepted {
         request_id, sequence, order_id, side, price, quantity, time_in_force,
+        options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
     } })]
 
     112 Replaced {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
         request_id: RequestId, order_id: OrderId, new_order_id: OrderId, price: Price,
-        open_quantity: Quantity,
+        open_quantity: Quantity, executed_quantity: Quantity, average_price: AveragePrice,
+        side: Side,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Replaced {
-        request_id, sequence, order_id, new_order_id, price, open_quantity,
+        request_id, sequence, order_id, new_order_id, side, price, open_quantity,
+        executed_quantity, average_price,
     } })]
 
     113 Canceled {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
         request_id: Option<RequestId>, order_id: OrderId, canceled_quantity: Quantity,
-        reason: CancelReason,
+        executed_quantity: Quantity, average_price: AveragePrice, side: Side, reason: CancelReason,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Canceled {
-        request_id, sequence, order_id, canceled_quantity, reason,
+        request_id, sequence, order_id, side, canceled_quantity, executed_quantity, average_price,
+        reason,
     } })]
 
     114 Executed {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, order_id: OrderId,
-        price: Price, quantity: Quantity, open_quantity: Quantity, side: Side,
-        liquidity: Liquidity,
+        price: Price, quantity: Quantity, open_quantity: Quantity, executed_quantity: Quantity,
+        average_price: AveragePrice, side: Side, liquidity: Liquidity,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Executed {
-        sequence, order_id, side, price, quantity, open_quantity, liquidity,
+        sequence, order_id, side, price, quantity, open_quantity, executed_quantity, average_price,
+        liquidity,
     } })]
 
     115 Rejected {
@@ -230,9 +243,9 @@ define_codec! { ServerMessage:
 
     126 SnapshotInstrument {
         symbol: Symbol, tick_size: Price, lot_size: Quantity, last_sequence: Sequence,
-        is_halted: bool,
+        phase: TradingPhase,
     } = [Self::SnapshotInstrument {
-        instrument: Instrument { symbol, tick_size, lot_size }, last_sequence, is_halted,
+        instrument: Instrument { symbol, tick_size, lot_size }, last_sequence, phase,
     }]
 
     127 SnapshotOrder {
@@ -259,9 +272,10 @@ define_codec! { ServerMessage:
 
     133 FeedReduced {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
-        reference: Sequence, open_quantity: Quantity,
+        reference: Sequence, open_quantity: Quantity, canceled_quantity: Quantity,
     } = [Self::Feed(FeedMessage {
-        number, timestamp, symbol, sequence, event: FeedEvent::Reduced { reference, open_quantity },
+        number, timestamp, symbol, sequence,
+        event: FeedEvent::Reduced { reference, open_quantity, canceled_quantity },
     })]
 
     134 FeedReplaced {
@@ -281,6 +295,40 @@ define_codec! { ServerMessage:
     136 FeedUnchanged { number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence }
     = [Self::Feed(FeedMessage { number, timestamp, symbol, sequence, event: FeedEvent::Unchanged })]
 
-    137 FeedHalted { number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence }
-    = [Self::Feed(FeedMessage { number, timestamp, symbol, sequence, event: FeedEvent::Halted })]
+    137 FeedPhaseChanged {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, phase: TradingPhase,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::PhaseChanged { phase },
+    })]
+
+    138 FeedImbalance {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, price: Price,
+        paired_quantity: Quantity, imbalance_quantity: Quantity, imbalance_side: Option<Side>,
+        auction: Auction,
+    } = [Self::Feed(FeedMessage { number, timestamp, symbol, sequence, event: FeedEvent::Imbalance {
+        auction, price, paired_quantity, imbalance_quantity, imbalance_side,
+    } })]
+
+    139 FeedAuctionExecuted {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        reference: Sequence, price: Price, quantity: Quantity, side: Side,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence,
+        event: FeedEvent::AuctionExecuted { reference, side, price, quantity },
+    })]
+
+    140 FeedUncrossed {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, price: Price,
+        quantity: Quantity, auction: Auction,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence,
+        event: FeedEvent::Uncrossed { auction, price, quantity },
+    })]
+
+    141 FeedDayEnded {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        closing_price: Option<Price>,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::DayEnded { closing_price },
+    })]
 }

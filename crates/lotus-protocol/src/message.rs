@@ -2,7 +2,7 @@
 
 use lotus_types::{
     FeedMessage, FirmId, Instrument, PartitionId, Price, Quantity, RefuseReason, RejectReason,
-    Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol,
+    Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -176,8 +176,8 @@ pub enum ServerMessage {
         instrument: Instrument,
         /// Sequence number of the last event that the snapshot includes, or 0.
         last_sequence: Sequence,
-        /// Whether the instrument accepts only cancels.
-        is_halted: bool,
+        /// Trading phase of the instrument.
+        phase: TradingPhase,
     },
     /// A resting order of a snapshot: bids, then offers, in priority order.
     SnapshotOrder {
@@ -189,7 +189,7 @@ pub enum ServerMessage {
         side: Side,
         /// Limit price.
         price: Price,
-        /// Open quantity.
+        /// Displayed quantity.
         quantity: Quantity,
     },
     /// Ends a snapshot.

@@ -35,7 +35,7 @@ fn list_codec_rows() -> Vec<String> {
     };
     let enumerations = ENUMERATIONS.iter().map(|(name, members)| {
         let members = members.iter().map(|(path, value)| {
-            let member = path.rsplit(':').next().unwrap().trim();
+            let member = path.rsplit(':').next().unwrap().trim().trim_end_matches(')');
             format!("{value} `{}{}`", member[..1].to_uppercase(), &member[1..])
         });
         format!("| {name} | {} |", members.collect::<Vec<_>>().join(", "))
@@ -132,7 +132,7 @@ fn comparison_detects_a_changed_schema() {
         (r#"name="Sell">2"#, r#"name="Sell">3"#),
         (r#"name="new_order_id""#, r#"name="order_id""#),
         (r#"type="OptionalPrice""#, r#"type="Price""#),
-        (r#"id="137""#, r#"id="138""#),
+        (r#"id="137""#, r#"id="199""#),
     ] {
         assert_ne!(list_schema_rows(&SCHEMA.replace(original, changed)), list_codec_rows());
     }

@@ -35,6 +35,7 @@ struct Values {
     symbol: Symbol,
     side: Side,
     time_in_force: TimeInForce,
+    options: OrderOptions,
     price: Option<Price>,
     is_set: bool,
 }
@@ -45,7 +46,7 @@ fn generate_values() -> impl Strategy<Value = Values> {
         prop::array::uniform8(1..=u64::MAX),
         (1..=u64::MAX).prop_map(|bits| Symbol(bits.to_le_bytes())),
         select(&[Side::Buy, Side::Sell]),
-        select(&[Day, ImmediateOrCancel, FillOrKill]),
+        select(&[Day, ImmediateOrCancel, FillOrKill, GoodTillCancel]),
         option::of((0..u64::MAX).prop_map(Price)),
         any::<bool>(),
     )
@@ -54,6 +55,11 @@ fn generate_values() -> impl Strategy<Value = Values> {
             symbol,
             side,
             time_in_force,
+            options: OrderOptions {
+                display_quantity: numbers[7] as u32,
+                is_post_only: !is_set,
+                self_trade_prevention: is_set.then_some(SelfTradePrevention::CancelBoth),
+            },
             price,
             is_set,
         })
@@ -66,7 +72,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
     });
     let inputs = (generate_values(), any::<[u8; 32]>().prop_map(Secret), vec(position, 0..5));
     inputs.prop_map(|(values, secret, partitions)| {
-        let Values { numbers, symbol, side, time_in_force, price, is_set } = values;
+        let Values { numbers, symbol, side, time_in_force, options, price, is_set } = values;
         let (order_id, quantity) = (OrderId(numbers[0]), Quantity(numbers[1]));
         let (protocol_version, session) = (numbers[0] as u16, SessionId(numbers[1] as u32));
         let partition = PartitionId(numbers[2] as u16);
@@ -77,7 +83,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
         let (new_order_id, login_epoch) = (OrderId(numbers[4]), numbers[4]);
         vec![
             ClientMessage::Login { protocol_version, session, secret, login_epoch, partitions },
-            create_request(Action::New { order_id, side, price, quantity, time_in_force }),
+            create_request(Action::New { order_id, side, price, quantity, time_in_force, options }),
             create_request(Action::Cancel { order_id, side }),
             create_request(Action::Replace {
                 order_id,
@@ -96,12 +102,13 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
 }
 
 fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage> + use<> {
-    let Values { numbers, symbol, side, time_in_force, price: limit, is_set } = *values;
+    let Values { numbers, symbol, side, time_in_force, options, price: limit, is_set } = *values;
     let (number, timestamp, sequence) = (numbers[0], Timestamp(numbers[1]), Sequence(numbers[2]));
     let (request_id, order_id) = (RequestId(numbers[3]), OrderId(numbers[4]));
     let (price, quantity) = (Price(numbers[5]), Quantity(numbers[6]));
     let (open_quantity, new_order_id) = (Quantity(numbers[7]), OrderId(numbers[6]));
     let (reference, liquidity) = (Sequence(numbers[3]), Liquidity::Taker);
+    let (executed_quantity, average_price) = (Quantity(!numbers[0]), AveragePrice(!numbers[1]));
     let reports = [
         ReportKind::Accepted {
             request_id,
@@ -111,13 +118,27 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             price: limit,
             quantity,
             time_in_force,
+            options,
         },
-        ReportKind::Replaced { request_id, sequence, order_id, new_order_id, price, open_quantity },
+        ReportKind::Replaced {
+            request_id,
+            sequence,
+            order_id,
+            new_order_id,
+            side,
+            price,
+            open_quantity,
+            executed_quantity,
+            average_price,
+        },
         ReportKind::Canceled {
             request_id: is_set.then_some(request_id),
             sequence,
             order_id,
+            side,
             canceled_quantity: quantity,
+            executed_quantity,
+            average_price,
             reason: CancelReason::Unfilled,
         },
         ReportKind::Executed {
@@ -127,6 +148,8 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             price,
             quantity,
             open_quantity,
+            executed_quantity,
+            average_price,
             liquidity,
         },
         ReportKind::Rejected { request_id, order_id, reason: RejectReason::SideMismatch },
@@ -134,11 +157,21 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
     let events = [
         FeedEvent::Added { side, price, quantity },
         FeedEvent::Executed { reference, price, quantity },
-        FeedEvent::Reduced { reference, open_quantity },
+        FeedEvent::Reduced { reference, open_quantity, canceled_quantity: quantity },
         FeedEvent::Replaced { reference, price, quantity },
         FeedEvent::Deleted { reference },
         FeedEvent::Unchanged,
-        FeedEvent::Halted,
+        FeedEvent::PhaseChanged { phase: TradingPhase::VolatilityAuction },
+        FeedEvent::Imbalance {
+            auction: Auction::Closing,
+            price,
+            paired_quantity: quantity,
+            imbalance_quantity: open_quantity,
+            imbalance_side: is_set.then_some(side),
+        },
+        FeedEvent::AuctionExecuted { reference, side, price, quantity },
+        FeedEvent::Uncrossed { auction: Auction::Reopening, price, quantity },
+        FeedEvent::DayEnded { closing_price: limit },
     ];
     let reports = reports.map(|kind| Report { number, timestamp, symbol, kind });
     let feed = events.map(|event| FeedMessage { number, timestamp, symbol, sequence, event });
@@ -186,7 +219,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             SnapshotInstrument {
                 instrument,
                 last_sequence: Sequence(numbers[0]),
-                is_halted: is_set,
+                phase: TradingPhase::PreOpen,
             },
             SnapshotOrder { symbol, reference: Sequence(numbers[0]), side, price, quantity },
             SnapshotComplete { partition, next_number },
@@ -291,7 +324,7 @@ proptest! {
     ) {
         assert_decoding_is_total::<ClientMessage>(&body);
         assert_decoding_is_total::<ServerMessage>(&body);
-        for template_id in 0..140 {
+        for template_id in 0..200 {
             let header = [10 + body.len(), block_length, template_id, SCHEMA_ID.into(), 1];
             let mut bytes = header.map(|value| (value as u16).to_le_bytes()).concat();
             bytes.extend(&body);
@@ -303,7 +336,14 @@ proptest! {
 
 fn create_order(price: Option<Price>) -> ClientMessage {
     let (order_id, side, quantity) = (OrderId(1), Side::Buy, Quantity(1));
-    let action = Action::New { order_id, side, price, quantity, time_in_force: TimeInForce::Day };
+    let action = Action::New {
+        order_id,
+        side,
+        price,
+        quantity,
+        time_in_force: TimeInForce::Day,
+        options: OrderOptions::NONE,
+    };
     let request = Request { request_id: RequestId(1), symbol: "A".parse().unwrap(), action };
     ClientMessage::Request { request, expiry: 0 }
 }
@@ -335,8 +375,8 @@ fn refuses_an_oversized_frame_from_its_first_two_bytes() {
 fn names_the_field_and_value_in_errors() {
     let (order, login) = (create_order(None), create_login(2));
     for (message, offset, value, expected) in [
-        (&order, 2, 49, "NewOrder: block_length 49 is outside 50..=50"),
-        (&order, 2, 51, "NewOrder: block_length 51 is outside 50..=50"),
+        (&order, 2, 55, "NewOrder: block_length 55 is outside 56..=56"),
+        (&order, 2, 57, "NewOrder: block_length 57 is outside 56..=56"),
         (&order, 4, 101, "template_id 101 is not a message of this direction"),
         (&order, 6, 1, "schema_id 1 is not 19544"),
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),

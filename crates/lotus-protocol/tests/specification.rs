@@ -21,8 +21,8 @@ fn encodes_the_worked_example() {
     let partition = symbol.get_partition(12);
     let (request_id, order_id) = (RequestId(42), OrderId(9));
     let (side, price, quantity) = (Side::Buy, Some(Price(1_012_500)), Quantity(100));
-    let time_in_force = TimeInForce::Day;
-    let action = Action::New { order_id, side, price, quantity, time_in_force };
+    let (time_in_force, options) = (TimeInForce::Day, OrderOptions::NONE);
+    let action = Action::New { order_id, side, price, quantity, time_in_force, options };
     let mut frames = vec![Vec::new(); 5];
 
     ClientMessage::Login {
@@ -55,6 +55,7 @@ fn encodes_the_worked_example() {
         price,
         quantity,
         time_in_force,
+        options,
     };
     let timestamp = Timestamp(1_800_000_000_002_000_000);
     ServerMessage::Report(Report { number: 4, timestamp, symbol, kind }).encode(&mut frames[4]);

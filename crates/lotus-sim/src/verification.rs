@@ -8,7 +8,8 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
 use lotus_cluster::replica::{Readiness, RecoveryPhase};
 use lotus_types::{
-    Action, JournalRecord, OrderId, PartitionId, Price, Quantity, RequestId, Side, TimeInForce,
+    Action, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity, RequestId, Side,
+    TimeInForce,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +30,7 @@ const PROBE: Action = Action::New {
     price: Some(Price(1)),
     quantity: Quantity(1),
     time_in_force: TimeInForce::ImmediateOrCancel,
+    options: OrderOptions::NONE,
 };
 
 impl Simulation {

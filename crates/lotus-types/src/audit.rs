@@ -1,7 +1,8 @@
 //! What an offline replay of a partition's journal yields.
 
 use crate::{
-    FeedMessage, FirmId, Instrument, RejectReason, Report, Request, Sequence, SessionId, Timestamp,
+    BookControl, DayBoundary, FeedMessage, FirmId, Instrument, RejectReason, Report, Request,
+    Sequence, SessionId, Symbol, Timestamp,
 };
 
 /// A member request that was committed and applied.
@@ -32,4 +33,17 @@ pub enum JournalRecord {
     Report(SessionId, Report),
     /// A feed message was produced.
     Feed(FeedMessage),
+    /// The venue operated on a book. The resulting reports and feed messages follow.
+    Control {
+        /// Log timestamp.
+        timestamp: Timestamp,
+        /// The instrument.
+        symbol: Symbol,
+        /// The operation.
+        control: BookControl,
+    },
+    /// A command for this instrument failed on every replica and was skipped. A halt follows.
+    Skipped(Symbol),
+    /// The trading day ended for all of the partition's instruments.
+    DayEnded(DayBoundary),
 }

@@ -1,6 +1,6 @@
 //! What the venue tells the market.
 
-use crate::{Price, Quantity, Sequence, Side, Symbol, Timestamp};
+use crate::{Auction, Price, Quantity, Sequence, Side, Symbol, Timestamp, TradingPhase};
 use serde::{Deserialize, Serialize};
 
 /// The public view of one instrument event. Every event has exactly one.
@@ -21,7 +21,8 @@ pub struct FeedMessage {
 /// A change to the visible book.
 ///
 /// A resting order's public `reference` is the sequence number of the [`Added`](Self::Added) or
-/// [`Replaced`](Self::Replaced) event that gave it its queue position.
+/// [`Replaced`](Self::Replaced) event that gave it its queue position. Quantities of orders are
+/// displayed quantities: each displayed part of an iceberg order looks like a new order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedEvent {
     /// An order joined the back of its price level.
@@ -48,6 +49,8 @@ pub enum FeedEvent {
         reference: Sequence,
         /// Open quantity from now on.
         open_quantity: Quantity,
+        /// Previous open quantity minus `open_quantity`, possibly 0.
+        canceled_quantity: Quantity,
     },
     /// A resting order left the book, and a new one on its side joined the back of a price level.
     Replaced {
@@ -65,6 +68,48 @@ pub enum FeedEvent {
     },
     /// The event did not change the visible book.
     Unchanged,
-    /// The instrument accepts only cancels from now on.
-    Halted,
+    /// The instrument entered a phase. Before its first such event it trades continuously.
+    PhaseChanged {
+        /// The phase from now on.
+        phase: TradingPhase,
+    },
+    /// What an uncross would do now. The quantities include the hidden parts of iceberg orders.
+    Imbalance {
+        /// The auction in progress.
+        auction: Auction,
+        /// Indicative price, or 0 if nothing would trade.
+        price: Price,
+        /// Quantity that would trade.
+        paired_quantity: Quantity,
+        /// Quantity that accepts `price` and would not trade.
+        imbalance_quantity: Quantity,
+        /// Side of `imbalance_quantity`, or `None` if that is 0.
+        imbalance_side: Option<Side>,
+    },
+    /// A resting order traded in an uncross. A trade is two consecutive events, the buyer's first,
+    /// and [`Uncrossed`](Self::Uncrossed) carries the volume.
+    AuctionExecuted {
+        /// The resting order. It leaves the book when its open quantity reaches zero.
+        reference: Sequence,
+        /// Side of the order.
+        side: Side,
+        /// Auction price.
+        price: Price,
+        /// Trade quantity.
+        quantity: Quantity,
+    },
+    /// An uncross traded. This follows its executions and does not change the book.
+    Uncrossed {
+        /// The auction that ended.
+        auction: Auction,
+        /// Auction price.
+        price: Price,
+        /// Sum of the trade quantities.
+        quantity: Quantity,
+    },
+    /// The instrument's trading day ended, and its day orders have been deleted.
+    DayEnded {
+        /// Price of the last trade on this or an earlier day.
+        closing_price: Option<Price>,
+    },
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod feed;
+mod market;
 mod report;
 mod request;
 mod scalar;
@@ -14,11 +15,14 @@ mod symbol;
 
 pub use audit::{AppliedRequest, JournalRecord};
 pub use feed::{FeedEvent, FeedMessage};
+pub use market::{Auction, BookControl, DayBoundary, TradingPhase, TradingRules};
 pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
-pub use request::{Action, Instrument, Request, Side, TimeInForce};
+pub use request::{
+    Action, Instrument, OrderOptions, Origin, Request, SelfTradePrevention, Side, TimeInForce,
+};
 pub use scalar::{
-    FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId, Sequence, SessionId,
-    Timestamp,
+    AveragePrice, FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId,
+    Sequence, SessionId, Timestamp,
 };
 pub use secret::{ParseSecretError, Secret};
 pub use symbol::{ParseSymbolError, Symbol};

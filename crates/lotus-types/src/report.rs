@@ -1,6 +1,9 @@
 //! What the venue tells a session.
 
-use crate::{OrderId, Price, Quantity, RequestId, Sequence, Side, Symbol, TimeInForce, Timestamp};
+use crate::{
+    AveragePrice, OrderId, OrderOptions, Price, Quantity, RequestId, Sequence, Side, Symbol,
+    TimeInForce, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 /// A committed, replayable message to one session.
@@ -35,6 +38,8 @@ pub enum ReportKind {
         quantity: Quantity,
         /// Time in force of the order.
         time_in_force: TimeInForce,
+        /// Instructions of the order.
+        options: OrderOptions,
     },
     /// An order was replaced. Its executions at the new price follow.
     Replaced {
@@ -46,10 +51,16 @@ pub enum ReportKind {
         order_id: OrderId,
         /// The name of the order from now on.
         new_order_id: OrderId,
+        /// Side of the order.
+        side: Side,
         /// New limit price.
         price: Price,
         /// New total quantity minus the executed quantity.
         open_quantity: Quantity,
+        /// Quantity that has traded so far, also under earlier order ids.
+        executed_quantity: Quantity,
+        /// Mean price of `executed_quantity`.
+        average_price: AveragePrice,
     },
     /// The open quantity of an order was removed.
     Canceled {
@@ -59,12 +70,19 @@ pub enum ReportKind {
         sequence: Sequence,
         /// The order that was live.
         order_id: OrderId,
+        /// Side of the order.
+        side: Side,
         /// Quantity removed.
         canceled_quantity: Quantity,
+        /// Quantity that has traded so far, also under earlier order ids.
+        executed_quantity: Quantity,
+        /// Mean price of `executed_quantity`.
+        average_price: AveragePrice,
         /// Why it was removed.
         reason: CancelReason,
     },
-    /// An order traded. Both sides receive the same `sequence`, the maker first.
+    /// An order traded. Both sides receive the same `sequence`, first the maker or, in an auction,
+    /// the buyer.
     Executed {
         /// Instrument sequence number of the trade.
         sequence: Sequence,
@@ -78,6 +96,10 @@ pub enum ReportKind {
         quantity: Quantity,
         /// Quantity of the order that is still open.
         open_quantity: Quantity,
+        /// Quantity that has traded so far, also under earlier order ids.
+        executed_quantity: Quantity,
+        /// Mean price of `executed_quantity`.
+        average_price: AveragePrice,
         /// Whether the order was resting.
         liquidity: Liquidity,
     },
@@ -112,6 +134,8 @@ pub enum Liquidity {
     Maker,
     /// The order was incoming.
     Taker,
+    /// The order traded in an uncross.
+    Auction,
 }
 
 /// Why an order left the book without trading.
@@ -121,6 +145,20 @@ pub enum CancelReason {
     Requested,
     /// A market, immediate-or-cancel or fill-or-kill order could not trade this quantity.
     Unfilled,
+    /// The trading day of a day order ended.
+    Expired,
+    /// It would have traded with an order of the same firm.
+    SelfTrade,
+    /// An order that cannot rest reached its protection price or the volatility band.
+    PriceProtection,
+    /// A mass cancel of its firm removed it.
+    MassCancel,
+    /// Its session stayed disconnected.
+    Disconnected,
+    /// Its firm's kill switch was engaged.
+    KillSwitch,
+    /// An operator removed it.
+    Operator,
 }
 
 /// Why a request is invalid. Sending it again gives the same result.
@@ -153,6 +191,24 @@ pub enum RejectReason {
     /// The request id does not increase. Such a request is not journaled.
     #[error("the request id is not above the session's previous request id")]
     DuplicateRequestId,
+    /// The market is closed.
+    #[error("the market is closed and accepts only cancels")]
+    Closed,
+    /// The options do not fit the order.
+    #[error(
+        "post-only and iceberg orders must be day or good-till-cancel limit orders, and the \
+         display quantity must be a multiple of the lot size and at least 1% of the quantity"
+    )]
+    InvalidOptions,
+    /// A post-only order crosses.
+    #[error("the price of the post-only order crosses the opposite side")]
+    WouldTrade,
+    /// The price band check failed.
+    #[error("the price is outside the price band")]
+    PriceOutOfBand,
+    /// A market, immediate-or-cancel or fill-or-kill order arrived while orders queue.
+    #[error("an auction is in progress and accepts only day and good-till-cancel limit orders")]
+    AuctionInProgress,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

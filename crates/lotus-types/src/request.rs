@@ -1,6 +1,6 @@
 //! What a member asks for.
 
-use crate::{OrderId, Price, Quantity, RequestId, Symbol};
+use crate::{FirmId, OrderId, Price, Quantity, RequestId, SessionId, Symbol, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Reference data of one instrument.
@@ -23,15 +23,80 @@ pub enum Side {
     Sell,
 }
 
+impl Side {
+    /// Returns the side that this one trades with.
+    pub fn get_opposite(self) -> Self {
+        match self {
+            Self::Buy => Self::Sell,
+            Self::Sell => Self::Buy,
+        }
+    }
+}
+
 /// How long an order stays live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeInForce {
-    /// The remainder of a limit order rests in the book.
+    /// The remainder of a limit order rests in the book until the end of the trading day.
     Day,
     /// The remainder is canceled.
     ImmediateOrCancel,
     /// The order fills completely or is canceled without trading.
     FillOrKill,
+    /// The remainder of a limit order rests in the book, also across trading days.
+    GoodTillCancel,
+}
+
+impl TimeInForce {
+    /// Returns whether the remainder of a limit order rests in the book.
+    pub fn can_rest(self) -> bool {
+        matches!(self, Self::Day | Self::GoodTillCancel)
+    }
+}
+
+/// What happens when an incoming order would trade with a resting order of the same firm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SelfTradePrevention {
+    /// They trade.
+    #[default]
+    Off,
+    /// The remainder of the incoming order is canceled.
+    CancelIncoming,
+    /// The resting order is canceled, and the incoming order continues.
+    CancelResting,
+    /// Both are canceled.
+    CancelBoth,
+}
+
+/// Optional instructions of a new order. A replace keeps them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderOptions {
+    /// Makes an iceberg order, which shows at most this quantity at a time. 0 shows all of it.
+    pub display_quantity: u32,
+    /// The order, or a replace of it, is rejected if its price crosses the opposite side.
+    pub is_post_only: bool,
+    /// Applies while the order is the incoming one. `None` selects the venue's default.
+    pub self_trade_prevention: Option<SelfTradePrevention>,
+}
+
+impl OrderOptions {
+    /// A plain order.
+    pub const NONE: Self =
+        Self { display_quantity: 0, is_post_only: false, self_trade_prevention: None };
+    /// An iceberg order's quantity is at most this many times its `display_quantity`, which bounds
+    /// the events that one resting order can cause in one command.
+    pub const MAX_ICEBERG_RATIO: u64 = 100;
+}
+
+/// Who sent a request, and when it was sequenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The sender.
+    pub session: SessionId,
+    /// The sender's firm.
+    pub firm: FirmId,
+    /// Log timestamp.
+    pub timestamp: Timestamp,
 }
 
 /// An operation on one instrument's book.
@@ -49,6 +114,8 @@ pub enum Action {
         quantity: Quantity,
         /// What happens to the quantity that does not trade at once.
         time_in_force: TimeInForce,
+        /// Post-only, iceberg and self-trade instructions.
+        options: OrderOptions,
     },
     /// Removes the open quantity of an order.
     Cancel {

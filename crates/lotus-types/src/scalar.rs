@@ -23,6 +23,8 @@ macro_rules! define_scalars {
 define_scalars! {
     /// Price in units of 0.0001. `Display` prints the integer.
     Price(u64);
+    /// Quantity-weighted mean price of an order's trades in units of 10^-8, or 0 without a trade.
+    AveragePrice(u64);
     /// Number of shares or contracts.
     Quantity(u64);
     /// The member's name for an order, unique among the session's live orders.
@@ -67,9 +69,35 @@ impl Price {
 
     /// Formats the price in currency units, with two to four decimal places.
     pub fn format_decimal(self) -> String {
-        let fraction = format!("{:04}", self.0 % Self::SCALE);
-        format!("{}.{:0<2}", self.0 / Self::SCALE, fraction.trim_end_matches('0'))
+        format_fixed_point(self.0, Self::SCALE)
     }
+}
+
+impl AveragePrice {
+    /// Units in one currency unit.
+    pub const SCALE: u64 = 100_000_000;
+
+    /// Divides `traded_value`, the sum of price times quantity over trades at valid prices, by
+    /// their `executed_quantity`, and rounds half up.
+    #[inline]
+    pub fn from_totals(traded_value: u128, executed_quantity: Quantity) -> Self {
+        let divisor = u128::from(executed_quantity.0);
+        if divisor == 0 {
+            return Self(0);
+        }
+        let dividend = traded_value * u128::from(Self::SCALE / Price::SCALE) + divisor / 2;
+        Self((dividend / divisor) as u64)
+    }
+
+    /// Formats the price in currency units, with two to eight decimal places.
+    pub fn format_decimal(self) -> String {
+        format_fixed_point(self.0, Self::SCALE)
+    }
+}
+
+fn format_fixed_point(units: u64, scale: u64) -> String {
+    let fraction = format!("{:01$}", units % scale, scale.ilog10() as usize);
+    format!("{}.{:0<2}", units / scale, fraction.trim_end_matches('0'))
 }
 
 impl Quantity {
@@ -92,6 +120,15 @@ mod tests {
             assert_eq!(Price::parse_decimal(text), Ok(Price(units)));
             assert_eq!(Price(units).format_decimal(), formatted);
         }
+    }
+
+    #[test]
+    fn rounds_the_average_price_and_covers_the_largest_order() {
+        let format = |value, quantity| AveragePrice::from_totals(value, quantity).format_decimal();
+        assert_eq!(format(0, Quantity(0)), "0.00");
+        assert_eq!(format(100_000 + 2 * 100_100, Quantity(3)), "10.00666667");
+        let largest_value = u128::from(Price::MAX.0) * u128::from(Quantity::MAX.0);
+        assert_eq!(format(largest_value, Quantity::MAX), Price::MAX.format_decimal());
     }
 
     #[test]

@@ -7,7 +7,10 @@
 use crate::history::{HistoryError, LogView, Replay};
 use crate::ledger::{OutputSink, RoutedReport};
 use lotus_journal::{GroupId, LogPosition, StoreContents};
-use lotus_types::{AppliedRequest, FeedMessage, Instrument, JournalRecord, PartitionId};
+use lotus_types::{
+    AppliedRequest, BookControl, FeedMessage, Instrument, JournalRecord, PartitionId, Symbol,
+    Timestamp,
+};
 use std::collections::BTreeMap;
 
 /// Offline replays are not exposed to members' choice of order ids for long enough to matter.
@@ -206,6 +209,14 @@ impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
 
     fn handle_request(&mut self, request: &AppliedRequest) {
         self.0(JournalRecord::Request(*request));
+    }
+
+    fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
+        self.0(JournalRecord::Control { timestamp, symbol, control });
+    }
+
+    fn handle_skip(&mut self, symbol: Symbol) {
+        self.0(JournalRecord::Skipped(symbol));
     }
 
     fn handle_report(&mut self, routed: &RoutedReport) {

@@ -8,7 +8,9 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use lotus_config::{ConfigError, Row, TableReader};
-use lotus_types::{Action, FirmId, OrderId, Price, Quantity, SessionId, Side, Symbol, TimeInForce};
+use lotus_types::{
+    Action, FirmId, OrderId, OrderOptions, Price, Quantity, SessionId, Side, Symbol, TimeInForce,
+};
 use std::{collections::HashMap, path::Path, time::Duration};
 
 /// The header of a script.
@@ -78,6 +80,7 @@ fn parse_new(row: &Row) -> Result<Action, ConfigError> {
         ("day", TimeInForce::Day),
         ("ioc", TimeInForce::ImmediateOrCancel),
         ("fok", TimeInForce::FillOrKill),
+        ("gtc", TimeInForce::GoodTillCancel),
     ];
     Ok(Action::New {
         order_id: OrderId(row.parse_integer(ORDER_ID)?),
@@ -89,6 +92,7 @@ fn parse_new(row: &Row) -> Result<Action, ConfigError> {
             true => TimeInForce::ImmediateOrCancel,
             false => parse_choice(row, TIME_IN_FORCE, &choices)?,
         },
+        options: OrderOptions::NONE,
     })
 }
 
@@ -259,6 +263,7 @@ mod tests {
             price,
             quantity: Quantity(quantity),
             time_in_force,
+            options: OrderOptions::NONE,
         };
         let send = |symbol_index, action| Operation::Send { symbol_index, action };
         let (price, quantity) = (Price(1100), Quantity(7));

@@ -11,7 +11,9 @@ use super::{
 };
 use anyhow::Result;
 use lotus_client::SessionEvent;
-use lotus_types::{Action, OrderId, Price, Quantity, Report, ReportKind, Side, TimeInForce};
+use lotus_types::{
+    Action, OrderId, OrderOptions, Price, Quantity, Report, ReportKind, Side, TimeInForce,
+};
 use std::time::Duration;
 
 const OUTAGE_INTERVAL_NS: u64 = 2_000_000;
@@ -24,6 +26,7 @@ pub(super) const PROBE_ORDER: Action = Action::New {
     price: Some(Price(1)),
     quantity: Quantity(1),
     time_in_force: TimeInForce::ImmediateOrCancel,
+    options: OrderOptions::NONE,
 };
 
 #[derive(Clone, Default)]

@@ -9,7 +9,9 @@ use super::{
     arrivals::{Arrivals, RatePlan},
     orders::{Order, OrderTable},
 };
-use lotus_types::{Action, OrderId, Price, Quantity, Report, SessionId, Side, TimeInForce};
+use lotus_types::{
+    Action, OrderId, OrderOptions, Price, Quantity, Report, SessionId, Side, TimeInForce,
+};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
 use rand_pcg::Pcg64Mcg;
@@ -129,7 +131,17 @@ impl SyntheticWorkload {
         let (order_id, session) = (self.orders.create_order_id(), self.choose_session());
         let order = Order { order_id, session, symbol_index, side, price, quantity };
         self.orders.insert(order);
-        (order, Action::New { order_id, side, price: limit, quantity, time_in_force })
+        (
+            order,
+            Action::New {
+                order_id,
+                side,
+                price: limit,
+                quantity,
+                time_in_force,
+                options: OrderOptions::NONE,
+            },
+        )
     }
 
     /// Cancels or replaces a random resting order. Adds one if the symbol has none.

@@ -6,7 +6,7 @@ mod workload;
 use lotus_book::{Book, Event};
 use lotus_types::*;
 use std::time::{Duration, Instant};
-use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, generate_workload};
+use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, create_origin, generate_workload};
 
 const OPERATION_COUNT: usize = 2_000_000;
 const RUN_COUNT: usize = 5;
@@ -33,7 +33,7 @@ impl Engine for Lotus {
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest) {
         self.events.clear();
         let book = &mut self.books[usize::from(operation.book)];
-        book.apply(operation.session, &operation.action, &mut self.events).unwrap();
+        book.apply(create_origin(operation.session), &operation.action, &mut self.events).unwrap();
         for event in &self.events {
             event.for_each_report(RequestId(1), |_, report| digest.add_report(report));
         }
@@ -56,7 +56,7 @@ impl Engine for Nanobook {
                 let side =
                     if side == Side::Buy { nanobook::Side::Buy } else { nanobook::Side::Sell };
                 let time_in_force = match time_in_force {
-                    TimeInForce::Day => nanobook::TimeInForce::GTC,
+                    TimeInForce::Day | TimeInForce::GoodTillCancel => nanobook::TimeInForce::GTC,
                     TimeInForce::ImmediateOrCancel => nanobook::TimeInForce::IOC,
                     TimeInForce::FillOrKill => nanobook::TimeInForce::FOK,
                 };
@@ -125,6 +125,7 @@ fn measure_stalls(seed: u64) {
         price: Some(Price(1_900_000_000)),
         quantity: Quantity::MAX,
         time_in_force: TimeInForce::FillOrKill,
+        options: OrderOptions::NONE,
     };
     let failing_orders = [0, 1].map(|session| create_operation(SessionId(session), failing_order));
     let phases = [

@@ -87,6 +87,10 @@ struct Generator {
     digest: Digest,
 }
 
+pub fn create_origin(session: SessionId) -> Origin {
+    Origin { session, firm: FirmId(session.0), timestamp: Timestamp(0) }
+}
+
 pub fn generate_workload(shape: Shape, operation_count: usize, seed: u64) -> Workload {
     let create_market = |_| Market {
         book: ReferenceBook::new(INSTRUMENT),
@@ -170,13 +174,21 @@ impl Generator {
                     (draw_price(random, side), quantity, TimeInForce::Day)
                 };
                 let price = Some(price);
-                let action =
-                    Action::New { order_id: next_id, side, price, quantity, time_in_force };
+                let action = Action::New {
+                    order_id: next_id,
+                    side,
+                    price,
+                    quantity,
+                    time_in_force,
+                    options: OrderOptions::NONE,
+                };
                 (SessionId(random.random_range(0..1000)), action)
             }
         };
-        let events =
-            market.book.apply(session, RequestId(1), &action).expect("the action is valid");
+        let events = market
+            .book
+            .apply(create_origin(session), RequestId(1), &action)
+            .expect("the action is valid");
         let reports = events.iter().flat_map(|event| event.iterate_reports());
         reports.for_each(|(_, report)| self.digest.add_report(report));
         market.last_order_id += u64::from(!action.is_cancel());

@@ -13,7 +13,18 @@ pub const LOG_TIME: Timestamp = Timestamp(1_000);
 
 pub fn create_order(order_id: u64, side: Side, price: u64, quantity: u64) -> Action {
     let (order_id, price, quantity) = (OrderId(order_id), Some(Price(price)), Quantity(quantity));
-    Action::New { order_id, side, price, quantity, time_in_force: TimeInForce::Day }
+    Action::New {
+        order_id,
+        side,
+        price,
+        quantity,
+        time_in_force: TimeInForce::Day,
+        options: OrderOptions::NONE,
+    }
+}
+
+pub fn create_origin(session: SessionId) -> Origin {
+    Origin { session, firm: FirmId(session.0), timestamp: LOG_TIME }
 }
 
 pub fn create_cancel(order_id: u64) -> Action {
@@ -89,15 +100,29 @@ impl History {
 
     /// Journals `request` and delivers its output.
     pub fn apply_request(&mut self, session: SessionId, request: Request) {
-        let result = self.book.apply(session, request.request_id, &request.action).map(Vec::from);
+        let result = self
+            .book
+            .apply(create_origin(session), request.request_id, &request.action)
+            .map(Vec::from);
         let outcome = result.as_ref().map(|events| events[0].sequence).map_err(|reason| *reason);
         self.add_output(session, request, outcome, &result.unwrap_or_default());
     }
 
     /// Journals `request` as a command that was skipped because it panicked.
     pub fn skip_request(&mut self, session: SessionId, request: Request) {
-        let event = self.book.halt();
-        self.add_output(session, request, Err(RejectReason::InternalError), &[event]);
+        self.add_output(session, request, Err(RejectReason::InternalError), &[]);
+        self.skip_command();
+    }
+
+    pub fn skip_command(&mut self) {
+        self.journal.push(JournalRecord::Skipped(SYMBOL));
+        self.apply_control(BookControl::SetPhase(TradingPhase::Halted));
+    }
+
+    pub fn apply_control(&mut self, control: BookControl) {
+        self.journal.push(JournalRecord::Control { timestamp: LOG_TIME, symbol: SYMBOL, control });
+        let events = self.book.apply_control(control).to_vec();
+        self.add_events(&events);
     }
 
     fn add_output(
@@ -107,13 +132,18 @@ impl History {
         outcome: Result<Sequence, RejectReason>,
         events: &[ReferenceEvent],
     ) {
-        let (timestamp, firm) = (LOG_TIME, FirmId(0));
+        let Origin { timestamp, firm, .. } = create_origin(session);
         let applied = AppliedRequest { timestamp, session, firm, request, outcome };
         self.journal.push(JournalRecord::Request(applied));
         if let Err(reason) = outcome {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());
             self.add_report(session, ReportKind::Rejected { request_id, order_id, reason });
         }
+        self.add_events(events);
+    }
+
+    fn add_events(&mut self, events: &[ReferenceEvent]) {
+        let timestamp = LOG_TIME;
         for event in events {
             event.iterate_reports().for_each(|(session, kind)| self.add_report(session, kind));
             let (sequence, event) = (event.sequence, event.feed_event);
@@ -140,8 +170,12 @@ impl History {
             quantity: order.open_quantity,
         });
         let (last_sequence, orders) = (self.book.get_last_sequence(), orders.collect());
-        let instrument =
-            InstrumentSnapshot { symbol: SYMBOL, last_sequence, is_halted: false, orders };
+        let instrument = InstrumentSnapshot {
+            symbol: SYMBOL,
+            last_sequence,
+            phase: TradingPhase::Continuous,
+            orders,
+        };
         Snapshot { symbol: None, next_number: last_sequence.0 + 1, instruments: vec![instrument] }
     }
 

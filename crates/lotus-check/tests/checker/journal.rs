@@ -89,12 +89,9 @@ fn reports_a_truncated_recording() {
 }
 
 #[test]
-fn allows_a_halt_without_a_request_only_if_commands_were_poisoned() {
+fn allows_a_skip_without_a_request_only_if_commands_were_poisoned() {
     let mut history = History::new();
-    let (timestamp, sequence, event) = (LOG_TIME, Sequence(1), FeedEvent::Halted);
-    let message = FeedMessage { number: 1, timestamp, symbol: SYMBOL, sequence, event };
-    history.journal.push(JournalRecord::Feed(message));
-    history.subscriber_events.push(SubscriberEvent::Message(message));
+    history.skip_command();
     history.assert_violation("a command was skipped");
     history.options.has_poisoned_commands = true;
     history.assert_correct();

@@ -6,7 +6,7 @@ use lotus_types::FeedEvent::{Added, Deleted, Reduced, Replaced, Unchanged};
 use lotus_types::*;
 
 fn apply_action(book: &mut ReferenceBook, action: Action) -> Result<Vec<FeedEvent>, RejectReason> {
-    let events = book.apply(MAKER, RequestId(1), &action)?;
+    let events = book.apply(create_origin(MAKER), RequestId(1), &action)?;
     Ok(events.iter().map(|event| event.feed_event).collect())
 }
 
@@ -28,7 +28,14 @@ fn create_trade(reference: u64, price: u64, quantity: u64) -> FeedEvent {
 
 fn create_sell(price: Option<u64>, quantity: u64, time_in_force: TimeInForce) -> Action {
     let (price, quantity) = (price.map(Price), Quantity(quantity));
-    Action::New { order_id: OrderId(9), side: Side::Sell, price, quantity, time_in_force }
+    Action::New {
+        order_id: OrderId(9),
+        side: Side::Sell,
+        price,
+        quantity,
+        time_in_force,
+        options: OrderOptions::NONE,
+    }
 }
 
 #[test]
@@ -61,7 +68,15 @@ fn replaces_by_total_quantity_and_keeps_priority_only_if_it_does_not_grow() {
     let added = Added { side: Side::Buy, price: Price(125), quantity: Quantity(10) };
     for (price, total_quantity, expected) in [
         (105, 20, vec![Deleted { reference }]),
-        (105, 50, vec![Reduced { reference, open_quantity: Quantity(30) }]),
+        (
+            105,
+            50,
+            vec![Reduced {
+                reference,
+                open_quantity: Quantity(30),
+                canceled_quantity: Quantity(0),
+            }],
+        ),
         (105, 60, vec![Replaced { reference, price: Price(105), quantity: Quantity(40) }]),
         (100, 30, vec![Replaced { reference, price: Price(100), quantity: Quantity(10) }]),
         (125, 80, vec![Deleted { reference }, create_trade(4, 120, 50), added]),
@@ -90,7 +105,10 @@ fn rejects_with_the_first_failed_check_and_changes_nothing() {
         assert_eq!(apply_action(&mut book, action), Err(expected));
     }
     assert!(book.iterate_orders().eq(create_book().iterate_orders()));
-    assert_eq!(book.halt().sequence, Sequence(5));
+    assert_eq!(
+        book.apply_control(BookControl::SetPhase(TradingPhase::Halted))[0].sequence,
+        Sequence(5)
+    );
     assert_eq!(apply_action(&mut book, create_replace(9, 1, 0, 0)), Err(RejectReason::Halted));
     let deleted = Deleted { reference: Sequence(1) };
     assert_eq!(apply_action(&mut book, create_cancel(1)), Ok(vec![deleted]));

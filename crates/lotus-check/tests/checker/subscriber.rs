@@ -55,7 +55,7 @@ fn compares_a_snapshot_with_the_book_at_its_position() {
     create_history_with_snapshot(|snapshot| snapshot.instruments.clear())
         .assert_violation("omits {TEST}");
     create_history_with_snapshot(|snapshot| snapshot.next_number += 1)
-        .assert_violation("(last_sequence, is_halted)");
+        .assert_violation("(last_sequence, phase)");
     create_history_with_snapshot(|snapshot| snapshot.next_number -= 1)
         .assert_violation("is not between two requests");
 }

@@ -193,9 +193,9 @@ impl Channel {
             return Reaction::None;
         };
         match *message {
-            ServerMessage::SnapshotInstrument { instrument, last_sequence, is_halted } => {
+            ServerMessage::SnapshotInstrument { instrument, last_sequence, phase } => {
                 let orders = Vec::new();
-                let snapshot = InstrumentSnapshot { instrument, last_sequence, is_halted, orders };
+                let snapshot = InstrumentSnapshot { instrument, last_sequence, phase, orders };
                 assignment.instruments.push(snapshot);
             }
             ServerMessage::SnapshotOrder { symbol, reference, side, price, quantity } => {

@@ -30,12 +30,16 @@ fn keeps_price_time_priority_through_every_event() {
         create_added(Side::Sell, 7),
         create_added(Side::Sell, 7),
         FeedEvent::Replaced { reference: Sequence(1), price: Price(5), quantity: Quantity(20) },
-        FeedEvent::Reduced { reference: Sequence(2), open_quantity: Quantity(4) },
+        FeedEvent::Reduced {
+            reference: Sequence(2),
+            open_quantity: Quantity(4),
+            canceled_quantity: Quantity(6),
+        },
         create_executed(4, 3),
         create_executed(7, 10),
         FeedEvent::Deleted { reference: Sequence(8) },
         FeedEvent::Unchanged,
-        FeedEvent::Halted,
+        FeedEvent::PhaseChanged { phase: TradingPhase::Halted },
     ];
     let mut book = OrderBook::new(get_symbol(0));
     for (sequence, event) in (1..).zip(events) {
@@ -51,7 +55,7 @@ fn keeps_price_time_priority_through_every_event() {
         Level { price: Price(5), quantity: 34, order_count: 3 },
     ];
     assert_eq!(book.list_levels(Side::Buy), expected);
-    assert!(book.is_halted() && book.get_last_sequence() == Sequence(15));
+    assert!(book.get_phase() == TradingPhase::Halted && book.get_last_sequence() == Sequence(15));
 }
 
 #[test]
@@ -66,7 +70,10 @@ fn rejects_a_message_that_does_not_follow_and_stays_unchanged() {
         FeedMessage { symbol: get_symbol(1), ..create_message(2, FeedEvent::Unchanged) },
         create_message(2, create_executed(1, 11)),
         create_message(2, create_executed(9, 1)),
-        create_message(2, FeedEvent::Reduced { reference, open_quantity }),
+        create_message(
+            2,
+            FeedEvent::Reduced { reference, open_quantity, canceled_quantity: Quantity(0) },
+        ),
     ] {
         assert!(book.apply(&message).is_err(), "{message:?} was applied");
         assert_eq!(book, expected);

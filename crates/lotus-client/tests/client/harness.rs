@@ -15,6 +15,7 @@ pub const ORDER: Action = Action::New {
     price: Some(Price(1)),
     quantity: Quantity(1),
     time_in_force: TimeInForce::Day,
+    options: OrderOptions::NONE,
 };
 
 /// Returns the address of a node. Nothing connects to it.

@@ -174,12 +174,12 @@ fn discards_a_partial_snapshot_and_continues_live_after_a_complete_one() {
     let mut harness = Harness::start_subscription(Start::Snapshot(None), None);
     let (partition, symbol) = (CHANNEL, get_symbol(0));
     let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
-    let (last_sequence, is_halted) = (Sequence(4), false);
+    let (last_sequence, phase) = (Sequence(4), TradingPhase::Continuous);
     let (reference, side, price, quantity) = (Sequence(3), Side::Buy, Price(9), Quantity(2));
     for node in [1, 2] {
         let request = ClientMessage::SnapshotRequest { partition, symbol: None };
         assert_eq!(harness.serve_node(node), [request]);
-        let header = ServerMessage::SnapshotInstrument { instrument, last_sequence, is_halted };
+        let header = ServerMessage::SnapshotInstrument { instrument, last_sequence, phase };
         harness.deliver(node, header);
         let order = ServerMessage::SnapshotOrder { symbol, reference, side, price, quantity };
         harness.deliver(node, order);
@@ -194,7 +194,7 @@ fn discards_a_partial_snapshot_and_continues_live_after_a_complete_one() {
     harness.deliver(2, ServerMessage::SnapshotComplete { partition, next_number: 5 });
 
     let orders = vec![RestingOrder { reference, side, price, quantity }];
-    let instruments = vec![InstrumentSnapshot { instrument, last_sequence, is_halted, orders }];
+    let instruments = vec![InstrumentSnapshot { instrument, last_sequence, phase, orders }];
     let snapshot = Snapshot { partition, next_number: 5, instruments };
     assert_eq!(harness.take_events(), [SubscriberEvent::Snapshot(snapshot)]);
     assert_eq!(harness.serve_node(2), [create_subscribe(5, 0)]);

@@ -136,7 +136,7 @@ fn convert_instrument(snapshot: lotus_client::InstrumentSnapshot) -> InstrumentS
     InstrumentSnapshot {
         symbol: snapshot.instrument.symbol,
         last_sequence: snapshot.last_sequence,
-        is_halted: snapshot.is_halted,
+        phase: snapshot.phase,
         orders: snapshot.orders.into_iter().map(convert_order).collect(),
     }
 }

@@ -4,7 +4,9 @@
 //! are still in flight. Prices lie within a few ticks, so orders cross and queue priority matters.
 
 use crate::random::Random;
-use lotus_types::{Action, Instrument, OrderId, Price, Quantity, Side, Symbol, TimeInForce};
+use lotus_types::{
+    Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce,
+};
 
 const MAX_TARGET_COUNT: usize = 30;
 
@@ -79,7 +81,17 @@ impl Workload {
         };
         let price = self.random.draw_chance(97).then_some(price);
         let quantity = self.draw_quantity(instrument);
-        (instrument.symbol, Action::New { order_id, side, price, quantity, time_in_force })
+        (
+            instrument.symbol,
+            Action::New {
+                order_id,
+                side,
+                price,
+                quantity,
+                time_in_force,
+                options: OrderOptions::NONE,
+            },
+        )
     }
 
     fn generate_order_id(&mut self) -> OrderId {

@@ -12,8 +12,8 @@ use lotus_client::Start;
 use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{Durability, GroupId};
 use lotus_types::{
-    Action, Liquidity, OrderId, PartitionId, Price, Quantity, RejectReason, ReportKind, Side,
-    TimeInForce,
+    Action, Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RejectReason,
+    ReportKind, Side, TimeInForce,
 };
 use lotus_venue::VenueOptions;
 
@@ -99,7 +99,14 @@ pub(super) fn send_action(simulation: &mut Simulation, action: Action) -> Verdic
 /// Returns an order at a price that random traffic never reaches with a limit.
 pub(super) fn create_order(order_id: u64, side: Side, quantity: u64) -> Action {
     let (order_id, price, quantity) = (OrderId(order_id), Some(Price(50)), Quantity(quantity));
-    Action::New { order_id, side, price, quantity, time_in_force: TimeInForce::Day }
+    Action::New {
+        order_id,
+        side,
+        price,
+        quantity,
+        time_in_force: TimeInForce::Day,
+        options: OrderOptions::NONE,
+    }
 }
 
 /// Returns the reports that result from [`send_action`].

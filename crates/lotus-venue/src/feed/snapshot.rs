@@ -33,15 +33,15 @@ pub(super) fn encode_snapshot(
         if symbol.is_some_and(|symbol| symbol != instrument.symbol) {
             continue;
         }
-        let (last_sequence, is_halted) = (book.get_last_sequence(), book.is_halted());
-        chunks.push(&ServerMessage::SnapshotInstrument { instrument, last_sequence, is_halted });
+        let (last_sequence, phase) = (book.get_last_sequence(), book.get_phase());
+        chunks.push(&ServerMessage::SnapshotInstrument { instrument, last_sequence, phase });
         for order in book.iterate_orders() {
             chunks.push(&ServerMessage::SnapshotOrder {
                 symbol: instrument.symbol,
                 reference: order.reference,
                 side: order.side,
                 price: order.price,
-                quantity: order.open_quantity,
+                quantity: order.get_displayed_quantity(),
             });
         }
     }

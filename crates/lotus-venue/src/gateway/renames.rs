@@ -159,6 +159,7 @@ mod tests {
             price: None,
             quantity: Quantity(1),
             time_in_force: TimeInForce::Day,
+            options: Default::default(),
         };
         renames.handle_request(&create_request(2, action));
 

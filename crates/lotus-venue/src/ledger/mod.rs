@@ -18,8 +18,8 @@ use crate::encoding::decode_sequence;
 use lotus_book::{Book, Event};
 use lotus_journal::Entry;
 use lotus_types::{
-    Action, AppliedRequest, FeedMessage, Instrument, RejectReason, ReportKind, Request, RequestId,
-    Symbol, Timestamp,
+    Action, AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, ReportKind,
+    Request, RequestId, Symbol, Timestamp, TradingPhase,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -189,6 +189,7 @@ impl Ledger {
         };
         let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
         let symbol = self.get_symbol(instrument, step.position)?;
+        let origin = Origin { session, firm, timestamp: step.timestamp };
         let is_skipped = self.pending_skips.contains(&step.position);
         self.events.clear();
         let result = if is_skipped {
@@ -204,7 +205,7 @@ impl Ledger {
                         .find(|&candidate| book.contains_order(session, candidate))
                         .unwrap_or(*order_id);
                 }
-                book.apply(session, &action, &mut self.events)
+                book.apply(origin, &action, &mut self.events)
             })?
         };
         step.sink.handle_request(&AppliedRequest {
@@ -238,7 +239,10 @@ impl Ledger {
         }
         self.skipped.push(step.position);
         self.events.clear();
-        self.events.push(step.access_book(instrument, Book::halt)?);
+        let control = BookControl::SetPhase(TradingPhase::Halted);
+        step.access_book(instrument, |book| book.apply_control(control, &mut self.events))?;
+        step.sink.handle_skip(symbol);
+        step.sink.handle_control(step.timestamp, symbol, control);
         self.publish_events(symbol, RequestId(0), step);
         Ok(true)
     }

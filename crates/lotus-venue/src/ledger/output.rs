@@ -2,13 +2,18 @@
 
 use super::Login;
 use lotus_cluster::NodeId;
-use lotus_types::{AppliedRequest, FeedMessage, Instrument, Report, RequestId, SessionId};
+use lotus_types::{
+    AppliedRequest, BookControl, FeedMessage, Instrument, Report, RequestId, SessionId, Symbol,
+    Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 /// Receives the output of a [`Ledger`](super::Ledger), in log order.
 pub(crate) trait OutputSink {
     fn handle_listing(&mut self, _instrument: Instrument) {}
     fn handle_request(&mut self, _request: &AppliedRequest) {}
+    fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
+    fn handle_skip(&mut self, _symbol: Symbol) {}
     fn handle_report(&mut self, _report: &RoutedReport) {}
     fn handle_feed_message(&mut self, _message: &FeedMessage) {}
     fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}

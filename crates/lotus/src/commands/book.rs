@@ -2,7 +2,7 @@
 
 use super::member::ConnectionArguments;
 use lotus_client::{InstrumentSnapshot, Level, OrderBook};
-use lotus_types::{Side, Symbol};
+use lotus_types::{Side, Symbol, TradingPhase};
 use serde::Serialize;
 use std::io::{self, BufWriter, Write};
 
@@ -27,7 +27,7 @@ struct BookOutput {
     sequence: u64,
     tick_size: String,
     lot_size: u64,
-    is_halted: bool,
+    phase: TradingPhase,
     bids: Vec<LevelOutput>,
     offers: Vec<LevelOutput>,
 }
@@ -68,7 +68,7 @@ fn convert_snapshot(snapshot: &InstrumentSnapshot, depth: usize) -> BookOutput {
         sequence: snapshot.last_sequence.0,
         tick_size: snapshot.instrument.tick_size.format_decimal(),
         lot_size: snapshot.instrument.lot_size.0,
-        is_halted: snapshot.is_halted,
+        phase: snapshot.phase,
         bids,
         offers,
     }
@@ -76,8 +76,9 @@ fn convert_snapshot(snapshot: &InstrumentSnapshot, depth: usize) -> BookOutput {
 
 /// Writes the levels by descending price, so that the spread is in the middle.
 fn write_table(output: &mut impl Write, book: &BookOutput) -> io::Result<()> {
-    let BookOutput { symbol, sequence, tick_size, lot_size, is_halted, bids, offers } = book;
-    let state = if *is_halted { ", halted" } else { "" };
+    let BookOutput { symbol, sequence, tick_size, lot_size, phase, bids, offers } = book;
+    let state =
+        if *phase == TradingPhase::Continuous { String::new() } else { format!(", {phase}") };
     writeln!(output, "{symbol} at sequence {sequence} (tick {tick_size}, lot {lot_size}{state})")?;
     if bids.is_empty() && offers.is_empty() {
         return writeln!(output, "no resting orders");

@@ -3,7 +3,7 @@
 use super::UsageError;
 use super::member::{ConnectionArguments, format_side, parse_seconds};
 use lotus_client::{Start, Subscriber, SubscriberEvent};
-use lotus_types::{FeedEvent, FeedMessage, PartitionId, Symbol};
+use lotus_types::{FeedEvent, FeedMessage, PartitionId, Price, Symbol};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
@@ -121,7 +121,7 @@ fn format_event(event: FeedEvent) -> String {
         FeedEvent::Executed { reference, price, quantity } => {
             format!("executed: reference {reference}, {quantity} at {}", price.format_decimal())
         }
-        FeedEvent::Reduced { reference, open_quantity } => {
+        FeedEvent::Reduced { reference, open_quantity, .. } => {
             format!("reduced: reference {reference}, {open_quantity} open")
         }
         FeedEvent::Replaced { reference, price, quantity } => {
@@ -129,7 +129,34 @@ fn format_event(event: FeedEvent) -> String {
         }
         FeedEvent::Deleted { reference } => format!("deleted: reference {reference}"),
         FeedEvent::Unchanged => "unchanged".to_owned(),
-        FeedEvent::Halted => "halted".to_owned(),
+        FeedEvent::PhaseChanged { phase } => format!("phase: {phase}"),
+        FeedEvent::Imbalance { auction, price: Price(0), .. } => {
+            format!("imbalance: {auction} auction, no cross")
+        }
+        FeedEvent::Imbalance {
+            auction,
+            price,
+            paired_quantity,
+            imbalance_quantity,
+            imbalance_side,
+        } => {
+            let surplus = imbalance_side.map_or("balanced".to_owned(), |side| {
+                format!("{imbalance_quantity} more to {}", format_side(side))
+            });
+            let price = price.format_decimal();
+            format!("imbalance: {auction} auction, {paired_quantity} paired at {price}, {surplus}")
+        }
+        FeedEvent::AuctionExecuted { reference, price, quantity, .. } => {
+            let price = price.format_decimal();
+            format!("auction executed: reference {reference}, {quantity} at {price}")
+        }
+        FeedEvent::Uncrossed { auction, price, quantity } => {
+            format!("uncrossed: {auction} auction, {quantity} at {}", price.format_decimal())
+        }
+        FeedEvent::DayEnded { closing_price: Some(price) } => {
+            format!("day ended: closing price {}", price.format_decimal())
+        }
+        FeedEvent::DayEnded { closing_price: None } => "day ended".to_owned(),
     }
 }
 
@@ -143,7 +170,7 @@ fn convert_event(event: FeedEvent) -> Value {
             json!({ "type": "executed", "reference": reference, "price": price.format_decimal(),
                     "quantity": quantity })
         }
-        FeedEvent::Reduced { reference, open_quantity } => {
+        FeedEvent::Reduced { reference, open_quantity, .. } => {
             json!({ "type": "reduced", "reference": reference, "open_quantity": open_quantity })
         }
         FeedEvent::Replaced { reference, price, quantity } => {
@@ -152,6 +179,29 @@ fn convert_event(event: FeedEvent) -> Value {
         }
         FeedEvent::Deleted { reference } => json!({ "type": "deleted", "reference": reference }),
         FeedEvent::Unchanged => json!({ "type": "unchanged" }),
-        FeedEvent::Halted => json!({ "type": "halted" }),
+        FeedEvent::PhaseChanged { phase } => json!({ "type": "phase_changed", "phase": phase }),
+        FeedEvent::Imbalance {
+            auction,
+            price,
+            paired_quantity,
+            imbalance_quantity,
+            imbalance_side,
+        } => {
+            json!({ "type": "imbalance", "auction": auction,
+                    "price": (price.0 != 0).then(|| price.format_decimal()),
+                    "paired_quantity": paired_quantity, "imbalance_quantity": imbalance_quantity,
+                    "imbalance_side": imbalance_side.map(format_side) })
+        }
+        FeedEvent::AuctionExecuted { reference, side, price, quantity } => {
+            json!({ "type": "auction_executed", "reference": reference, "side": format_side(side),
+                    "price": price.format_decimal(), "quantity": quantity })
+        }
+        FeedEvent::Uncrossed { auction, price, quantity } => {
+            json!({ "type": "uncrossed", "auction": auction, "price": price.format_decimal(),
+                    "quantity": quantity })
+        }
+        FeedEvent::DayEnded { closing_price } => {
+            json!({ "type": "day_ended", "closing_price": closing_price.map(Price::format_decimal) })
+        }
     }
 }

@@ -4,11 +4,12 @@ use super::member::{ConnectionArguments, format_side, parse_seconds};
 use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{
-    Action, CancelReason, Liquidity, OrderId, Price, Quantity, RejectReason, Report, ReportKind,
-    Side, Symbol, TimeInForce,
+    Action, CancelReason, Liquidity, OrderId, OrderOptions, Price, Quantity, RejectReason, Report,
+    ReportKind, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 use serde_json::{Value, json};
 use std::io::{self, Write};
+use std::num::NonZeroU32;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -51,6 +52,12 @@ enum RequestArguments {
         /// Limit price, such as 101.25
         #[arg(value_parser = Price::parse_decimal)]
         price: Price,
+        /// Reject the order if its price crosses the opposite side
+        #[arg(long = "post-only")]
+        is_post_only: bool,
+        /// Make an iceberg order, which shows at most this quantity at a time
+        #[arg(long = "display", value_name = "QUANTITY")]
+        display_quantity: Option<NonZeroU32>,
         #[command(flatten)]
         options: NewOrderOptions,
     },
@@ -101,6 +108,9 @@ struct NewOrderOptions {
     /// What happens to the quantity that does not trade at once
     #[arg(long, visible_alias = "tif", default_value = "day", ignore_case = true)]
     time_in_force: TimeInForceArgument,
+    /// What to cancel if the order meets an order of its own firm [default: the venue's setting]
+    #[arg(long, visible_alias = "stp", value_name = "MODE", ignore_case = true)]
+    self_trade_prevention: Option<SelfTradeArgument>,
     /// Id of the order [default: the Unix time in microseconds]
     #[arg(long, value_name = "ID")]
     order_id: Option<u64>,
@@ -114,12 +124,22 @@ enum SideArgument {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum TimeInForceArgument {
-    /// It rests in the book
+    /// It rests in the book until the end of the trading day
     Day,
+    /// It rests in the book until it is canceled
+    Gtc,
     /// It is canceled
     Ioc,
     /// The order fills completely or not at all
     Fok,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SelfTradeArgument {
+    Off,
+    CancelIncoming,
+    CancelResting,
+    CancelBoth,
 }
 
 impl RequestArguments {
@@ -132,6 +152,10 @@ impl RequestArguments {
             SideArgument::Buy => Side::Buy,
             SideArgument::Sell => Side::Sell,
         };
+        let (is_post_only, display_quantity) = match *self {
+            Self::New { is_post_only, display_quantity, .. } => (is_post_only, display_quantity),
+            _ => (false, None),
+        };
         let create_order = |quantity, price, options: &NewOrderOptions| Action::New {
             order_id: OrderId(options.order_id.unwrap_or(default_order_id)),
             side,
@@ -141,6 +165,17 @@ impl RequestArguments {
                 TimeInForceArgument::Day => TimeInForce::Day,
                 TimeInForceArgument::Ioc => TimeInForce::ImmediateOrCancel,
                 TimeInForceArgument::Fok => TimeInForce::FillOrKill,
+                TimeInForceArgument::Gtc => TimeInForce::GoodTillCancel,
+            },
+            options: OrderOptions {
+                display_quantity: display_quantity.map_or(0, NonZeroU32::get),
+                is_post_only,
+                self_trade_prevention: options.self_trade_prevention.map(|mode| match mode {
+                    SelfTradeArgument::Off => SelfTradePrevention::Off,
+                    SelfTradeArgument::CancelIncoming => SelfTradePrevention::CancelIncoming,
+                    SelfTradeArgument::CancelResting => SelfTradePrevention::CancelResting,
+                    SelfTradeArgument::CancelBoth => SelfTradePrevention::CancelBoth,
+                }),
             },
         };
         let action = match *self {
@@ -241,7 +276,7 @@ fn print_fills(
     // No report says that a remainder rests, but an order that cannot rest has a last report.
     let (order_id, can_rest) = match acknowledgement.kind {
         ReportKind::Accepted { price, time_in_force, .. } => {
-            (action.get_order_id(), price.is_some() && time_in_force == TimeInForce::Day)
+            (action.get_order_id(), price.is_some() && time_in_force.can_rest())
         }
         ReportKind::Replaced { new_order_id, .. } => (new_order_id, true),
         _ => return Ok(()),
@@ -297,6 +332,13 @@ fn describe_report(report: &Report) -> (String, Value) {
             let reason = match reason {
                 CancelReason::Requested => "requested",
                 CancelReason::Unfilled => "unfilled",
+                CancelReason::Expired => "expired",
+                CancelReason::SelfTrade => "self-trade",
+                CancelReason::PriceProtection => "price-protection",
+                CancelReason::MassCancel => "mass-cancel",
+                CancelReason::Disconnected => "disconnected",
+                CancelReason::KillSwitch => "kill-switch",
+                CancelReason::Operator => "operator",
             };
             (
                 sequence,
@@ -315,7 +357,11 @@ fn describe_report(report: &Report) -> (String, Value) {
             ..
         } => {
             let price = price.format_decimal();
-            let liquidity = if liquidity == Liquidity::Maker { "maker" } else { "taker" };
+            let liquidity = match liquidity {
+                Liquidity::Maker => "maker",
+                Liquidity::Taker => "taker",
+                Liquidity::Auction => "auction",
+            };
             (
                 sequence,
                 format!(

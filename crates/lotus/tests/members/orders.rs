@@ -68,6 +68,8 @@ fn reports_a_trade_to_both_sides_at_different_gateways() {
             price,
             quantity,
             open_quantity,
+            executed_quantity: quantity,
+            average_price: lotus_types::AveragePrice(1_000_000_000),
             liquidity,
         };
         assert_eq!(receive_report(client).kind, expected);

@@ -90,6 +90,7 @@ pub fn create_order(order_id: u64, side: Side, quantity: u64, price: &str) -> Ac
         price: Some(Price::parse_decimal(price).unwrap()),
         quantity: Quantity(quantity),
         time_in_force: TimeInForce::Day,
+        options: OrderOptions::NONE,
     }
 }
 

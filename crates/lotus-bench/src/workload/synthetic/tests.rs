@@ -1,6 +1,6 @@
 use super::*;
 use lotus_book::Book;
-use lotus_types::{Instrument, RequestId, Symbol, Timestamp};
+use lotus_types::{FirmId, Instrument, Origin, RequestId, Symbol, Timestamp};
 use std::collections::{HashMap, VecDeque};
 
 const SYMBOL_COUNT: usize = 10;
@@ -57,8 +57,11 @@ impl Venue {
         self.request_count += 1;
         let mut events = Vec::new();
         if !self.request_count.is_multiple_of(self.refusal_interval) {
-            let result =
-                self.books[symbol_index as usize].apply(step.session, &action, &mut events);
+            let result = self.books[symbol_index as usize].apply(
+                Origin { session: step.session, firm: FirmId(0), timestamp: Timestamp(0) },
+                &action,
+                &mut events,
+            );
             self.rejected_count += usize::from(result.is_err());
         }
         for event in events {

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use lotus_client::{Client, Outcome, SessionEvent, SessionOptions};
 use lotus_types::{
-    Action, Instrument, OrderId, Price, Quantity, ReportKind, Side, Symbol, TimeInForce,
+    Action, Instrument, OrderId, OrderOptions, Price, Quantity, ReportKind, Side, Symbol,
+    TimeInForce,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -103,7 +104,14 @@ impl Trader {
             (1..=6, TimeInForce::Day)
         };
         let price = Some(self.choose_price(instrument_index, side, distances));
-        let action = Action::New { order_id: new_order_id, side, price, quantity, time_in_force };
+        let action = Action::New {
+            order_id: new_order_id,
+            side,
+            price,
+            quantity,
+            time_in_force,
+            options: OrderOptions::NONE,
+        };
         (self.instruments[instrument_index].symbol, action)
     }
 

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use lotus_types::{
-    Action, AppliedRequest, JournalRecord, Liquidity, OrderId, PartitionId, Report, ReportKind,
-    SessionId, Side, TimeInForce,
+    Action, AppliedRequest, JournalRecord, OrderId, PartitionId, Report, ReportKind, SessionId,
+    Side, TimeInForce,
 };
 use lotus_venue::audit::ClusterJournals;
 use std::fmt::{self, Display};
@@ -77,6 +77,7 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
         TimeInForce::Day => "day",
         TimeInForce::ImmediateOrCancel => "ioc",
         TimeInForce::FillOrKill => "fok",
+        TimeInForce::GoodTillCancel => "gtc",
     });
     writeln!(
         output,
@@ -93,21 +94,20 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
 }
 
 /// A trade is two reports in a row: the maker's, which `maker` keeps, and then the taker's.
+/// In an auction the buyer's comes first, so the buyer is in the maker's columns.
 fn write_trade(
     output: &mut impl Write,
     session: SessionId,
     report: &Report,
     maker: &mut Option<(SessionId, OrderId)>,
 ) -> io::Result<()> {
-    let ReportKind::Executed { sequence, order_id, price, quantity, liquidity, .. } = report.kind
-    else {
+    let ReportKind::Executed { sequence, order_id, price, quantity, .. } = report.kind else {
         return Ok(());
     };
-    if liquidity == Liquidity::Maker {
+    let Some((maker_session, maker_order_id)) = maker.take() else {
         *maker = Some((session, order_id));
         return Ok(());
-    }
-    let (maker_session, maker_order_id) = maker.take().expect("the maker's report comes first");
+    };
     let symbol = report.symbol;
     writeln!(
         output,

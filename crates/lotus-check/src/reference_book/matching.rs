@@ -1,0 +1,170 @@
+//! Continuous matching and its price controls.
+
+use super::{ReferenceBook, ReferenceOrder};
+use lotus_types::{
+    CancelReason, FeedEvent, Liquidity, Price, Quantity, ReportKind, SelfTradePrevention,
+    SessionId, Side, TimeInForce, Timestamp, TradingPhase,
+};
+
+/// Returns the price that is `basis_points` worse than `price` for `side`, or `None` for 0.
+fn worsen_price(price: Price, side: Side, basis_points: u16) -> Option<Price> {
+    let distance = (u128::from(price.0) * u128::from(basis_points.min(10_000)) / 10_000) as u64;
+    let worse = if side == Side::Buy { price.0 + distance } else { price.0 - distance };
+    (basis_points > 0).then_some(Price(worse))
+}
+
+impl ReferenceBook {
+    pub(super) fn is_crossing(&self, taker: &ReferenceOrder) -> bool {
+        self.find_maker(taker).is_some()
+    }
+
+    fn find_maker(&self, taker: &ReferenceOrder) -> Option<ReferenceOrder> {
+        let first = self.get_first_order(taker.side.get_opposite());
+        first.filter(|maker| taker.accepts_price(maker.price))
+    }
+
+    pub(super) fn get_band_limit(&self, side: Side) -> Option<Price> {
+        let last_price = self.last_price.filter(|_| self.phase == TradingPhase::Continuous)?;
+        let best_price = self.get_best_price(side).unwrap_or(last_price);
+        let reference_price =
+            if side == Side::Buy { last_price.max(best_price) } else { last_price.min(best_price) };
+        worsen_price(reference_price, side, self.rules.price_band_bps)
+    }
+
+    /// Trades an acknowledged order, and then rests or cancels its remainder.
+    pub(super) fn match_order(&mut self, order: ReferenceOrder, is_market: bool, now: Timestamp) {
+        let (mut taker, side) = (order, order.side);
+        let best_price = self.get_best_price(side.get_opposite());
+        if is_market {
+            let basis_points = self.rules.market_protection_bps;
+            let protection = best_price.and_then(|best| worsen_price(best, side, basis_points));
+            for limit in protection.into_iter().chain(self.get_band_limit(side)) {
+                if taker.accepts_price(limit) {
+                    taker.price = limit;
+                }
+            }
+        }
+        let window = u64::from(self.rules.volatility_window_ms) * 1_000_000;
+        let anchor = match self.anchor {
+            _ if self.rules.volatility_band_bps == 0 => None,
+            Some((_, since)) if now.0.saturating_sub(since.0) < window => self.anchor,
+            _ => self.last_price.or(best_price).map(|price| (price, now)),
+        };
+        let is_killed =
+            taker.time_in_force == TimeInForce::FillOrKill && !self.can_fill(taker, anchor);
+        let reason = if is_killed {
+            CancelReason::Unfilled
+        } else if let Err(reason) = self.trade_order(&mut taker, anchor) {
+            reason
+        } else if taker.open_quantity.0 == 0 {
+            return;
+        } else if !is_market && taker.time_in_force.can_rest() {
+            return self.rest_order(taker, None);
+        } else if self.is_crossing(&order) {
+            CancelReason::PriceProtection
+        } else {
+            CancelReason::Unfilled
+        };
+        let canceled = self.create_cancel_report(&taker, None, reason);
+        self.emit_event(FeedEvent::Unchanged, [canceled, None]);
+    }
+
+    /// Tries the order on a copy of the orders that it can reach.
+    fn can_fill(&self, mut taker: ReferenceOrder, anchor: Option<(Price, Timestamp)>) -> bool {
+        let (rules, last_sequence) = (self.rules, self.last_sequence);
+        let mut trial = Self { rules, last_sequence, ..Self::new(self.instrument) };
+        let mut copied_quantity = 0;
+        for maker in self.get_side(taker.side.get_opposite()).values() {
+            if copied_quantity >= taker.open_quantity.0 || !taker.accepts_price(maker.price) {
+                break;
+            }
+            trial.insert_order(*maker);
+            if maker.firm != taker.firm || self.get_prevention(&taker) == SelfTradePrevention::Off {
+                copied_quantity += maker.displayed_quantity.0;
+            }
+        }
+        trial.trade_order(&mut taker, anchor).is_ok() && taker.open_quantity.0 == 0
+    }
+
+    fn get_prevention(&self, taker: &ReferenceOrder) -> SelfTradePrevention {
+        taker.options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention)
+    }
+
+    /// Trades as much of `taker` as possible. Fails if its remainder must be canceled.
+    fn trade_order(
+        &mut self,
+        taker: &mut ReferenceOrder,
+        anchor: Option<(Price, Timestamp)>,
+    ) -> Result<(), CancelReason> {
+        while taker.open_quantity.0 > 0
+            && let Some(mut maker) = self.find_maker(taker)
+        {
+            match self.get_prevention(taker) {
+                _ if maker.firm != taker.firm => {}
+                SelfTradePrevention::Off => {}
+                SelfTradePrevention::CancelIncoming => return Err(CancelReason::SelfTrade),
+                SelfTradePrevention::CancelResting => {
+                    self.delete_order(&maker, None, CancelReason::SelfTrade);
+                    continue;
+                }
+                SelfTradePrevention::CancelBoth => {
+                    self.delete_order(&maker, None, CancelReason::SelfTrade);
+                    return Err(CancelReason::SelfTrade);
+                }
+            }
+            let ReferenceOrder { reference, price, .. } = maker;
+            let [high, low] = [Side::Buy, Side::Sell]
+                .map(|side| worsen_price(anchor?.0, side, self.rules.volatility_band_bps));
+            if high.is_some_and(|high| price > high) || low.is_some_and(|low| price < low) {
+                self.enter_phase(TradingPhase::VolatilityAuction);
+                break;
+            }
+            let quantity = maker.displayed_quantity.min(taker.open_quantity);
+            let reports = [
+                self.execute_order(&mut maker, price, quantity, Liquidity::Maker),
+                self.execute_order(taker, price, quantity, Liquidity::Taker),
+            ];
+            self.anchor = anchor;
+            self.emit_event(FeedEvent::Executed { reference, price, quantity }, reports);
+            self.update_traded_order(maker);
+        }
+        Ok(())
+    }
+
+    /// Records a trade in `order` and returns its report, for the next event.
+    pub(super) fn execute_order(
+        &mut self,
+        order: &mut ReferenceOrder,
+        price: Price,
+        quantity: Quantity,
+        liquidity: Liquidity,
+    ) -> Option<(SessionId, ReportKind)> {
+        self.last_price = Some(price);
+        order.open_quantity.0 -= quantity.0;
+        order.displayed_quantity.0 = order.displayed_quantity.0.saturating_sub(quantity.0);
+        order.executed_quantity.0 += quantity.0;
+        order.traded_value += u128::from(price.0) * u128::from(quantity.0);
+        let report = ReportKind::Executed {
+            sequence: self.get_next_sequence(),
+            order_id: order.order_id,
+            side: order.side,
+            price,
+            quantity,
+            open_quantity: order.open_quantity,
+            executed_quantity: order.executed_quantity,
+            average_price: order.get_average_price(),
+            liquidity,
+        };
+        Some((order.session, report))
+    }
+
+    /// Replaces a resting order with its copy that has traded.
+    pub(super) fn update_traded_order(&mut self, order: ReferenceOrder) {
+        self.remove_order(order.session, order.order_id);
+        if order.displayed_quantity.0 > 0 {
+            self.insert_order(order);
+        } else if order.open_quantity.0 > 0 {
+            self.rest_order(order, None);
+        }
+    }
+}

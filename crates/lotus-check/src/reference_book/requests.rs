@@ -1,0 +1,180 @@
+//! Validation and acknowledgement of member requests.
+
+use super::{ReferenceBook, ReferenceEvent, ReferenceOrder};
+use lotus_types::{
+    Action, CancelReason, FeedEvent, Instrument, OrderId, Origin, Price, Quantity, RejectReason,
+    ReportKind, RequestId, Sequence, Side, TradingPhase,
+};
+
+fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
+    if condition { Ok(()) } else { Err(reason) }
+}
+
+impl ReferenceBook {
+    /// Applies a request and returns its events, of which the first is the acknowledgement.
+    /// A rejection changes nothing.
+    pub fn apply(
+        &mut self,
+        origin: Origin,
+        request_id: RequestId,
+        action: &Action,
+    ) -> Result<&[ReferenceEvent], RejectReason> {
+        self.events.clear();
+        if !action.is_cancel() {
+            require(self.phase != TradingPhase::Halted, RejectReason::Halted)?;
+            require(self.phase != TradingPhase::Closed, RejectReason::Closed)?;
+        }
+        let find_order =
+            |order_id| self.get_order(origin.session, order_id).ok_or(RejectReason::UnknownOrder);
+        match *action {
+            Action::New { order_id, side, price, quantity, time_in_force, options } => {
+                // A market order is a limit order at the worst possible price that never rests.
+                let worst_price = if side == Side::Buy { Price(u64::MAX) } else { Price(0) };
+                let order = ReferenceOrder {
+                    reference: Sequence(0),
+                    session: origin.session,
+                    firm: origin.firm,
+                    order_id,
+                    side,
+                    price: price.unwrap_or(worst_price),
+                    open_quantity: quantity,
+                    executed_quantity: Quantity(0),
+                    traded_value: 0,
+                    displayed_quantity: Quantity(0),
+                    time_in_force,
+                    options,
+                };
+                self.enter_order(origin, request_id, order, price)?;
+            }
+            Action::Cancel { order_id, .. } => {
+                let order = find_order(order_id)?;
+                self.delete_order(&order, Some(request_id), CancelReason::Requested);
+            }
+            Action::Replace { order_id, new_order_id, side, price, quantity } => {
+                let old = find_order(order_id)?;
+                require(old.side == side, RejectReason::SideMismatch)?;
+                self.replace_order(origin, request_id, old, new_order_id, price, quantity)?;
+            }
+        }
+        Ok(&self.events)
+    }
+
+    /// Checks `order`, whose open quantity is the total quantity of the request.
+    fn validate_order(&self, order: &ReferenceOrder, is_market: bool) -> Result<(), RejectReason> {
+        let is_valid = |value: u64, maximum: u64, step: u64| {
+            (1..=maximum).contains(&value) && value.is_multiple_of(step)
+        };
+        let Instrument { tick_size, lot_size, .. } = self.instrument;
+        let ReferenceOrder { price, open_quantity: quantity, options, .. } = *order;
+        require(is_valid(quantity.0, Quantity::MAX.0, lot_size.0), RejectReason::InvalidQuantity)?;
+        require(
+            is_market || is_valid(price.0, Price::MAX.0, tick_size.0),
+            RejectReason::InvalidPrice,
+        )?;
+        let is_unique = self.get_order(order.session, order.order_id).is_none();
+        require(is_unique, RejectReason::DuplicateOrderId)?;
+        let may_rest = !is_market && order.time_in_force.can_rest();
+        let display = u64::from(options.display_quantity);
+        let is_valid_iceberg =
+            may_rest && display.is_multiple_of(lot_size.0) && quantity.0 <= 100 * display;
+        require(display == 0 || is_valid_iceberg, RejectReason::InvalidOptions)?;
+        require(!options.is_post_only || may_rest, RejectReason::InvalidOptions)
+    }
+
+    fn validate_new_price(&self, order: &ReferenceOrder) -> Result<(), RejectReason> {
+        let is_in_band = self.get_band_limit(order.side).is_none_or(|limit| {
+            ReferenceOrder { price: limit, ..*order }.accepts_price(order.price)
+        });
+        require(is_in_band, RejectReason::PriceOutOfBand)?;
+        require(!(order.options.is_post_only && self.is_crossing(order)), RejectReason::WouldTrade)
+    }
+
+    fn enter_order(
+        &mut self,
+        origin: Origin,
+        request_id: RequestId,
+        order: ReferenceOrder,
+        limit: Option<Price>,
+    ) -> Result<(), RejectReason> {
+        let may_rest = limit.is_some() && order.time_in_force.can_rest();
+        let is_continuous = self.phase == TradingPhase::Continuous;
+        require(may_rest || is_continuous, RejectReason::AuctionInProgress)?;
+        self.validate_order(&order, limit.is_none())?;
+        if limit.is_some() {
+            self.validate_new_price(&order)?;
+        }
+        let accepted = ReportKind::Accepted {
+            request_id,
+            sequence: self.get_next_sequence(),
+            order_id: order.order_id,
+            side: order.side,
+            price: limit,
+            quantity: order.open_quantity,
+            time_in_force: order.time_in_force,
+            options: order.options,
+        };
+        let acknowledgement = Some((order.session, accepted));
+        if may_rest && !(is_continuous && self.is_crossing(&order)) {
+            self.rest_order(order, acknowledgement);
+        } else {
+            self.emit_event(FeedEvent::Unchanged, [acknowledgement, None]);
+            self.match_order(order, limit.is_none(), origin.timestamp);
+        }
+        Ok(())
+    }
+
+    fn replace_order(
+        &mut self,
+        origin: Origin,
+        request_id: RequestId,
+        old: ReferenceOrder,
+        new_order_id: OrderId,
+        price: Price,
+        total_quantity: Quantity,
+    ) -> Result<(), RejectReason> {
+        let mut new =
+            ReferenceOrder { order_id: new_order_id, price, open_quantity: total_quantity, ..old };
+        self.validate_order(&new, false)?;
+        if total_quantity <= old.executed_quantity {
+            self.delete_order(&old, Some(request_id), CancelReason::Requested);
+            return Ok(());
+        }
+        if price != old.price {
+            self.validate_new_price(&new)?;
+        }
+        new.open_quantity.0 -= old.executed_quantity.0;
+        let sequence = self.get_next_sequence();
+        let replaced = ReportKind::Replaced {
+            request_id,
+            sequence,
+            order_id: old.order_id,
+            new_order_id,
+            side: old.side,
+            price,
+            open_quantity: new.open_quantity,
+            executed_quantity: old.executed_quantity,
+            average_price: old.get_average_price(),
+        };
+        let reports = [Some((old.session, replaced)), None];
+        let reference = old.reference;
+        self.remove_order(old.session, old.order_id);
+        if price == old.price && new.open_quantity <= old.open_quantity {
+            let open_quantity = old.displayed_quantity.min(new.open_quantity);
+            let canceled_quantity = Quantity(old.displayed_quantity.0 - open_quantity.0);
+            self.emit_event(
+                FeedEvent::Reduced { reference, open_quantity, canceled_quantity },
+                reports,
+            );
+            self.insert_order(ReferenceOrder { displayed_quantity: open_quantity, ..new });
+        } else if self.phase == TradingPhase::Continuous && self.is_crossing(&new) {
+            self.emit_event(FeedEvent::Deleted { reference }, reports);
+            self.match_order(new, false, origin.timestamp);
+        } else {
+            let new = new.requeue(sequence);
+            let quantity = new.displayed_quantity;
+            self.emit_event(FeedEvent::Replaced { reference, price, quantity }, reports);
+            self.insert_order(new);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! Trading phases, and the parameters and operations with which the venue controls a book.
+
+use crate::{SelfTradePrevention, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// What an instrument does with orders. Cancels are accepted in every phase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum TradingPhase {
+    /// Orders are rejected.
+    Closed,
+    /// Limit orders queue for the opening auction.
+    PreOpen,
+    /// As [`PreOpen`](Self::PreOpen), and the feed shows the indicative price.
+    OpeningAuction,
+    /// Orders trade on arrival.
+    #[default]
+    Continuous,
+    /// Limit orders queue for the auction that sets the closing price.
+    ClosingAuction,
+    /// Orders are rejected until an operator resumes the instrument.
+    Halted,
+    /// Limit orders queue for the auction that ends a halt.
+    ReopeningAuction,
+    /// Limit orders queue for an auction, because a trade would have left the volatility band.
+    VolatilityAuction,
+}
+
+impl TradingPhase {
+    /// Returns the auction whose indicative price the feed shows in this phase.
+    pub fn get_auction(self) -> Option<Auction> {
+        match self {
+            Self::OpeningAuction => Some(Auction::Opening),
+            Self::ClosingAuction => Some(Auction::Closing),
+            Self::ReopeningAuction | Self::VolatilityAuction => Some(Auction::Reopening),
+            Self::Closed | Self::PreOpen | Self::Continuous | Self::Halted => None,
+        }
+    }
+
+    /// Returns whether a whole market can be in this phase. The others interrupt one instrument.
+    pub fn is_market_phase(self) -> bool {
+        !matches!(self, Self::Halted | Self::ReopeningAuction | Self::VolatilityAuction)
+    }
+}
+
+impl fmt::Display for TradingPhase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The occasion of an uncross.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Auction {
+    /// It starts the day's continuous trading.
+    Opening,
+    /// It sets the closing price.
+    Closing,
+    /// It ends an operator's halt or a volatility halt.
+    Reopening,
+}
+
+impl fmt::Display for Auction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The parameters that affect matching. They are logged. The default turns every control off,
+/// which gives a plain price-time book.
+///
+/// Distances are in basis points (0.01%) of a price, and 0 turns that control off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradingRules {
+    /// Applies to orders that do not choose a mode.
+    pub self_trade_prevention: SelfTradePrevention,
+    /// How far a buy may be priced above, or a sell below, the reference price.
+    pub price_band_bps: u16,
+    /// How far beyond the best opposite price a market order trades.
+    pub market_protection_bps: u16,
+    /// How far from the anchor price a trade may be without a volatility halt.
+    pub volatility_band_bps: u16,
+    /// Age at which the anchor price moves to the last trade price.
+    pub volatility_window_ms: u32,
+    /// Length of the auction after a volatility halt or an operator's resume.
+    pub reopening_auction_ms: u32,
+}
+
+/// An operation of the venue on one book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BookControl {
+    /// Changes the rules for later requests.
+    SetRules(TradingRules),
+    /// Enters a phase, after an uncross if that ends an auction.
+    SetPhase(TradingPhase),
+    /// Publishes the indicative price, if the book is in an auction.
+    PublishImbalance,
+    /// Publishes the closing price. The day orders have already expired.
+    EndDay,
+}
+
+/// Where a trading day ends in a partition's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DayBoundary {
+    /// Number of the day that ended, starting at 1.
+    pub day_number: u32,
+    /// Log index of the entry that ended it.
+    pub index: u64,
+    /// Log timestamp of that entry.
+    pub timestamp: Timestamp,
+    /// Number of the day's last feed message.
+    pub feed_number: u64,
+    /// Number of reports that the partition had produced, over all sessions and days.
+    pub report_count: u64,
+}
