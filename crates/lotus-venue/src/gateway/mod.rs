@@ -10,6 +10,7 @@
 
 mod attachment;
 mod member;
+mod native;
 mod renames;
 mod requests;
 mod route;

@@ -1,25 +1,23 @@
-//! The process behind one connection to the order port. It decodes the native protocol and passes
-//! everything after the login to a [`Member`].
+//! The process behind one order-entry connection. A front end decodes its protocol and passes
+//! everything after the login to a [`Member`], which holds the session logic of every protocol.
 
 use super::Gateway;
 use super::member::Member;
-use crate::connection::{Connection, Logout, authenticate};
+use crate::connection::{Connection, Logout};
 use crate::ledger::Login;
-use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
-use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket};
+use lotus_types::{FirmId, SessionId};
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::time::Duration;
 
 /// Messages read in one activation, so that a flooding session shares the scheduler with others.
-const MESSAGES_PER_ACTIVATION: usize = 256;
-/// How far a login epoch may be ahead of the wall clock, which bounds a session's self-lockout.
-const MAX_EPOCH_LEAD: Duration = Duration::from_hours(24);
+pub(super) const MESSAGES_PER_ACTIVATION: usize = 256;
 
 pub(super) struct Session {
-    gateway: Rc<Gateway>,
-    connection: Rc<Connection>,
-    member: Option<Member>,
+    pub gateway: Rc<Gateway>,
+    pub connection: Rc<Connection>,
+    pub member: Option<Member>,
 }
 
 impl Session {
@@ -55,49 +53,15 @@ impl Session {
         result.map_err(|logout| self.connection.log_out(logout))
     }
 
-    #[inline]
-    fn handle_client_message(
-        &mut self,
-        message: ClientMessage,
-        arrival_time: Time,
+    /// Makes this the session's connection at this gateway, unless one with a higher epoch is.
+    pub fn create_member(
+        &self,
+        session: SessionId,
+        firm: FirmId,
+        login_epoch: u64,
         context: &Context<Self>,
-    ) -> Result<(), Logout> {
-        match (&mut self.member, message) {
-            (Some(member), ClientMessage::Request { request, expiry }) => {
-                member.handle_request(request, arrival_time, (expiry != 0).then_some(Time(expiry)));
-            }
-            (Some(member), ClientMessage::Heartbeat { client_time }) => {
-                let gateway_time = context.get_time().0;
-                member.send(&ServerMessage::Heartbeat { client_time, gateway_time });
-            }
-            (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
-            (None, login @ ClientMessage::Login { .. }) => self.log_in(login, context)?,
-            (None, _) => return Err(Logout::for_unexpected_message("Login")),
-            (Some(_), _) => {
-                return Err(Logout::for_unexpected_message(
-                    "an order request, Heartbeat or Logout",
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    fn log_in(&mut self, message: ClientMessage, context: &Context<Self>) -> Result<(), Logout> {
-        let ClientMessage::Login { protocol_version, session, secret, login_epoch, partitions } =
-            message
-        else {
-            unreachable!("the caller has matched a Login");
-        };
+    ) -> Result<Member, Logout> {
         let gateway = &self.gateway;
-        let firm = authenticate(&gateway.logins, protocol_version, session, &secret)?;
-        let max_epoch = gateway.system.get_wall_time() / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
-        if login_epoch > max_epoch {
-            return Err(LogoutReason::InvalidEpoch.into());
-        }
-        let partition_count = gateway.get_partition_count();
-        if partitions.iter().any(|position| position.partition.0 >= partition_count) {
-            return Err(LogoutReason::InvalidReportNumber.into());
-        }
         if gateway.peers.is_isolated() {
             return Err(LogoutReason::Move.into());
         }
@@ -115,16 +79,7 @@ impl Session {
             }
         }
         gateway.directory.borrow_mut().insert(session, context.get_address().clone());
-        self.connection.send(&ServerMessage::LoginAccepted {
-            firm,
-            partition_count,
-            gateway_time: context.get_time().0,
-            order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
-            heartbeat_interval_ms: gateway.options.session_heartbeat_interval.as_millis() as u32,
-        });
-        let member = Member::new(gateway.clone(), self.connection.clone(), session, firm, login);
-        self.member.insert(member).start(&partitions);
-        Ok(())
+        Ok(Member::new(gateway.clone(), self.connection.clone(), session, firm, login))
     }
 }
 
@@ -141,15 +96,10 @@ impl Process for Session {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        let connection = self.connection.clone();
-        let result = connection.read_messages(
-            context.get_time(),
-            MESSAGES_PER_ACTIVATION,
-            |message, arrival_time| self.handle_client_message(message, arrival_time, context),
-        );
+        let result = self.read_native_messages(context);
         match result {
             Ok(true) => context.wake(),
-            Ok(false) if connection.socket.is_closed() => return Err(ExitReason::Normal),
+            Ok(false) if self.connection.socket.is_closed() => return Err(ExitReason::Normal),
             _ => {}
         }
         self.finish_activation(result.map(drop), context)
