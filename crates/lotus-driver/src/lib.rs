@@ -7,6 +7,7 @@
 mod clock;
 mod descriptors;
 mod driver;
+mod heap;
 mod jobs;
 mod network;
 mod sleep;
@@ -14,5 +15,6 @@ mod slow_disk;
 mod spin;
 
 pub use driver::{Driver, DriverOptions};
+pub use heap::Heap;
 pub use network::PeerFaults;
 pub use slow_disk::SlowFileSystem;

@@ -8,6 +8,9 @@ use clap::Parser;
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
+#[global_allocator]
+static HEAP: lotus_driver::Heap = lotus_driver::Heap;
+
 /// Defines the subcommands. Each module has `Arguments`, whose documentation is its help text, and
 /// `run(Arguments)`, which returns `anyhow::Result<()>` or `anyhow::Result<ExitCode>`.
 macro_rules! define_commands {

@@ -9,8 +9,7 @@ use bytes::Bytes;
 use lotus_check::PartitionRecording;
 use lotus_types::PartitionId;
 
-/// Above the allocator's largest threshold for `mmap`, so a freed chunk returns to the system.
-const CHUNK_BYTES: usize = 33 << 20;
+const CHUNK_BYTES: usize = 30 << 20;
 const BLOCK_BYTES: usize = 4092;
 /// Longer than any one session event or feed message in a recording.
 const MAX_EVENT_BYTES: usize = 128;

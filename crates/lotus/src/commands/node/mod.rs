@@ -40,6 +40,7 @@ struct RunningNode {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
     config.settings.busy_poll |= arguments.cpu.is_some();

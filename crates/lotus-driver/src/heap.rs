@@ -1,0 +1,110 @@
+//! A heap that does not stall the scheduler thread (`journal/heap.md`).
+//!
+//! The system allocator takes a lock when one thread frees another's memory, so a preempted job
+//! thread can stop the scheduler. mimalloc takes none, and uses huge pages. But on a virtual machine
+//! the first write to a huge page takes up to 10 ms, so a thread populates the pages that follow
+//! the newest allocations before they are needed.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::Thread;
+
+use mimalloc::MiMalloc;
+
+const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// Covers 16 GiB of consecutive addresses. In a larger heap, collisions cause needless wakeups.
+const SLOT_COUNT: usize = 8192;
+
+/// The numbers of the huge pages in which an allocation has ended, each at its number's remainder.
+static USED_PAGES: [AtomicUsize; SLOT_COUNT] = [const { AtomicUsize::new(0) }; SLOT_COUNT];
+static POPULATING_THREAD: OnceLock<Thread> = OnceLock::new();
+
+/// The global allocator of a program that runs a [`Driver`](crate::Driver).
+pub struct Heap;
+
+impl Heap {
+    /// From now on, populates memory ahead of its use and keeps freed memory for reuse, so the
+    /// process stays at its peak size. Call it once, before pinning the calling thread to a CPU.
+    pub fn start_populating() -> std::io::Result<()> {
+        // SAFETY: this stores an integer in mimalloc's option table; -1 is documented as "never".
+        unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
+        #[cfg(target_os = "linux")]
+        {
+            let thread = std::thread::Builder::new().name("heap".into()).spawn(populate_pages)?;
+            POPULATING_THREAD.get_or_init(|| thread.thread().clone()).unpark();
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn record_allocation(pointer: *mut u8, size: usize) -> *mut u8 {
+    let page = pointer.addr().wrapping_add(size) / HUGE_PAGE_SIZE;
+    let slot = &USED_PAGES[page % SLOT_COUNT];
+    if slot.load(Ordering::Relaxed) != page && !pointer.is_null() {
+        slot.store(page, Ordering::Relaxed);
+        POPULATING_THREAD.get().inspect(|thread| thread.unpark());
+    }
+    pointer
+}
+
+// SAFETY: every method passes its arguments to `MiMalloc` and returns its result unchanged.
+// `record_allocation` neither allocates nor unwinds.
+unsafe impl GlobalAlloc for Heap {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is that of the caller.
+        record_allocation(unsafe { MiMalloc.alloc(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the contract is that of the caller.
+        record_allocation(unsafe { MiMalloc.alloc_zeroed(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the contract is that of the caller.
+        record_allocation(unsafe { MiMalloc.realloc(pointer, layout, new_size) }, new_size)
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the contract is that of the caller.
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn populate_pages() {
+    /// How far the populated memory reaches beyond a used page.
+    const LEAD_PAGE_COUNT: usize = 4;
+    /// mimalloc gives each class of sizes its own 32 MiB regions, in ascending order.
+    const PAGES_PER_REGION: usize = 16;
+
+    let mut handled_pages = vec![0; SLOT_COUNT];
+    loop {
+        std::thread::park();
+        for (slot, handled_page) in USED_PAGES.iter().zip(&mut handled_pages) {
+            let page = slot.load(Ordering::Relaxed);
+            if std::mem::replace(handled_page, page) != page {
+                let next_region = (page + 1).next_multiple_of(PAGES_PER_REGION);
+                (page + 1..=page + LEAD_PAGE_COUNT).chain([next_region]).for_each(populate_page);
+            }
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn populate_page(page: usize) {
+    use rustix::mm::{Advice, madvise};
+
+    let address = std::ptr::without_provenance_mut(page * HUGE_PAGE_SIZE);
+    // SAFETY: this advice changes no contents and no protection, whatever is mapped at `address`.
+    // It fails on an unmapped range and before Linux 5.14, which only leaves the page fault.
+    let _ = unsafe { madvise(address, HUGE_PAGE_SIZE, Advice::LinuxPopulateWrite) };
+}
