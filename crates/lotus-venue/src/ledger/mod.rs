@@ -6,6 +6,7 @@
 
 mod command;
 mod output;
+mod session_map;
 mod sessions;
 
 pub use command::CommandPosition;
@@ -81,7 +82,6 @@ impl Ledger {
     pub fn rebuild_indexes(&mut self) {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
-        self.sessions.rebuild_index();
     }
 
     pub fn get_instruments(&self) -> &[Instrument] {

@@ -1,9 +1,9 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
+use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_cluster::NodeId;
 use lotus_types::{FirmId, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -20,31 +20,29 @@ pub(crate) struct SessionRecord {
     pub last_report_position: u64,
 }
 
+const _: () = assert!(size_of::<Option<SessionRecord>>() <= 64, "one cache line per session");
+
+impl SessionKey for SessionRecord {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SessionTable {
-    /// In order of first attach, so that equal tables encode to equal bytes.
-    records: Vec<SessionRecord>,
-    #[serde(skip)]
-    indexes: FxHashMap<SessionId, u32>,
+    records: SessionMap<SessionRecord>,
     gateways: Vec<GatewayState>,
     report_count: u64,
 }
 
 impl SessionTable {
-    /// Rebuilds the lookup index after decoding.
-    pub fn rebuild_index(&mut self) {
-        self.indexes = self.records.iter().map(|record| record.session).zip(0..).collect();
-    }
-
     /// Allocates for `session_count` sessions, so that logins cause no rehash.
     pub fn reserve(&mut self, session_count: usize) {
-        let additional = session_count.saturating_sub(self.records.len());
-        self.records.reserve(additional);
-        self.indexes.reserve(additional);
+        self.records.reserve(session_count);
     }
 
     pub fn get(&self, session: SessionId) -> Option<&SessionRecord> {
-        self.indexes.get(&session).map(|&index| &self.records[index as usize])
+        self.records.get(session)
     }
 
     pub fn get_last_report_number(&self, session: SessionId) -> u64 {
@@ -72,20 +70,16 @@ impl SessionTable {
     /// Attaches a login with a higher epoch. Repeating the current attach changes nothing.
     pub fn apply_attach(&mut self, attach: Attach, sink: &mut impl OutputSink) {
         let Attach { session, firm, gateway, login } = attach;
-        let index = *self.indexes.entry(session).or_insert_with(|| {
-            self.records.push(SessionRecord {
-                session,
-                firm,
-                gateway,
-                epoch: 1,
-                login,
-                highest_request_id: RequestId(0),
-                last_report_number: 0,
-                last_report_position: 0,
-            });
-            self.records.len() as u32 - 1
+        let record = self.records.get_or_insert(SessionRecord {
+            session,
+            firm,
+            gateway,
+            epoch: 1,
+            login,
+            highest_request_id: RequestId(0),
+            last_report_number: 0,
+            last_report_position: 0,
         });
-        let record = &mut self.records[index as usize];
         if (record.gateway, record.login) != (gateway, login) {
             if login.epoch <= record.login.epoch {
                 return sink.handle_supersede(gateway, session, record.login);
@@ -113,7 +107,7 @@ impl SessionTable {
 
     /// Returns the sender's firm if the command's session and gateway epochs are both current.
     pub fn admit_request(&mut self, command: &RequestCommand) -> Option<FirmId> {
-        let record = &mut self.records[*self.indexes.get(&command.session)? as usize];
+        let record = self.records.get_mut(command.session)?;
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         let is_current =
             record.epoch == command.session_epoch && gateway.epoch == command.gateway_epoch;
@@ -133,7 +127,7 @@ impl SessionTable {
         symbol: Symbol,
         kind: ReportKind,
     ) -> RoutedReport {
-        let record = &mut self.records[self.indexes[&session] as usize];
+        let record = self.records.get_mut(session).expect("the session has attached");
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         gateway.stream_number += 1;
         record.last_report_number += 1;
