@@ -2,10 +2,11 @@
 
 use crate::PartitionId;
 use serde::{Deserialize, Serialize};
+use std::hash::{Hash, Hasher};
 use std::{fmt, str::FromStr};
 
 /// One to eight printable ASCII characters, padded on the right with NUL. Case is significant.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Symbol(pub [u8; 8]);
 
 /// Text that is not a valid [`Symbol`].
@@ -30,6 +31,14 @@ impl Symbol {
     /// reserved symbols.
     pub fn is_reserved(self) -> bool {
         self.0[0] == b'_'
+    }
+}
+
+/// Hashes one integer. An array would also hash its length.
+impl Hash for Symbol {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(u64::from_le_bytes(self.0));
     }
 }
 

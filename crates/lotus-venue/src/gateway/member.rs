@@ -59,7 +59,7 @@ impl Member {
             login,
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
-            renames: Renames::default(),
+            renames: Renames::new(login.token),
             last_request_id: RequestId(0),
             unannounced_count: partition_count,
             next_replay_time: Time::ZERO,

@@ -1,7 +1,10 @@
 //! Remembers replaces that may not have taken effect, so that a cancel never misses its order.
 
+use foldhash::fast::FixedState;
 use lotus_types::{Action, OrderId, Request, RequestId, Symbol};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use smallvec::SmallVec;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 
 /// Failed replaces remembered per connection. Overflow forgets the oldest.
 const FAILED_CAPACITY: usize = 4096;
@@ -16,15 +19,23 @@ struct Rename {
 }
 
 /// The replaces of one connection that have failed or have no outcome yet.
-#[derive(Default)]
 pub(super) struct Renames {
-    by_new_id: BTreeMap<(Symbol, OrderId), Rename>,
-    /// The same renames as (symbol, previous id, new id).
-    by_previous_id: BTreeSet<(Symbol, OrderId, OrderId)>,
+    by_new_id: HashMap<(Symbol, OrderId), Rename, FixedState>,
+    /// The new ids of the same renames. No list is empty.
+    by_previous_id: HashMap<(Symbol, OrderId), SmallVec<[OrderId; 2]>, FixedState>,
     failed: VecDeque<(Symbol, OrderId, RequestId)>,
 }
 
 impl Renames {
+    /// Members choose order ids, so `hash_seed` must be unpredictable to them.
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            by_new_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            by_previous_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            failed: VecDeque::new(),
+        }
+    }
+
     /// Records a request that has arrived from the client.
     #[inline]
     pub fn handle_request(&mut self, request: &Request) {
@@ -33,12 +44,8 @@ impl Renames {
         if !self.by_new_id.is_empty() {
             // The id names a different order from now on, so no chain may lead to it.
             self.remove(symbol, created);
-            let renamed_from_created =
-                (symbol, created, OrderId(0))..=(symbol, created, OrderId(u64::MAX));
-            while let Some(&(.., new_id)) =
-                self.by_previous_id.range(renamed_from_created.clone()).next()
-            {
-                self.remove(symbol, new_id);
+            for new_id in self.by_previous_id.remove(&(symbol, created)).into_iter().flatten() {
+                self.by_new_id.remove(&(symbol, new_id));
             }
         }
         if let Action::Replace { order_id, .. } = action {
@@ -48,7 +55,7 @@ impl Renames {
             if previous != created {
                 let rename = Rename { previous, request_id, has_failed: false };
                 self.by_new_id.insert((symbol, created), rename);
-                self.by_previous_id.insert((symbol, previous, created));
+                self.by_previous_id.entry((symbol, previous)).or_default().push(created);
             }
         }
     }
@@ -91,8 +98,14 @@ impl Renames {
     }
 
     fn remove(&mut self, symbol: Symbol, new_id: OrderId) {
-        if let Some(rename) = self.by_new_id.remove(&(symbol, new_id)) {
-            self.by_previous_id.remove(&(symbol, rename.previous, new_id));
+        if let Some(rename) = self.by_new_id.remove(&(symbol, new_id))
+            && let Entry::Occupied(mut new_ids) =
+                self.by_previous_id.entry((symbol, rename.previous))
+        {
+            new_ids.get_mut().retain(|id| *id != new_id);
+            if new_ids.get().is_empty() {
+                new_ids.remove();
+            }
         }
     }
 }
@@ -127,7 +140,7 @@ mod tests {
 
     #[test]
     fn follows_replaces_until_they_succeed() {
-        let mut renames = Renames::default();
+        let mut renames = Renames::new(1);
         let first = send_replace(&mut renames, 1, 10, 11);
         let second = send_replace(&mut renames, 2, 11, 12);
         assert_eq!(get_chain(&renames, 12), [11, 10]);
@@ -139,7 +152,7 @@ mod tests {
 
     #[test]
     fn keeps_the_chain_short_when_every_replace_fails() {
-        let mut renames = Renames::default();
+        let mut renames = Renames::new(1);
         for order_id in 1..10_000 {
             let request = send_replace(&mut renames, order_id, order_id, order_id + 1);
             renames.handle_outcome(&request, true);
@@ -150,7 +163,7 @@ mod tests {
 
     #[test]
     fn does_not_lead_to_a_new_order_that_reuses_an_id() {
-        let mut renames = Renames::default();
+        let mut renames = Renames::new(1);
         let request = send_replace(&mut renames, 1, 10, 11);
         renames.handle_outcome(&request, true);
         let action = Action::New {
