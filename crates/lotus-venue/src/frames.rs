@@ -11,9 +11,14 @@ use lotus_types::{
     FirmId, OrderId, PartitionId, RefuseReason, RejectReason, Report, Request, RequestId, SessionId,
 };
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The most reports in one [`Downstream::Replayed`].
 pub(crate) const REPLAY_CHUNK_LENGTH: usize = 128;
+/// Limits the replays of one session, and those of one partition, to 250,000 reports per second.
+pub(crate) const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
+/// Gathered items of this size are sent without waiting for more.
+pub(crate) const MAX_FRAME_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamId {

@@ -8,7 +8,7 @@ use super::member::Member;
 use super::requests::InFlight;
 use super::route::{Route, Stream};
 use crate::connection::Logout;
-use crate::frames::{REPLAY_CHUNK_LENGTH, StreamId, Upstream, send_upstream};
+use crate::frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use crate::ledger::Attached;
 use lotus_protocol::{LogoutReason, ServerMessage};
 use lotus_types::{PartitionId, Report, RequestId};
@@ -18,8 +18,6 @@ use std::time::Duration;
 /// Above this much unread output, reports are not queued but replayed when the client has read it.
 const REPORT_OUTPUT_LIMIT: usize = 1 << 20;
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Limits one session's replays to 250,000 reports per second.
-const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
 /// How far a session's replays may run ahead of that rate.
 const REPLAY_BURST: Duration = Duration::from_millis(1);
 
@@ -43,6 +41,8 @@ pub(super) struct Attachment {
     /// Whether the client waits for this partition's `ReplayComplete`.
     pub is_urgent: bool,
     is_announced: bool,
+    /// Whether the partition is among the member's active ones.
+    pub is_active: bool,
     pub session_epoch: u32,
     /// The number of the last report that the client has.
     delivered: u64,
@@ -92,7 +92,7 @@ impl Member {
         if attachment.state == State::Idle {
             attachment.state = State::Required;
         }
-        self.mark_active();
+        self.mark_active(partition);
         self.advance(partition);
     }
 
@@ -122,13 +122,13 @@ impl Member {
         if !attachment.has_work() && (attachment.is_announced || attachment.state == State::Idle) {
             return;
         }
-        let Some(stream) = route.get_stream() else { return self.mark_active() };
+        let Some(stream) = route.get_stream() else { return self.mark_active(partition) };
         match attachment.state {
             State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
             State::Idle | State::Required | State::Attaching(_) => {
                 attachment.state = State::Attaching(stream.nonce);
                 self.send_upstream(partition, stream, &Upstream::Attach { session, firm, login });
-                self.mark_active();
+                self.mark_active(partition);
             }
             State::Attached(_) | State::Replaying(..) => {
                 attachment.state = State::Attached(route.generation);
@@ -141,14 +141,16 @@ impl Member {
         }
     }
 
+    #[inline]
     pub fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
-        let id = StreamId { partition, nonce: stream.nonce };
-        send_upstream(&self.gateway.peers, stream.leader, id, item);
+        // If the forwarder is down, its supervisor is about to end this session.
+        let _ = (self.gateway.forwarder)
+            .call(|forwarder, context| forwarder.append_item(partition, stream, item, context));
     }
 
     fn request_replay(&mut self, partition: PartitionId, stream: Stream, generation: u32) {
         let now = self.get_time();
-        self.mark_active();
+        self.mark_active(partition);
         if self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2 {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
         }

@@ -10,6 +10,7 @@ use crate::ledger::Login;
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
 use lotus_types::{FirmId, PartitionId, RequestId, SessionId};
+use smallvec::SmallVec;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,8 +34,9 @@ pub(super) struct Member {
     pub next_replay_time: Time,
     /// Encoded messages that can wait, so that a login costs one send and not one per partition.
     deferred_output: Vec<u8>,
-    /// Whether the session is in the gateway's active set.
-    is_active: bool,
+    /// The partitions that may have work. While there is one, the session is in the gateway's
+    /// active set.
+    active_partitions: SmallVec<[PartitionId; 8]>,
     /// The earliest time for which a timer is set or requested, and whether that is news.
     timer: (Time, bool),
 }
@@ -64,7 +66,7 @@ impl Member {
             unannounced_count: partition_count,
             next_replay_time: Time::ZERO,
             deferred_output: Vec::new(),
-            is_active: false,
+            active_partitions: SmallVec::new(),
             timer: (Time::MAX, false),
         }
     }
@@ -127,11 +129,15 @@ impl Member {
 
     /// Makes the router call [`advance`](Self::advance) whenever a route opens.
     #[inline]
-    pub fn mark_active(&mut self) {
-        if !std::mem::replace(&mut self.is_active, true) {
+    pub fn mark_active(&mut self, partition: PartitionId) {
+        if std::mem::replace(&mut self.get_attachment(partition).is_active, true) {
+            return;
+        }
+        if self.active_partitions.is_empty() {
             self.gateway.active_sessions.borrow_mut().insert(self.session);
             self.request_timer(self.get_time() + MAX_DEFERRAL);
         }
+        self.active_partitions.push(partition);
     }
 
     #[inline]
@@ -149,19 +155,20 @@ impl Member {
     pub fn handle_timer(&mut self) {
         self.timer = (Time::MAX, false);
         self.flush_deferred();
-        if !self.is_active {
+        if self.active_partitions.is_empty() {
             return;
         }
-        let mut has_work = false;
-        for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
+        for index in (0..self.active_partitions.len()).rev() {
+            let partition = self.active_partitions[index];
             if self.get_attachment(partition).has_work() {
                 self.check_request_timeouts(partition);
                 self.advance(partition);
-                has_work = true;
+            } else {
+                self.get_attachment(partition).is_active = false;
+                self.active_partitions.swap_remove(index);
             }
         }
-        if !has_work {
-            self.is_active = false;
+        if self.active_partitions.is_empty() {
             self.gateway.active_sessions.borrow_mut().remove(&self.session);
         }
     }

@@ -4,11 +4,13 @@
 //! ```text
 //! gateway          rest_for_one
 //! ├─ router        one stream to each partition's leader
+//! ├─ forwarder     one frame to each leader per turn
 //! ├─ sessions      session × n, temporary
 //! └─ listener
 //! ```
 
 mod attachment;
+mod forwarder;
 mod member;
 mod native;
 mod renames;
@@ -22,6 +24,7 @@ pub(crate) use router::Router;
 
 use crate::connection::Acceptor;
 use crate::options::{Logins, VenueOptions};
+use forwarder::Forwarder;
 use lotus_cluster::Peers;
 use lotus_runtime::{
     Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
@@ -40,6 +43,7 @@ use window::FirmWindows;
 /// What the processes of a gateway share. No borrow is held across a call to another process.
 pub(crate) struct Gateway {
     pub router: Address<Router>,
+    forwarder: Address<Forwarder>,
     system: System,
     peers: Peers,
     options: VenueOptions,
@@ -93,6 +97,7 @@ impl Gateway {
         let partition_count = peers.get_placement().get_group_count();
         let gateway = Rc::new(Self {
             router: system.create_address("router", router_options),
+            forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             system: system.clone(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             directory: RefCell::default(),
@@ -109,6 +114,10 @@ impl Gateway {
         let shared = gateway.clone();
         supervisor
             .start_child(&gateway.router, Restart::Permanent, move || Router::new(shared.clone()));
+        let shared = gateway.clone();
+        supervisor.start_child(&gateway.forwarder, Restart::Permanent, move || {
+            Forwarder::new(shared.peers.clone(), shared.get_partition_count())
+        });
         let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
         let shared = gateway.clone();
         let start_session = Rc::new(move |socket| {

@@ -80,7 +80,7 @@ impl Member {
         });
         if let Some(stream) = stream {
             self.forward_request(partition, stream, request, deadline);
-            self.mark_active();
+            self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
             attachment.settled_nonce = None;

@@ -8,7 +8,8 @@ use super::skip::{SkipVotes, SkipWait};
 use super::state::{PartitionState, Progress};
 use super::streams::Streams;
 use crate::frames::{
-    DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
+    DeclineReason, Downstream, ForwardedRequest, REPLAY_TIME_PER_REPORT, StreamId, Upstream,
+    send_downstream,
 };
 use crate::history::{History, HistoryError, LogView, Rebuilt, rebuild_partition};
 use crate::ledger::{ApplyError, Attach, Command, CommandPosition, RequestCommand};
@@ -20,8 +21,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
-/// Limits one partition's replays to 250,000 reports per second.
-const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
 
 enum Phase {
     /// Before the start, and between a book's failure and the restart that follows it.

@@ -4,14 +4,11 @@
 //! that gateway, in order, until the link or the leadership changes.
 
 use crate::encoding::append_encoded;
-use crate::frames::{Downstream, FrameHeader, StreamId, send_frame};
+use crate::frames::{Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, send_frame};
 use crate::history::Ring;
 use crate::ledger::{Command, GatewayState, RoutedReport};
 use lotus_cluster::{NodeId, Peers};
 use lotus_types::PartitionId;
-
-/// Buffered output of this size is sent without waiting for [`Streams::flush`].
-const MAX_FRAME_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Default)]
 enum StreamState {
