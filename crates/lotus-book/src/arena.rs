@@ -3,6 +3,7 @@
 //! The first slots are one contiguous vector, which saves a dependent load (often a cache miss) on
 //! every access to a typical book. A deep book continues in fixed chunks, which are never moved.
 
+use lotus_types::prefetch;
 use std::ops::{Index, IndexMut};
 
 /// The absent index.
@@ -32,6 +33,20 @@ impl<T: Slot> Arena<T> {
     /// Returns the number of slots, occupied or vacant.
     pub fn get_slot_count(&self) -> usize {
         self.slot_count as usize
+    }
+
+    /// Prefetches the slot `index`, unless that is [`NIL`].
+    #[inline(always)]
+    pub fn prefetch_slot(&self, index: u32) {
+        if index != NIL {
+            prefetch(&self[index]);
+        }
+    }
+
+    /// Prefetches the slot that the next insertion takes.
+    #[inline(always)]
+    pub fn prefetch_vacant_slot(&self) {
+        self.prefetch_slot(self.free_head);
     }
 
     /// Stores `value` in the most recently vacated slot, which is the likeliest to be cached.

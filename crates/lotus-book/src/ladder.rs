@@ -122,11 +122,27 @@ impl Ladder {
         level
     }
 
+    /// Returns a level that is likely to be at `price`. It may be vacant.
+    #[inline(always)]
+    pub fn guess_level(&self, price: Price) -> Option<&Level> {
+        let level = self.recent_levels[compute_recent_index(price.0 ^ self.key_mask)];
+        (level != NIL).then(|| &self.levels[level])
+    }
+
+    /// Prefetches what a new level near the best one touches.
+    #[inline(always)]
+    pub fn prefetch_insertion(&self) {
+        self.levels.prefetch_vacant_slot();
+        if self.root < LEVEL_TAG {
+            self.branches.prefetch_slot(self.root);
+        }
+    }
+
     /// Returns the level at `price`, which is created empty if it does not exist.
     #[inline(always)]
     pub fn find_or_insert_level(&mut self, price: Price) -> u32 {
         let key = price.0 ^ self.key_mask;
-        let index = (key.wrapping_mul(FIBONACCI_MULTIPLIER) >> (64 - RECENT_LEVEL_BITS)) as usize;
+        let index = compute_recent_index(key);
         // A vacant slot keeps its key, but has quantity zero.
         let is_at_key = |level: &Level| (level.key == key) & (level.quantity != 0);
         if self.recent_levels[index] == NIL || !is_at_key(&self.levels[self.recent_levels[index]]) {
@@ -322,6 +338,11 @@ impl Ladder {
         }
         sum
     }
+}
+
+#[inline(always)]
+fn compute_recent_index(key: u64) -> usize {
+    (key.wrapping_mul(FIBONACCI_MULTIPLIER) >> (64 - RECENT_LEVEL_BITS)) as usize
 }
 
 /// Discards the sums of the branch `index` and its ancestors.

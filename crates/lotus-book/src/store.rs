@@ -7,10 +7,11 @@ use crate::arena::{Arena, NIL, Slot};
 use crate::ladder::Ladder;
 use crate::order::RestingOrder;
 use crate::order_index::OrderIndex;
+use crate::prefetch::PrefetchStage;
 use foldhash::quality::FixedState;
 use lotus_types::{
     FirmId, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Sequence, SessionId, Side,
-    TimeInForce,
+    TimeInForce, prefetch,
 };
 use std::hash::BuildHasher;
 
@@ -132,6 +133,42 @@ impl OrderStore {
             let candidate = &self.orders[slot].key;
             candidate.order_id == key.order_id && candidate.session == key.session
         })
+    }
+
+    #[inline(always)]
+    pub fn prefetch_removal(&self, stage: PrefetchStage, key: OrderKey) {
+        if stage == PrefetchStage::Index {
+            return self.index.prefetch_bucket(key.hash);
+        }
+        let Some(slot) = self.index.find_slot(key.hash, |_| true) else { return };
+        let order = &self.orders[slot];
+        if stage == PrefetchStage::Order {
+            return prefetch(order);
+        }
+        prefetch(self.ladders[order.side as usize].get_level(order.level));
+        self.orders.prefetch_slot(order.previous);
+        self.orders.prefetch_slot(order.next);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_insertion(
+        &self,
+        stage: PrefetchStage,
+        key: OrderKey,
+        side: Side,
+        price: Price,
+    ) {
+        let ladder = &self.ladders[side as usize];
+        if stage == PrefetchStage::Index {
+            self.index.prefetch_bucket(key.hash);
+            self.orders.prefetch_vacant_slot();
+            ladder.prefetch_insertion();
+        }
+        match (stage, ladder.guess_level(price)) {
+            (PrefetchStage::Index, Some(level)) => prefetch(level),
+            (PrefetchStage::Order, Some(level)) => self.orders.prefetch_slot(level.tail),
+            _ => {}
+        }
     }
 
     #[inline(always)]

@@ -5,6 +5,7 @@
 //! fields and variants is part of the journal format, and new variants go last.
 
 mod audit;
+mod cache;
 mod feed;
 mod market;
 mod report;
@@ -14,6 +15,7 @@ mod secret;
 mod symbol;
 
 pub use audit::{AppliedRequest, JournalRecord};
+pub use cache::prefetch;
 pub use feed::{FeedEvent, FeedMessage};
 pub use market::{Auction, BookControl, DayBoundary, TradingPhase, TradingRules};
 pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};

@@ -3,7 +3,7 @@
 
 mod workload;
 
-use lotus_book::{Book, Event};
+use lotus_book::{Book, Event, PrefetchStage};
 use lotus_types::*;
 use std::time::{Duration, Instant};
 use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, create_origin, generate_workload};
@@ -17,6 +17,7 @@ const MARKET: Shape = Shape { book_count: 4000, depth: 500, tick_range: 200.0 };
 trait Engine {
     fn new(book_count: usize) -> Self;
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest);
+    fn prefetch_batch(&self, _operations: &[Operation]) {}
 }
 
 struct Lotus {
@@ -36,6 +37,29 @@ impl Engine for Lotus {
         book.apply(create_origin(operation.session), &operation.action, &mut self.events).unwrap();
         for event in &self.events {
             event.for_each_report(RequestId(1), |_, report| digest.add_report(report));
+        }
+    }
+}
+
+/// The book as a replica runs it, which knows the next commands of a log entry.
+struct PrefetchingLotus(Lotus);
+
+impl Engine for PrefetchingLotus {
+    fn new(book_count: usize) -> Self {
+        Self(Lotus::new(book_count))
+    }
+
+    fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest) {
+        self.0.apply_operation(operation, digest);
+    }
+
+    fn prefetch_batch(&self, operations: &[Operation]) {
+        let get_book = |operation: &Operation| &self.0.books[usize::from(operation.book)];
+        operations.iter().map(get_book).for_each(prefetch);
+        for stage in PrefetchStage::ALL {
+            for operation in operations {
+                get_book(operation).prefetch(stage, operation.session, &operation.action);
+            }
         }
     }
 }
@@ -87,7 +111,10 @@ fn time_workload<E: Engine>(shape: Shape, workload: &Workload) -> f64 {
     let (mut engine, mut digest) = (E::new(shape.book_count), Digest::default());
     let [_, duration] = [&workload.preload, &workload.operations].map(|operations| {
         let start = Instant::now();
-        operations.iter().for_each(|operation| engine.apply_operation(operation, &mut digest));
+        for batch in operations.chunks(PrefetchStage::BATCH_LENGTH) {
+            engine.prefetch_batch(batch);
+            batch.iter().for_each(|operation| engine.apply_operation(operation, &mut digest));
+        }
         start.elapsed()
     });
     assert_eq!(digest, workload.expected, "{} gave wrong answers", std::any::type_name::<E>());
@@ -96,16 +123,15 @@ fn time_workload<E: Engine>(shape: Shape, workload: &Workload) -> f64 {
 
 fn compare_engines(name: &str, shape: Shape, seed: u64) {
     let workload = generate_workload(shape, OPERATION_COUNT, seed);
-    let time_both =
-        |_| (time_workload::<Lotus>(shape, &workload), time_workload::<Nanobook>(shape, &workload));
-    let (lotus_runs, nanobook_runs) = (0..RUN_COUNT).map(time_both).unzip();
-    let [(lotus, lotus_text), (nanobook, nanobook_text)] =
-        [lotus_runs, nanobook_runs].map(|mut runs: Vec<f64>| {
-            runs.sort_by(f64::total_cmp);
-            let median = runs[RUN_COUNT / 2];
-            (median, format!("{median:.1} ({:.1}-{:.1})", runs[0], runs[RUN_COUNT - 1]))
-        });
-    println!("{name}: {lotus_text} ns/op, nanobook {nanobook_text}, {:.1}x", nanobook / lotus);
+    let timers =
+        [time_workload::<Lotus>, time_workload::<PrefetchingLotus>, time_workload::<Nanobook>];
+    let rounds = [(); RUN_COUNT].map(|()| timers.map(|time_engine| time_engine(shape, &workload)));
+    let [lotus, prefetching, nanobook] = std::array::from_fn(|engine_index| {
+        let mut runs = rounds.map(|round| round[engine_index]);
+        runs.sort_by(f64::total_cmp);
+        format!("{:.1} ({:.1}-{:.1})", runs[RUN_COUNT / 2], runs[0], runs[RUN_COUNT - 1])
+    });
+    println!("{name}: {lotus} ns/op, with prefetching {prefetching}, nanobook {nanobook}");
 }
 
 /// Prints the slowest single operation of each phase. Each operation counts with its fastest run,
