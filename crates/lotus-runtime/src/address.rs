@@ -67,6 +67,12 @@ impl<P: Process> Address<P> {
         self.cell.lanes[lane as usize].get_depth()
     }
 
+    /// Returns the memory of the process's state and mailbox, for prefetching it.
+    #[inline]
+    pub fn get_storage(&self) -> &impl Sized {
+        &*self.cell
+    }
+
     /// Returns a waker for this address.
     pub fn get_waker(&self) -> Waker {
         Waker(Some(self.cell.clone()))

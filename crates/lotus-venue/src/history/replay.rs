@@ -21,6 +21,10 @@ impl Books for PlainBooks {
         self.books.push(Book::new(instrument, self.hash_seed));
     }
 
+    fn prefetch_book(&self, index: InstrumentIndex) {
+        lotus_types::prefetch(&self.books[index as usize]);
+    }
+
     fn access_book<R>(
         &mut self,
         index: InstrumentIndex,

@@ -5,6 +5,7 @@
 //! tools, where the books are a plain vector.
 
 mod command;
+mod look_ahead;
 mod output;
 mod session_map;
 mod sessions;
@@ -30,6 +31,9 @@ use sessions::SessionTable;
 pub(crate) trait Books {
     /// Adds an empty book with the next index.
     fn add_book(&mut self, instrument: Instrument);
+
+    /// Starts loading a book's own fields into the CPU cache.
+    fn prefetch_book(&self, index: InstrumentIndex);
 
     /// Runs `operation` on a book. Returns `None` if it panicked or the book's owner is down.
     fn access_book<R>(
@@ -75,6 +79,8 @@ pub(crate) struct Ledger {
     pending_skips: Vec<CommandPosition>,
     #[serde(skip)]
     events: Vec<Event>,
+    #[serde(skip)]
+    decoded_commands: look_ahead::DecodedCommands,
 }
 
 impl Ledger {
@@ -122,10 +128,11 @@ impl Ledger {
             let malformed = |_| ApplyError::Malformed(index);
             match decode_sequence(&entry.data).map_err(malformed)? {
                 (EntryHeader::Skip(position), _) => self.check_skipped(position)?,
-                (EntryHeader::Commands { timestamp }, commands) => {
+                (EntryHeader::Commands { timestamp }, mut commands) => {
                     let timestamp = timestamp.max(self.log_time);
                     self.log_time = timestamp;
-                    for command in commands {
+                    self.decoded_commands.clear();
+                    while let Some(command) = self.take_command(&mut commands, books) {
                         let position = CommandPosition { index, offset };
                         let mut step = Step { position, timestamp, books, sink };
                         self.apply_command(command.map_err(malformed)?, &mut step)?;

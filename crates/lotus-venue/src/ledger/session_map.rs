@@ -3,7 +3,7 @@
 //! Every replica looks up the sender of every request, and a table of 60,000 sessions is never in
 //! the cache. A `HashMap` would read its control bytes first, and cannot prefetch an entry.
 
-use lotus_types::SessionId;
+use lotus_types::{SessionId, prefetch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// 2^32 divided by the golden ratio. It spreads consecutive ids almost without collisions.
@@ -58,6 +58,11 @@ impl<T: SessionKey> SessionMap<T> {
             index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
         }
         index
+    }
+
+    #[inline]
+    pub fn prefetch(&self, session: SessionId) {
+        prefetch(&self.slots[self.get_first_index(session)]);
     }
 
     #[inline]

@@ -41,6 +41,11 @@ impl SessionTable {
         self.records.reserve(session_count);
     }
 
+    #[inline]
+    pub fn prefetch(&self, session: SessionId) {
+        self.records.prefetch(session);
+    }
+
     pub fn get(&self, session: SessionId) -> Option<&SessionRecord> {
         self.records.get(session)
     }

@@ -93,6 +93,11 @@ impl Books for OwnedBooks<'_> {
     }
 
     #[inline]
+    fn prefetch_book(&self, index: InstrumentIndex) {
+        lotus_types::prefetch(self.partition.owners.get(index).get_storage());
+    }
+
+    #[inline]
     fn access_book<R>(
         &mut self,
         index: InstrumentIndex,
