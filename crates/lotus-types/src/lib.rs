@@ -7,6 +7,7 @@
 mod audit;
 mod cache;
 mod feed;
+mod label;
 mod market;
 mod report;
 mod request;
@@ -17,6 +18,10 @@ mod symbol;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use feed::{FeedEvent, FeedMessage};
+pub use label::{
+    ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
+    RequestKind, RequestLabel,
+};
 pub use market::{Auction, BookControl, DayBoundary, TradingPhase, TradingRules};
 pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
 pub use request::{

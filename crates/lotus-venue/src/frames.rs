@@ -5,10 +5,11 @@
 //! stream, so a message that was delayed past a failover has no effect.
 
 use crate::encoding::append_encoded;
-use crate::ledger::{Attached, CommandPosition, Login};
+use crate::ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
 use lotus_cluster::{NodeId, Peers, Service};
 use lotus_types::{
-    FirmId, OrderId, PartitionId, RefuseReason, RejectReason, Report, Request, RequestId, SessionId,
+    FirmId, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, Request, RequestId,
+    RequestLabel, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub(crate) enum Upstream {
         session: SessionId,
         after_number: u64,
     },
+    Checkpoint(CheckpointRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ pub(crate) struct ForwardedRequest {
     pub deadline: u64,
     pub request: Request,
     pub previous_order_ids: Box<[OrderId]>,
+    pub label: Option<Box<RequestLabel>>,
 }
 
 /// From a leader to a gateway.
@@ -75,7 +78,7 @@ pub(crate) enum Downstream {
     Report {
         stream_number: u64,
         session: SessionId,
-        report: Report,
+        report: LabeledReport,
     },
     Declined {
         session: SessionId,
@@ -91,7 +94,7 @@ pub(crate) enum Downstream {
     /// Answers [`Upstream::Replay`] with the next reports, if there are any.
     Replayed {
         session: SessionId,
-        reports: Vec<Report>,
+        reports: Vec<LabeledReport>,
     },
     /// The fence is applied. If `is_complete`, every report up to `stream_number` has been sent;
     /// otherwise each session must attach again to learn what it missed.
@@ -101,6 +104,7 @@ pub(crate) enum Downstream {
     },
     /// The sender does not serve this stream.
     Closed,
+    Checkpoint(CheckpointReply),
 }
 
 /// Why a request did not enter the log.

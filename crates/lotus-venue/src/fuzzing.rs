@@ -11,8 +11,9 @@ use crate::ledger::{
 use lotus_cluster::NodeId;
 use lotus_journal::Entry;
 use lotus_types::{
-    Action, FeedMessage, FirmId, Instrument, OrderId, PartitionId, RefuseReason, RejectReason,
-    Report, ReportKind, Request, RequestId, SessionId, Timestamp,
+    Action, FeedMessage, FirmId, Instrument, LabeledReport, OrderId, PartitionId, RefuseReason,
+    RejectReason, Report, ReportKind, ReportLabels, Request, RequestId, RequestKind, RequestLabel,
+    SessionId, Timestamp,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,11 +66,13 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             deadline: 9,
             request,
             previous_order_ids,
+            label: None,
         }),
         Upstream::Replay { session, after_number: 4 },
     ];
     let kind =
         ReportKind::Rejected { request_id, order_id: OrderId(3), reason: RejectReason::Halted };
+    let labels = Some(Box::new(ReportLabels { request: Some(create_label()), order: None }));
     let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
     let downstream = [
@@ -81,9 +84,9 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             last_report_number: 4,
             highest_request_id: request_id,
         }),
-        Downstream::Report { stream_number: 5, session, report },
+        Downstream::Report { stream_number: 5, session, report: LabeledReport { report, labels } },
         Downstream::Declined { session, session_epoch, request_id, reason },
-        Downstream::Replayed { session, reports: vec![report] },
+        Downstream::Replayed { session, reports: vec![LabeledReport { report, labels: None }] },
         Downstream::Superseded { session, winner: LOGIN },
         Downstream::Closed,
     ];
@@ -165,6 +168,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
             instrument: 0,
             action,
             previous_order_ids: [OrderId(1)].into(),
+            label: Some(Box::new(create_label())),
         })
     });
     let header = EntryHeader::Commands { timestamp: Timestamp(1) };
@@ -184,4 +188,15 @@ pub fn create_snapshot(entries: &[&[u8]]) -> Vec<u8> {
     let mut replay = Replay::new(1);
     assert!(apply_entries(&mut replay, entries, &mut Output::default()), "an entry is invalid");
     replay.encode_snapshot()
+}
+
+fn create_label() -> RequestLabel {
+    let client_order_id = "order-1".parse().expect("the id is short");
+    RequestLabel {
+        kind: RequestKind::Replace,
+        message_number: 2,
+        side: None,
+        client_order_id,
+        original_client_order_id: client_order_id,
+    }
 }

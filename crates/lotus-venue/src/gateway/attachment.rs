@@ -11,7 +11,7 @@ use crate::connection::Logout;
 use crate::frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use crate::ledger::Attached;
 use lotus_protocol::{LogoutReason, ServerMessage};
-use lotus_types::{PartitionId, Report, RequestId};
+use lotus_types::{LabeledReport, PartitionId, RequestId};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -220,7 +220,12 @@ impl Member {
 
     /// Delivers those of `reports` that are next. `is_replay` marks the answer to a replay request.
     #[inline]
-    pub fn handle_reports(&mut self, partition: PartitionId, reports: &[Report], is_replay: bool) {
+    pub fn handle_reports(
+        &mut self,
+        partition: PartitionId,
+        reports: impl IntoIterator<Item = LabeledReport>,
+        is_replay: bool,
+    ) {
         // Until its attach is applied, this connection is not the session's in the partition.
         if self.get_attachment(partition).session_epoch == 0 {
             return;
@@ -228,12 +233,12 @@ impl Member {
         let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
         let attachment = self.get_attachment(partition);
         let had_gap = attachment.delivered < attachment.known;
-        for report in reports {
+        for LabeledReport { report, labels } in reports {
             let attachment = self.get_attachment(partition);
             attachment.known = attachment.known.max(report.number);
             if has_room && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
-                self.send(&ServerMessage::Report(*report));
+                self.send_report(report, labels);
                 self.complete_request(partition, &report.kind);
             }
         }

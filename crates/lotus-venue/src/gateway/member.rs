@@ -1,6 +1,7 @@
 //! The state of one logged-in connection. `attachment.rs` and `requests.rs` hold its logic.
 
 use super::Gateway;
+use super::adapter::Adapter;
 use super::attachment::Attachment;
 use super::renames::Renames;
 use super::route::Route;
@@ -20,6 +21,8 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(20);
 pub(super) struct Member {
     pub gateway: Rc<Gateway>,
     pub connection: Rc<Connection>,
+    /// Takes the output instead of the connection, unless the protocol is the native one.
+    pub adapter: Option<Box<Adapter>>,
     pub session: SessionId,
     pub firm: FirmId,
     pub login: Login,
@@ -56,6 +59,7 @@ impl Member {
         Self {
             gateway,
             connection,
+            adapter: None,
             session,
             firm,
             login,
@@ -109,12 +113,18 @@ impl Member {
 
     #[inline]
     pub fn send(&mut self, message: &ServerMessage) {
+        if let Some(adapter) = &mut self.adapter {
+            return adapter.handle_message(message);
+        }
         self.flush_deferred();
         self.connection.send(message);
     }
 
     /// Sends `message` with the next output, or soon.
     pub fn defer(&mut self, message: &ServerMessage) {
+        if let Some(adapter) = &mut self.adapter {
+            return adapter.handle_message(message);
+        }
         message.encode(&mut self.deferred_output);
         self.request_timer(self.get_time() + MAX_DEFERRAL);
     }

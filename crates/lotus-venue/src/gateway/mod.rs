@@ -9,6 +9,8 @@
 //! └─ listener
 //! ```
 
+#[expect(dead_code, reason = "the FIX front end is not connected yet")]
+mod adapter;
 mod attachment;
 mod forwarder;
 mod member;

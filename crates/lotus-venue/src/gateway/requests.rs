@@ -105,6 +105,7 @@ impl Member {
             deadline: deadline.0,
             request,
             previous_order_ids: self.renames.get_previous_order_ids(&request),
+            label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request.request_id)),
         };
         self.send_upstream(partition, stream, &Upstream::Request(forwarded));
     }

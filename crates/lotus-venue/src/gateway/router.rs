@@ -63,12 +63,12 @@ impl Router {
                 }
                 cell.set(Route { received: Some(stream_number), ..route });
                 self.visit_member(session, |member| {
-                    member.handle_reports(partition, &[report], false)
+                    member.handle_reports(partition, [report], false)
                 });
             }
             Downstream::Replayed { session, reports } => {
                 self.visit_member(session, |member| {
-                    member.handle_reports(partition, &reports, true)
+                    member.handle_reports(partition, reports, true)
                 });
             }
             Downstream::Declined { session, session_epoch, request_id, reason } => {
@@ -93,6 +93,11 @@ impl Router {
                     ..route
                 });
                 self.handle_open(partition, is_complete);
+            }
+            Downstream::Checkpoint(reply) => {
+                self.visit_member(reply.session, |member| {
+                    member.handle_checkpoint(partition, reply)
+                });
             }
             Downstream::Closed => self.gateway.close_route(partition),
         }

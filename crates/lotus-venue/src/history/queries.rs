@@ -2,7 +2,7 @@
 
 use super::{HistoryError, LogView, Replay};
 use crate::ledger::{CommandPosition, Ledger, OutputSink, RoutedReport};
-use lotus_types::{FeedMessage, Report, SessionId};
+use lotus_types::{FeedMessage, LabeledReport, SessionId};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 
@@ -40,9 +40,9 @@ impl History {
     pub fn find_reports(
         &self,
         requests: &[ReplayRequest],
-    ) -> Result<FxHashMap<SessionId, Vec<Report>>, HistoryError> {
+    ) -> Result<FxHashMap<SessionId, Vec<LabeledReport>>, HistoryError> {
         struct Collector {
-            reports: FxHashMap<SessionId, (u64, Vec<Report>)>,
+            reports: FxHashMap<SessionId, (u64, Vec<LabeledReport>)>,
             remaining_count: usize,
         }
         impl OutputSink for Collector {
@@ -50,7 +50,7 @@ impl History {
                 if let Some((after_number, reports)) = self.reports.get_mut(&routed.session)
                     && routed.report.number > *after_number
                 {
-                    reports.push(routed.report);
+                    reports.push(routed.to_labeled_report());
                     self.remaining_count = self.remaining_count.saturating_sub(1);
                 }
             }

@@ -33,7 +33,7 @@ pub(crate) struct Rebuilt {
 
 impl OutputSink for (Ring<RoutedReport>, Ring<FeedMessage>) {
     fn handle_report(&mut self, routed: &RoutedReport) {
-        self.0.push(routed.position, *routed);
+        self.0.push(routed.position, routed.clone());
     }
 
     fn handle_feed_message(&mut self, message: &FeedMessage) {

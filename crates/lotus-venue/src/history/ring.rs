@@ -8,7 +8,7 @@ pub(crate) struct Ring<T> {
     next_number: u64,
 }
 
-impl<T: Copy> Ring<T> {
+impl<T: Clone> Ring<T> {
     /// Allocates and touches all slots, so that pushing causes no page fault.
     pub fn new(capacity: usize) -> Self {
         let slots = vec![None; capacity.next_power_of_two()].into();

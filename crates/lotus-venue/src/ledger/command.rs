@@ -2,8 +2,11 @@
 //!
 //! The order of fields and variants is part of the journal format. New variants go last.
 
+use super::CheckpointRequest;
 use lotus_cluster::NodeId;
-use lotus_types::{Action, FirmId, Instrument, OrderId, RequestId, SessionId, Timestamp};
+use lotus_types::{
+    Action, FirmId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 /// Index of an instrument within its partition, in order of listing.
@@ -40,6 +43,8 @@ pub(crate) enum Command {
     List(Instrument),
     /// Fault injection: panics in the instrument's owner on every replica.
     Poison(InstrumentIndex),
+    /// Reads or writes a session's checkpoint for the gateway.
+    Checkpoint(NodeId, CheckpointRequest),
 }
 
 /// A member request. It takes effect only if both epochs are current when it is applied.
@@ -54,6 +59,7 @@ pub(crate) struct RequestCommand {
     /// For a cancel: the order's earlier ids, newest first, where the replace that renamed it
     /// had failed or had no outcome yet. The cancel removes the first live one.
     pub previous_order_ids: Box<[OrderId]>,
+    pub label: Option<Box<RequestLabel>>,
 }
 
 /// Makes one client connection the only one through which a session trades in the partition.

@@ -4,12 +4,15 @@
 //! scheduler, where each book belongs to an instrument process, and in background jobs and offline
 //! tools, where the books are a plain vector.
 
+mod checkpoints;
 mod command;
+mod labels;
 mod look_ahead;
 mod output;
 mod session_map;
 mod sessions;
 
+pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest};
 pub use command::CommandPosition;
 pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
@@ -17,6 +20,7 @@ pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub(crate) use sessions::PLANTED_BUG;
 
 use crate::encoding::decode_sequence;
+use checkpoints::CheckpointTable;
 use lotus_book::{Book, Event};
 use lotus_journal::Entry;
 use lotus_types::{
@@ -69,6 +73,7 @@ pub(crate) struct Ledger {
     /// Number of the last feed message.
     pub feed_number: u64,
     pub sessions: SessionTable,
+    checkpoints: CheckpointTable,
     instruments: Vec<Instrument>,
     #[serde(skip)]
     instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
@@ -157,6 +162,9 @@ impl Ledger {
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
+            }
+            Command::Checkpoint(gateway, request) => {
+                self.checkpoints.apply_request(gateway, request, step.sink);
             }
             Command::List(instrument) => self.apply_listing(instrument, step)?,
             Command::Poison(index) => {

@@ -1,10 +1,10 @@
 //! What applying a command produces.
 
-use super::Login;
+use super::{CheckpointReply, Login};
 use lotus_cluster::NodeId;
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, Report, RequestId, SessionId, Symbol,
-    Timestamp,
+    AppliedRequest, BookControl, FeedMessage, Instrument, LabeledReport, Report, ReportLabels,
+    RequestId, SessionId, Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,7 @@ pub(crate) trait OutputSink {
     fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}
     /// Any connection of `session` at `gateway` that `winner` outranks must close.
     fn handle_supersede(&mut self, _gateway: NodeId, _session: SessionId, _winner: Login) {}
+    fn handle_checkpoint(&mut self, _gateway: NodeId, _reply: CheckpointReply) {}
     fn handle_fence(&mut self, _gateway: NodeId, _nonce: u64, _state: GatewayState) {}
 }
 
@@ -26,7 +27,7 @@ pub(crate) trait OutputSink {
 impl OutputSink for () {}
 
 /// A report with its destination and its positions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RoutedReport {
     pub session: SessionId,
     /// The gateway through which the session was attached.
@@ -38,6 +39,14 @@ pub(crate) struct RoutedReport {
     /// `position` of the session's previous report, or 0.
     pub previous_position: u64,
     pub report: Report,
+    pub labels: Option<Box<ReportLabels>>,
+}
+
+impl RoutedReport {
+    #[inline]
+    pub fn to_labeled_report(&self) -> LabeledReport {
+        LabeledReport { report: self.report, labels: self.labels.clone() }
+    }
 }
 
 /// The result of a successful attach.

@@ -1,5 +1,6 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
+use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_cluster::NodeId;
@@ -33,6 +34,7 @@ pub(crate) struct SessionTable {
     records: SessionMap<SessionRecord>,
     gateways: Vec<GatewayState>,
     report_count: u64,
+    labels: LabelTable,
 }
 
 impl SessionTable {
@@ -120,6 +122,9 @@ impl SessionTable {
             return None;
         }
         record.highest_request_id = record.highest_request_id.max(command.request_id);
+        if let Some(label) = &command.label {
+            self.labels.start_request(command.session, command.request_id, label);
+        }
         Some(record.firm)
     }
 
@@ -137,6 +142,7 @@ impl SessionTable {
         gateway.stream_number += 1;
         record.last_report_number += 1;
         self.report_count += 1;
+        let report = Report { number: record.last_report_number, timestamp, symbol, kind };
         RoutedReport {
             session,
             gateway: record.gateway,
@@ -146,7 +152,8 @@ impl SessionTable {
                 &mut record.last_report_position,
                 self.report_count,
             ),
-            report: Report { number: record.last_report_number, timestamp, symbol, kind },
+            labels: self.labels.handle_report(session, &report),
+            report,
         }
     }
 }

@@ -159,6 +159,7 @@ mod tests {
 
     fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
         let command = RequestCommand {
+            label: None,
             session: SessionId(firm),
             session_epoch: 1,
             gateway_epoch: 1,

@@ -117,6 +117,10 @@ impl Applier {
                 let command = Command::Attach(Attach { session, firm, gateway, login });
                 self.call_sequencer(|sequencer| sequencer.append_command(&command));
             }
+            (Upstream::Checkpoint(request), Some(_)) => {
+                let command = Command::Checkpoint(gateway, request);
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
             (Upstream::Replay { session, after_number }, Some(_)) => {
                 self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
             }
@@ -137,6 +141,7 @@ impl Applier {
             deadline,
             request,
             previous_order_ids,
+            label,
         } = forwarded;
         let (request_id, action) = (request.request_id, request.action);
         let instrument =
@@ -154,6 +159,7 @@ impl Applier {
             instrument,
             action,
             previous_order_ids,
+            label,
         };
         let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();

@@ -7,7 +7,7 @@ use crate::history::{HistoryError, ReplayRequest, Ring};
 use crate::ledger::RoutedReport;
 use lotus_cluster::NodeId;
 use lotus_runtime::{ExitReason, Job, JobQueue};
-use lotus_types::{Report, SessionId};
+use lotus_types::{LabeledReport, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -23,7 +23,7 @@ pub(crate) struct ReplayQuery {
     pub after_number: u64,
 }
 
-type FoundReports = FxHashMap<SessionId, Vec<Report>>;
+type FoundReports = FxHashMap<SessionId, Vec<LabeledReport>>;
 
 #[derive(Default)]
 pub(super) struct Replays {
@@ -41,7 +41,7 @@ impl Replays {
         query: ReplayQuery,
         state: &PartitionState,
         partition: &Partition,
-    ) -> Option<Vec<Report>> {
+    ) -> Option<Vec<LabeledReport>> {
         let ReplayQuery { session, after_number, .. } = query;
         let record = state.ledger.sessions.get(session);
         let Some(record) = record.filter(|record| record.last_report_number > after_number) else {
@@ -92,7 +92,10 @@ impl Replays {
         Ok(Vec::new())
     }
 
-    fn insert_into_cache(&mut self, found: impl IntoIterator<Item = (SessionId, Vec<Report>)>) {
+    fn insert_into_cache(
+        &mut self,
+        found: impl IntoIterator<Item = (SessionId, Vec<LabeledReport>)>,
+    ) {
         if self.cached_count > CACHE_CAPACITY {
             (self.cache, self.cached_count) = Default::default();
         }
@@ -102,9 +105,9 @@ impl Replays {
         }
     }
 
-    fn take_cached_chunk(&mut self, query: ReplayQuery) -> Option<Vec<Report>> {
+    fn take_cached_chunk(&mut self, query: ReplayQuery) -> Option<Vec<LabeledReport>> {
         let reports = self.cache.get(&query.session)?;
-        let start = (query.after_number + 1).checked_sub(reports[0].number)? as usize;
+        let start = (query.after_number + 1).checked_sub(reports[0].report.number)? as usize;
         let remaining = reports.get(start..).filter(|remaining| !remaining.is_empty())?;
         let chunk = remaining[..remaining.len().min(REPLAY_CHUNK_LENGTH)].to_vec();
         if chunk.len() == remaining.len() {
@@ -120,11 +123,11 @@ fn find_in_ring(
     ring: &Ring<RoutedReport>,
     mut position: u64,
     after_number: u64,
-) -> Option<Vec<Report>> {
+) -> Option<Vec<LabeledReport>> {
     let mut reports = Vec::new();
     loop {
         let routed = ring.get(position)?;
-        reports.push(routed.report);
+        reports.push(routed.to_labeled_report());
         if routed.report.number == after_number + 1 {
             reports.reverse();
             return Some(reports);

@@ -6,7 +6,9 @@ use super::snapshots::Snapshotter;
 use super::streams::Streams;
 use crate::frames::Downstream;
 use crate::history::{History, LogView, Rebuilt, Ring};
-use crate::ledger::{ApplyError, Attached, GatewayState, Ledger, Login, OutputSink, RoutedReport};
+use crate::ledger::{
+    ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
+};
 use crate::options::PlantedBug;
 use lotus_cluster::NodeId;
 use lotus_types::{FeedMessage, SessionId};
@@ -93,7 +95,7 @@ struct LiveSink<'a> {
 impl OutputSink for LiveSink<'_> {
     #[inline]
     fn handle_report(&mut self, routed: &RoutedReport) {
-        self.reports.push(routed.position, *routed);
+        self.reports.push(routed.position, routed.clone());
         self.streams.send_report(routed);
     }
 
@@ -108,6 +110,10 @@ impl OutputSink for LiveSink<'_> {
 
     fn handle_supersede(&mut self, gateway: NodeId, session: SessionId, winner: Login) {
         self.streams.send(gateway, &Downstream::Superseded { session, winner });
+    }
+
+    fn handle_checkpoint(&mut self, gateway: NodeId, reply: CheckpointReply) {
+        self.streams.send(gateway, &Downstream::Checkpoint(reply));
     }
 
     fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {

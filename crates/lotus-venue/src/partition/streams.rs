@@ -115,7 +115,7 @@ impl Streams {
         if self.is_open(gateway) {
             self.send(
                 gateway,
-                &Downstream::Report { stream_number, session, report: routed.report },
+                &Downstream::Report { stream_number, session, report: routed.to_labeled_report() },
             );
         }
     }

@@ -1,0 +1,107 @@
+//! Text names for orders. Books know orders by number, so a protocol with text ids sends each
+//! request with a label, which is journaled and returned with the reports.
+
+use crate::{OrderId, Price, Quantity, Report, Sequence, Side};
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+/// The longest [`ClientOrderId`], in bytes. A UUID has 36.
+pub const MAX_CLIENT_ORDER_ID_LENGTH: usize = 40;
+
+/// A member's text name for an order or a request.
+pub type ClientOrderId = ArrayString<MAX_CLIENT_ORDER_ID_LENGTH>;
+
+impl OrderId {
+    /// Returns the number by which books know `client_order_id`. A decimal number below 2^63
+    /// without a leading zero is itself. Any other text gets 63 bits of its BLAKE3 hash, plus 2^63.
+    pub fn from_client_order_id(client_order_id: &str) -> Self {
+        let is_canonical = client_order_id.starts_with(|first| ('1'..='9').contains(&first))
+            || client_order_id == "0";
+        match client_order_id.parse::<i64>() {
+            Ok(number) if is_canonical => Self(number.unsigned_abs()),
+            _ => {
+                let hash = blake3::hash(client_order_id.as_bytes());
+                let prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+                Self(u64::from_le_bytes(*prefix) | 1 << 63)
+            }
+        }
+    }
+}
+
+/// The kind of message that a label came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestKind {
+    /// A new order for this quantity.
+    New(Quantity),
+    /// A cancel.
+    Cancel,
+    /// A replace.
+    Replace,
+    /// An order status request.
+    Status,
+    /// A mass cancel in one instrument.
+    CancelInstrument,
+    /// One partition's part of a mass cancel in all instruments.
+    CancelAll,
+}
+
+/// What a response must repeat of its request, whichever gateway sends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestLabel {
+    /// The kind of request.
+    pub kind: RequestKind,
+    /// The member's sequence number of the message.
+    pub message_number: u32,
+    /// The side, unless the request names both.
+    pub side: Option<Side>,
+    /// The name of the request, and of the order that it creates.
+    pub client_order_id: ClientOrderId,
+    /// The order that a cancel or replace names. Empty in other requests.
+    pub original_client_order_id: ClientOrderId,
+}
+
+/// What a partition keeps for a live order that was entered or replaced with a label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderLabel {
+    /// The current name of the order.
+    pub client_order_id: ClientOrderId,
+    /// The event that first labeled the order. Unlike the name, it survives a replace.
+    pub entry_sequence: Sequence,
+    /// Limit price, or `None` for a market order.
+    pub price: Option<Price>,
+}
+
+/// The labels that belong to one report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportLabels {
+    /// The label of the request that the report answers.
+    pub request: Option<RequestLabel>,
+    /// The label of the order after the report.
+    pub order: Option<OrderLabel>,
+}
+
+/// A report with its labels. They are boxed, so that a report without any grows by one word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabeledReport {
+    /// The report.
+    pub report: Report,
+    /// `None` if neither its request nor its order has a label.
+    pub labels: Option<Box<ReportLabels>>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gives_different_texts_different_order_ids() {
+        let texts = ["0", "7", "07", "+7", "-7", "7 ", "a", "9223372036854775808"];
+        let mut order_ids = texts.map(|text| OrderId::from_client_order_id(text).0).to_vec();
+
+        assert_eq!(order_ids[..2], [0, 7]);
+        assert!(order_ids[2..].iter().all(|order_id| order_id >> 63 == 1));
+        order_ids.sort_unstable();
+        order_ids.dedup();
+        assert_eq!(order_ids.len(), texts.len());
+    }
+}

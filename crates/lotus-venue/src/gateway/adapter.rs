@@ -1,0 +1,100 @@
+//! Connects a [`Member`] to a front end that has its own encoding and text order ids.
+
+use super::member::Member;
+use crate::frames::DeclineReason;
+use crate::ledger::CheckpointReply;
+use lotus_protocol::ServerMessage;
+use lotus_runtime::Time;
+use lotus_types::{
+    Action, LabeledReport, PartitionId, Report, ReportLabels, Request, RequestId, RequestLabel,
+    Symbol,
+};
+use std::collections::{BTreeMap, VecDeque};
+
+pub(super) enum MemberEvent {
+    Report(LabeledReport),
+    Declined { symbol: Symbol, label: RequestLabel, reason: DeclineReason, retry_after_us: u32 },
+    ReplayComplete(PartitionId),
+    Checkpoint(PartitionId, CheckpointReply),
+}
+
+#[derive(Default)]
+pub(super) struct Adapter {
+    /// The front end takes them all before the session's process yields.
+    events: VecDeque<MemberEvent>,
+    /// The requests in flight, which the firm's windows bound.
+    labels: BTreeMap<RequestId, (Symbol, RequestLabel)>,
+}
+
+impl Adapter {
+    pub fn get_label(&self, request_id: RequestId) -> Option<Box<RequestLabel>> {
+        self.labels.get(&request_id).map(|&(_, label)| Box::new(label))
+    }
+
+    #[inline(never)]
+    pub fn handle_message(&mut self, message: &ServerMessage) {
+        let (request_id, reason, retry_after_us) = match *message {
+            ServerMessage::Refused { request_id, reason, retry_after_us } => {
+                (request_id, DeclineReason::Refused(reason), retry_after_us)
+            }
+            ServerMessage::Invalid { request_id, reason } => {
+                (request_id, DeclineReason::Invalid(reason), 0)
+            }
+            ServerMessage::ReplayComplete { partition, .. } => {
+                return self.events.push_back(MemberEvent::ReplayComplete(partition));
+            }
+            _ => return,
+        };
+        if let Some((symbol, label)) = self.labels.remove(&request_id) {
+            self.events.push_back(MemberEvent::Declined { symbol, label, reason, retry_after_us });
+        }
+    }
+
+    #[inline(never)]
+    fn handle_report(&mut self, report: LabeledReport) {
+        if let Some(request_id) = report.report.kind.get_request_id() {
+            self.labels.remove(&request_id);
+        }
+        self.events.push_back(MemberEvent::Report(report));
+    }
+}
+
+impl Member {
+    #[inline]
+    pub fn send_report(&mut self, report: Report, labels: Option<Box<ReportLabels>>) {
+        match &mut self.adapter {
+            None => self.send(&ServerMessage::Report(report)),
+            Some(adapter) => adapter.handle_report(LabeledReport { report, labels }),
+        }
+    }
+
+    pub fn handle_checkpoint(&mut self, partition: PartitionId, reply: CheckpointReply) {
+        if let Some(adapter) = self.adapter.as_mut().filter(|_| reply.token == self.login.token) {
+            adapter.events.push_back(MemberEvent::Checkpoint(partition, reply));
+        }
+    }
+
+    pub fn take_event(&mut self) -> Option<MemberEvent> {
+        self.adapter.as_mut()?.events.pop_front()
+    }
+
+    /// Handles a request under the first unused request id from `min_request_id`.
+    pub fn handle_labeled_request(
+        &mut self,
+        (symbol, action, label): (Symbol, Action, RequestLabel),
+        min_request_id: RequestId,
+        arrival_time: Time,
+    ) {
+        let partition = symbol.get_partition(self.gateway.get_partition_count());
+        let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
+        let request_id = min_request_id.max(RequestId(last_id.0.saturating_add(1)));
+        self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, label));
+        self.handle_request(Request { request_id, symbol, action }, arrival_time, None);
+    }
+
+    /// Returns the `message_number` of the oldest request in flight.
+    pub fn find_oldest_message_number(&self) -> Option<u32> {
+        let (_, (_, label)) = self.adapter.as_ref()?.labels.first_key_value()?;
+        Some(label.message_number)
+    }
+}
