@@ -1,7 +1,6 @@
 //! `lotus node`: runs one node on the real driver.
 
 mod admin;
-mod faults;
 mod logging;
 mod options;
 

@@ -1,15 +1,34 @@
-//! Applies the faults of `POST /faults`.
+//! `POST /faults`.
 
-use super::RunningNode;
-use super::admin::ApiError;
+use super::{Api, ApiError, RunningNode};
+use axum::extract::State;
 use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
 use lotus_control::{CrashTarget, NodeFault};
 use lotus_driver::PeerFaults;
 use lotus_types::Symbol;
 use std::time::Duration;
 
+pub(super) fn create_routes() -> Router<Api> {
+    Router::new().route("/faults", post(inject_fault))
+}
+
+async fn inject_fault(
+    State(api): State<Api>,
+    Json(fault): Json<NodeFault>,
+) -> Result<StatusCode, ApiError> {
+    if !api.allows_faults {
+        let message = "the setting fault_injection is false in this cluster";
+        return Err((StatusCode::FORBIDDEN, message.to_owned()));
+    }
+    tracing::warn!(?fault, "injecting a fault");
+    api.execute(|running| running.inject_fault(fault)).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 impl RunningNode {
-    pub(super) fn inject_fault(&mut self, fault: NodeFault) -> Result<(), ApiError> {
+    fn inject_fault(&mut self, fault: NodeFault) -> Result<(), ApiError> {
         match fault {
             NodeFault::SetBlockedPeers { inbound, outbound } => {
                 self.driver.update_peer_faults(|faults| {

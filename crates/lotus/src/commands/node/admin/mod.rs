@@ -1,20 +1,19 @@
 //! The HTTP admin API. It runs on its own thread, which also parses and serializes; the scheduler
-//! executes one short closure per request, between two turns.
+//! executes one short closure per request, between two turns. Each topic has its own module.
+
+mod faults;
+mod recovery;
+mod status;
 
 use super::RunningNode;
 use anyhow::{Context, Result};
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use lotus_config::ClusterConfig;
-use lotus_control::{ForceRecoveryRequest, ForceRecoveryResponse, NodeFault};
-use lotus_runtime::ProcessTree;
-use lotus_types::{PartitionId, Secret};
-use lotus_venue::NodeStatus;
-use serde::Serialize;
+use lotus_types::Secret;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
@@ -28,7 +27,7 @@ const MAX_BODY_LENGTH: usize = 64 << 10;
 pub(super) type SchedulerRequest = Box<dyn FnOnce(&mut RunningNode) + Send>;
 
 /// The status code and plain text of an error response.
-pub(super) type ApiError = (StatusCode, String);
+type ApiError = (StatusCode, String);
 
 #[derive(Clone)]
 struct Api {
@@ -66,10 +65,9 @@ pub(super) fn start_server(
     let allows_faults = config.settings.fault_injection;
     let api = Api { secret: config.admin_secret, allows_faults, requests };
     let router = Router::new()
-        .route("/status", get(get_status))
-        .route("/processes", get(get_processes))
-        .route("/partitions/{partition}/force-recovery", post(force_recovery))
-        .route("/faults", post(inject_fault))
+        .merge(faults::create_routes())
+        .merge(recovery::create_routes())
+        .merge(status::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
         .with_state(api);
@@ -94,60 +92,4 @@ async fn authenticate_request(State(api): State<Api>, request: Request, next: Ne
     }
     let message = "expected the header `Authorization: Bearer <admin secret>`";
     (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], message).into_response()
-}
-
-#[derive(Serialize)]
-struct StatusResponse {
-    pid: u32,
-    /// `None` where `/proc` is unavailable.
-    rss_bytes: Option<u64>,
-    #[serde(flatten)]
-    status: NodeStatus,
-}
-
-async fn get_status(State(api): State<Api>) -> Result<Json<StatusResponse>, ApiError> {
-    let status = api.execute(|running| running.node.get_status()).await?;
-    Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), status }))
-}
-
-fn read_rss_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
-}
-
-async fn get_processes(State(api): State<Api>) -> Result<Json<ProcessTree>, ApiError> {
-    let get_tree =
-        |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
-    api.execute(get_tree).await.map(Json)
-}
-
-async fn force_recovery(
-    State(api): State<Api>,
-    Path(partition): Path<u16>,
-    Json(request): Json<ForceRecoveryRequest>,
-) -> Result<Json<ForceRecoveryResponse>, ApiError> {
-    if !request.accept_data_loss {
-        let message = "accept_data_loss must be true, because acknowledged orders can be lost";
-        return Err((StatusCode::UNPROCESSABLE_ENTITY, message.to_owned()));
-    }
-    let force = move |running: &mut RunningNode| {
-        let is_forced = running.node.force_recovery(PartitionId(partition));
-        tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
-        ForceRecoveryResponse { is_forced }
-    };
-    api.execute(force).await.map(Json)
-}
-
-async fn inject_fault(
-    State(api): State<Api>,
-    Json(fault): Json<NodeFault>,
-) -> Result<StatusCode, ApiError> {
-    if !api.allows_faults {
-        let message = "the setting fault_injection is false in this cluster";
-        return Err((StatusCode::FORBIDDEN, message.to_owned()));
-    }
-    tracing::warn!(?fault, "injecting a fault");
-    api.execute(|running| running.inject_fault(fault)).await??;
-    Ok(StatusCode::NO_CONTENT)
 }

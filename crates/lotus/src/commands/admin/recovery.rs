@@ -1,7 +1,7 @@
-//! `lotus admin`.
+//! `lotus admin force-recovery`.
 
-use super::UsageError;
-use super::status::write_waits;
+use crate::commands::UsageError;
+use crate::commands::status::write_waits;
 use anyhow::{Result, bail, ensure};
 use lotus_control::{ClusterStatus, LocalCluster, PartitionSummary};
 use std::collections::BTreeSet;
@@ -18,23 +18,11 @@ orders, cancels and trades that are in none of those logs are lost for good, and
 report numbers are used again, so members and subscribers must reconcile and start afresh.
 Empty the data directory of each missing node before it returns: its log may contradict the new one.";
 
-/// Operator commands for a running cluster
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    ForceRecovery(ForceRecoveryArguments),
-}
-
 /// Resume partitions that wait for a missing node or for lost data; can lose acknowledged orders
 ///
 /// Without --accept-data-loss it only shows the waiting partitions and what may be lost.
 #[derive(clap::Args)]
-struct ForceRecoveryArguments {
+pub struct ForceRecoveryArguments {
     /// Directory of the cluster
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
@@ -49,13 +37,7 @@ struct ForceRecoveryArguments {
     timeout_seconds: u64,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    match arguments.command {
-        Command::ForceRecovery(arguments) => force_recovery(&arguments),
-    }
-}
-
-fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
+pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = LocalCluster::open(&arguments.directory)?;
     let waiting = find_waiting_partitions(&cluster, arguments)?;
     let mut output = io::stdout().lock();

@@ -1,0 +1,39 @@
+//! `GET /status` and `GET /processes`.
+
+use super::{Api, ApiError, RunningNode};
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use lotus_runtime::ProcessTree;
+use lotus_venue::NodeStatus;
+use serde::Serialize;
+
+pub(super) fn create_routes() -> Router<Api> {
+    Router::new().route("/status", get(get_status)).route("/processes", get(get_processes))
+}
+
+#[derive(Serialize)]
+struct StatusResponse {
+    pid: u32,
+    /// `None` where `/proc` is unavailable.
+    rss_bytes: Option<u64>,
+    #[serde(flatten)]
+    status: NodeStatus,
+}
+
+async fn get_status(State(api): State<Api>) -> Result<Json<StatusResponse>, ApiError> {
+    let status = api.execute(|running| running.node.get_status()).await?;
+    Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), status }))
+}
+
+fn read_rss_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
+}
+
+async fn get_processes(State(api): State<Api>) -> Result<Json<ProcessTree>, ApiError> {
+    let get_tree =
+        |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
+    api.execute(get_tree).await.map(Json)
+}
