@@ -61,6 +61,7 @@ impl Benchmark {
                     development: node_count < ZONE_COUNT,
                     ..Settings::default()
                 };
+                settings.disable_protection();
                 settings.apply_overrides(&options.settings)?;
                 let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
                 (settings, zones, node_count * PARTITIONS_PER_NODE, None)

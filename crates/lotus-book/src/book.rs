@@ -117,6 +117,7 @@ impl Book {
         }
         let key = self.store.create_key(origin.session, action.get_order_id());
         match *action {
+            Action::Protection(_) => unreachable!("the partition answers {action:?} itself"),
             Action::New { order_id, side, price: limit, quantity, time_in_force, options } => {
                 self.validate_order(key, limit, quantity)?;
                 let can_rest = limit.is_some() && time_in_force.can_rest();

@@ -1,5 +1,6 @@
 //! Checks one partition in a single pass over its journal.
 
+use crate::drop_copy::DropCopies;
 use crate::journal::JournalModel;
 use crate::recording::{Event, PartitionRecording};
 use crate::session::SessionHistory;
@@ -19,6 +20,8 @@ pub struct CheckOptions {
     pub has_poisoned_commands: bool,
     /// How far the log's clock may be ahead of the clock of the recorded expiries.
     pub clock_tolerance: Duration,
+    /// The least log time from a connection's attach to its cancel on disconnect.
+    pub min_grace_period: Duration,
 }
 
 /// The result for one partition.
@@ -38,6 +41,7 @@ pub struct PartitionChecker {
     model: JournalModel,
     sessions: FxHashMap<SessionId, SessionHistory>,
     subscribers: Subscribers,
+    drop_copies: DropCopies,
     request_count: u64,
     violations: Violations,
 }
@@ -52,11 +56,13 @@ impl PartitionChecker {
         let mut violations = Violations::new(partition);
         let mut sessions = FxHashMap::default();
         let mut subscribers = Subscribers::default();
+        let mut drop_copies = DropCopies::default();
         let result = recording.visit_events(|event| match event {
             Event::Session(session, event) => sessions
                 .entry(session)
                 .or_insert_with(|| SessionHistory::new(session))
                 .load_event(event, &mut violations),
+            Event::DropCopy(firm, copy) => drop_copies.load_copy(firm, copy),
             Event::Subscriber(subscriber, event) => {
                 subscribers.load_event(subscriber, event, &mut violations);
             }
@@ -66,7 +72,7 @@ impl PartitionChecker {
         }
         sessions.values_mut().for_each(SessionHistory::link_requests);
         let model = JournalModel::default();
-        Self { options, model, sessions, subscribers, request_count: 0, violations }
+        Self { options, model, sessions, drop_copies, subscribers, request_count: 0, violations }
     }
 
     /// Checks the next record of the journal, which starts at the beginning of the log.
@@ -76,6 +82,11 @@ impl PartitionChecker {
             JournalRecord::Request(applied) => self.check_request(applied),
             JournalRecord::Report(session, report) => {
                 self.model.check_report((*session, *report), &mut self.violations);
+                if !self.drop_copies.is_empty()
+                    && let Some(firm) = self.model.protection.get_firm(*session)
+                {
+                    self.drop_copies.check_report(firm, *session, *report, &mut self.violations);
+                }
                 if let Some(history) = self.sessions.get_mut(session) {
                     history.check_report(report, &self.options, &mut self.violations);
                 }
@@ -89,7 +100,20 @@ impl PartitionChecker {
                     add_violation!(self.violations, "a command was skipped in {symbol}");
                 }
             }
-            JournalRecord::DayEnded(_) => self.model.check_output_complete(&mut self.violations),
+            JournalRecord::DayEnded(_) => {
+                self.model.check_output_complete(&mut self.violations);
+                self.model.protection.end_day();
+            }
+            &JournalRecord::Protection(timestamp, event) => {
+                let Self { model, subscribers, options, violations, .. } = self;
+                subscribers.check_snapshots(model, violations);
+                model.check_protection_event(
+                    timestamp,
+                    event,
+                    options.min_grace_period,
+                    violations,
+                );
+            }
             JournalRecord::Feed(message) => {
                 self.model.check_feed_message(*message, &mut self.violations);
                 self.subscribers.check_message(message, &mut self.violations);
@@ -98,7 +122,7 @@ impl PartitionChecker {
     }
 
     fn check_request(&mut self, applied: &AppliedRequest) {
-        let Self { options, model, sessions, subscribers, request_count, violations } = self;
+        let Self { options, model, sessions, subscribers, request_count, violations, .. } = self;
         *request_count += 1;
         subscribers.check_snapshots(model, violations);
         if let Some(history) = sessions.get_mut(&applied.session) {
@@ -120,6 +144,7 @@ impl PartitionChecker {
             history.check_end(&mut self.violations);
         }
         self.subscribers.check_end(&self.model, &mut self.violations);
+        self.drop_copies.check_end(&mut self.violations);
         let violations = self.violations.into_messages();
         CheckResult { request_count: self.request_count, violations }
     }

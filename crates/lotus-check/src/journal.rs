@@ -3,11 +3,12 @@
 //! Each request is applied to its instrument's reference book. The journal must then hold exactly
 //! the resulting reports and feed messages, numbered without gaps, before the next request.
 
+use crate::protection::ProtectionModel;
 use crate::reference_book::{ReferenceBook, ReferenceEvent};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, Report, ReportKind,
-    SessionId, Symbol, Timestamp,
+    Action, AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, Report,
+    ReportKind, SessionId, Symbol, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -16,12 +17,13 @@ use std::collections::VecDeque;
 pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     last_timestamp: Timestamp,
-    output: ExpectedOutput,
+    pub(crate) protection: ProtectionModel,
+    pub(crate) output: ExpectedOutput,
 }
 
 /// Output of the reference books that the journal has not shown yet.
 #[derive(Default)]
-struct ExpectedOutput {
+pub(crate) struct ExpectedOutput {
     last_feed_number: u64,
     last_report_numbers: FxHashMap<SessionId, u64>,
     reports: VecDeque<(SessionId, Report)>,
@@ -29,7 +31,7 @@ struct ExpectedOutput {
 }
 
 impl ExpectedOutput {
-    fn add_report(
+    pub(crate) fn add_report(
         &mut self,
         timestamp: Timestamp,
         symbol: Symbol,
@@ -41,7 +43,12 @@ impl ExpectedOutput {
         self.reports.push_back((session, Report { number: *number, timestamp, symbol, kind }));
     }
 
-    fn add_event(&mut self, timestamp: Timestamp, symbol: Symbol, event: &ReferenceEvent) {
+    pub(crate) fn add_event(
+        &mut self,
+        timestamp: Timestamp,
+        symbol: Symbol,
+        event: &ReferenceEvent,
+    ) {
         for (session, kind) in event.iterate_reports() {
             self.add_report(timestamp, symbol, session, kind);
         }
@@ -66,7 +73,10 @@ impl JournalModel {
         self.books
             .entry(instrument.symbol)
             .and_modify(|book| book.set_instrument(instrument))
-            .or_insert_with(|| ReferenceBook::new(instrument));
+            .or_insert_with(|| {
+                self.protection.symbols.push(instrument.symbol);
+                ReferenceBook::new(instrument)
+            });
     }
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
@@ -76,13 +86,17 @@ impl JournalModel {
         if timestamp < previous {
             add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
         }
-        let Some(book) = self.books.get_mut(&request.symbol) else {
-            return add_violation!(violations, "the symbol is not listed: {applied:?}");
-        };
         // A skipped command never reaches the book.
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
             applied.outcome
+        } else if let Action::Protection(action) = request.action {
+            self.apply_protection_request(applied, action)
+        } else if let Some(reason) = self.find_limit_violation(applied) {
+            Err(reason)
         } else {
+            let Some(book) = self.books.get_mut(&request.symbol) else {
+                return add_violation!(violations, "the symbol is not listed: {applied:?}");
+            };
             book.apply(Origin { session, firm, timestamp }, request.request_id, &request.action)
                 .map(|events| {
                     events
@@ -106,6 +120,7 @@ impl JournalModel {
         actual: (SessionId, Report),
         violations: &mut Violations,
     ) {
+        self.protection.count_report(actual.0, &actual.1);
         let expected = self.output.reports.pop_front();
         if expected != Some(actual) {
             add_violation!(violations, "journal report {actual:?}, expected {expected:?}");

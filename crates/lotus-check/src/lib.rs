@@ -23,7 +23,9 @@
 //! ```
 
 mod checker;
+mod drop_copy;
 mod journal;
+mod protection;
 mod recording;
 mod reference_book;
 mod session;

@@ -4,8 +4,8 @@
 //! Recordings of different clients can therefore be concatenated in any order.
 
 use lotus_types::{
-    FeedMessage, PartitionId, Price, Quantity, Report, Request, RequestId, Sequence, SessionId,
-    Side, Symbol, Timestamp, TradingPhase,
+    DropCopy, FeedMessage, FirmId, PartitionId, Price, Quantity, Report, Request, RequestId,
+    Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,7 @@ pub enum SubscriberEvent {
 pub(crate) enum Event {
     Session(SessionId, SessionEvent),
     Subscriber(SubscriberId, SubscriberEvent),
+    DropCopy(FirmId, DropCopy),
 }
 
 /// The events of any number of clients in one partition, about 90 bytes per answered request.
@@ -134,6 +135,11 @@ impl PartitionRecording {
     /// Appends an event of a subscriber.
     pub fn record_subscriber_event(&mut self, subscriber: SubscriberId, event: SubscriberEvent) {
         encode_value(&Event::Subscriber(subscriber, event), &mut self.bytes);
+    }
+
+    /// Appends a drop copy that a subscriber of `firm` received.
+    pub fn record_drop_copy(&mut self, firm: FirmId, copy: DropCopy) {
+        encode_value(&Event::DropCopy(firm, copy), &mut self.bytes);
     }
 
     /// Passes each event to `visit`, in order, up to the first that is malformed.

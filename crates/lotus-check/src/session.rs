@@ -8,9 +8,11 @@ use crate::recording::{CompactQueue, SentRequest, SessionEvent};
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, OrderId, RejectReason, Report, RequestId, SessionId, Symbol,
+    Action, AppliedRequest, OrderId, ProtectionAction, RejectReason, Report, Request, RequestId,
+    SessionId, Symbol,
 };
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 /// A request's outcome as the member saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,8 @@ pub(crate) struct SessionHistory {
     is_caught_up: bool,
     /// The last order or replace applied in each instrument.
     last_order_requests: FxHashMap<Symbol, RequestId>,
+    /// The applied protection requests, by request id.
+    protection_requests: BTreeMap<RequestId, Request>,
 }
 
 impl SessionHistory {
@@ -63,6 +67,7 @@ impl SessionHistory {
             received_numbers: None,
             is_caught_up: false,
             last_order_requests: FxHashMap::default(),
+            protection_requests: BTreeMap::new(),
         }
     }
 
@@ -193,7 +198,13 @@ impl SessionHistory {
         let mut expected = sent.request;
         if let Action::Cancel { order_id, .. } = &mut expected.action {
             *order_id = self.check_cancel(index, applied, book, violations);
+        } else if let Action::Protection(_) = request.action {
+            self.protection_requests.insert(request.request_id, request);
         } else {
+            let mut later = self.protection_requests.range(request.request_id..);
+            if let Some((id, _)) = later.find(|(_, later)| is_selected_by(&request, later)) {
+                add_violation!(violations, "missed by the mass cancel {id}: {applied:?}");
+            }
             self.last_order_requests.insert(request.symbol, request.request_id);
             let tolerance = options.clock_tolerance.as_nanos();
             let is_late =
@@ -296,5 +307,21 @@ impl SessionHistory {
         if let Some(report) = self.reports.get_front() {
             add_violation!(violations, "session {session}: not in the journal: {report:?}");
         }
+    }
+}
+
+/// Returns whether `protection` cancels the order that the same session's `order` enters or replaces.
+fn is_selected_by(order: &Request, protection: &Request) -> bool {
+    match (order.action, protection.action) {
+        (_, Action::Protection(ProtectionAction::KillSwitch { .. })) => true,
+        (
+            Action::New { side, .. } | Action::Replace { side, .. },
+            Action::Protection(ProtectionAction::MassCancel { side: only_side, .. }),
+        ) => {
+            only_side.unwrap_or(side) == side
+                && (protection.symbol == order.symbol
+                    || protection.symbol.get_wildcard_partition().is_some())
+        }
+        _ => false,
     }
 }

@@ -101,7 +101,7 @@ impl DisconnectReason {
         let Self::Logout { reason, .. } = self else { return false };
         match reason {
             BadCredentials | UnsupportedVersion | ProtocolError | Superseded | InvalidEpoch
-            | InvalidReportNumber => true,
+            | InvalidReportNumber | Revoked => true,
             Requested | IdleTimeout | SlowConsumer | Move => false,
         }
     }

@@ -1,6 +1,7 @@
 //! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
 
 use crate::error::hide_secrets;
+use lotus_types::{RateLimits, RiskLimits};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 use std::time::Duration;
@@ -30,6 +31,25 @@ pub struct Settings {
     /// Interval of member heartbeats. A session that is silent for three of them is logged out.
     #[serde(with = "duration_text")]
     pub session_heartbeat_interval: Duration,
+    /// Whether the day orders of a session that stays disconnected are canceled, if its login asks.
+    pub cancel_on_disconnect: bool,
+    /// How long such a session may be without a connection.
+    #[serde(with = "duration_text")]
+    pub disconnect_grace_period: Duration,
+    /// The default of [`RiskLimits::max_order_quantity`].
+    pub max_order_quantity: u64,
+    /// The default of [`RiskLimits::max_order_notional`].
+    pub max_order_notional: u64,
+    /// The default of [`RiskLimits::max_open_orders`].
+    pub max_open_orders: u64,
+    /// The default of [`RiskLimits::max_traded_notional`].
+    pub max_traded_notional: u64,
+    /// The default of [`RateLimits::session_rate`].
+    pub session_rate: u32,
+    /// The default of [`RateLimits::firm_rate`].
+    pub firm_rate: u32,
+    /// The default of [`RateLimits::mass_cancel_rate`].
+    pub mass_cancel_rate: u32,
     /// Interval of heartbeats between nodes.
     #[serde(with = "duration_text")]
     pub peer_heartbeat_interval: Duration,
@@ -65,6 +85,15 @@ impl Default for Settings {
             order_deadline: Duration::from_millis(5),
             cancel_deadline: Duration::from_secs(1),
             session_heartbeat_interval: Duration::from_secs(10),
+            cancel_on_disconnect: true,
+            disconnect_grace_period: Duration::from_secs(10),
+            max_order_quantity: 1_000_000,
+            max_order_notional: 20_000_000,
+            max_open_orders: 100_000,
+            max_traded_notional: 0,
+            session_rate: 10_000,
+            firm_rate: 50_000,
+            mass_cancel_rate: 250,
             peer_heartbeat_interval: Duration::from_millis(15),
             failure_timeout: Duration::from_millis(60),
             election_timeout: Duration::from_millis(500),
@@ -84,6 +113,32 @@ impl Default for Settings {
 pub struct SettingError(String);
 
 impl Settings {
+    /// Turns off cancel on disconnect, risk limits and throttles.
+    pub fn disable_protection(&mut self) {
+        self.cancel_on_disconnect = false;
+        (self.max_order_quantity, self.max_order_notional) = (0, 0);
+        (self.max_open_orders, self.max_traded_notional) = (0, 0);
+        (self.session_rate, self.firm_rate, self.mass_cancel_rate) = (0, 0, 0);
+    }
+
+    /// Returns the limits on the orders of a firm that has none of its own.
+    pub fn get_risk_limits(&self) -> RiskLimits {
+        let Self {
+            max_order_quantity,
+            max_order_notional,
+            max_open_orders,
+            max_traded_notional,
+            ..
+        } = *self;
+        RiskLimits { max_order_quantity, max_order_notional, max_open_orders, max_traded_notional }
+    }
+
+    /// Returns the request rates of a firm that has none of its own.
+    pub fn get_rate_limits(&self) -> RateLimits {
+        let Self { session_rate, firm_rate, mass_cancel_rate, .. } = *self;
+        RateLimits { session_rate, firm_rate, mass_cancel_rate }
+    }
+
     /// Sets one value from command-line text, such as `("order_deadline", "20ms")`.
     pub fn set(&mut self, key: &str, value: &str) -> Result<(), SettingError> {
         let mut table = self.create_table();

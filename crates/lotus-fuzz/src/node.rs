@@ -125,6 +125,7 @@ pub fn check_member_ports(input: &[u8]) -> bool {
             session,
             secret,
             login_epoch: 1,
+            cancel_on_disconnect: true,
             partitions: Vec::new(),
         },
         ClientMessage::Request { request, expiry: 0 },

@@ -89,6 +89,7 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
         session,
         secret,
         login_epoch,
+        cancel_on_disconnect: true,
         partitions,
     }
 }

@@ -77,6 +77,10 @@
       <validValue name="Taker">2</validValue>
       <validValue name="Auction">3</validValue>
     </enum>
+    <enum name="CancelScope" encodingType="uint8">
+      <validValue name="Session">1</validValue>
+      <validValue name="Firm">2</validValue>
+    </enum>
     <enum name="CancelReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
       <validValue name="Unfilled">2</validValue>
@@ -103,11 +107,18 @@
       <validValue name="WouldTrade">12</validValue>
       <validValue name="PriceOutOfBand">13</validValue>
       <validValue name="AuctionInProgress">14</validValue>
+      <validValue name="KillSwitch">32</validValue>
+      <validValue name="QuantityLimit">33</validValue>
+      <validValue name="NotionalLimit">34</validValue>
+      <validValue name="OpenOrderLimit">35</validValue>
+      <validValue name="TradedNotionalLimit">36</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
       <validValue name="Overloaded">2</validValue>
       <validValue name="Unavailable">3</validValue>
+      <validValue name="Throttled">32</validValue>
+      <validValue name="Overtaken">33</validValue>
     </enum>
     <enum name="LogoutReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
@@ -120,6 +131,7 @@
       <validValue name="IdleTimeout">8</validValue>
       <validValue name="SlowConsumer">9</validValue>
       <validValue name="Move">10</validValue>
+      <validValue name="Revoked">32</validValue>
     </enum>
     <enum name="SubscribeRejectReason" encodingType="uint8">
       <validValue name="NotHosted">1</validValue>
@@ -127,11 +139,12 @@
     </enum>
   </types>
 
-  <sbe:message name="Login" id="1" blockLength="46" description="First message on the order port">
+  <sbe:message name="Login" id="1" blockLength="47" description="First message on the order port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
     <field name="secret" id="3" type="Secret" offset="6"/>
     <field name="login_epoch" id="4" type="uint64" offset="38"/>
+    <field name="cancel_on_disconnect" id="204" type="Boolean" offset="46"/>
     <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="11">
       <field name="partition" id="6" type="uint16" offset="0"/>
       <field name="last_report_number" id="7" type="uint64" offset="2"/>
@@ -179,6 +192,28 @@
   <sbe:message name="LogoutRequest" id="6" blockLength="0" description="Asks for a Logout">
   </sbe:message>
 
+  <sbe:message name="MassCancel" id="7" blockLength="26" description="Cancels a session's or firm's orders in one instrument, or with the symbol *N in all of partition N">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="scope" id="200" type="CancelScope" offset="24"/>
+    <field name="side" id="201" type="OptionalSide" offset="25"/>
+  </sbe:message>
+
+  <sbe:message name="KillSwitch" id="8" blockLength="25" description="Engages or releases the firm's kill switch in the symbol's partition">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="is_engaged" id="202" type="Boolean" offset="24"/>
+  </sbe:message>
+
+  <sbe:message name="OrderStatusRequest" id="9" blockLength="32" description="Asks for the state of a live order">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="order_id" id="12" type="uint64" offset="24"/>
+  </sbe:message>
+
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
@@ -194,6 +229,12 @@
   <sbe:message name="SnapshotRequest" id="23" blockLength="10" description="Asks for the resting orders of a channel">
     <field name="symbol" id="22" type="OptionalSymbol" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="DropCopyLogin" id="31" blockLength="38" description="Replaces FeedLogin; the channels then carry the firm's reports">
+    <field name="protocol_version" id="1" type="uint16" offset="0"/>
+    <field name="session" id="2" type="uint32" offset="2"/>
+    <field name="secret" id="3" type="Secret" offset="6"/>
   </sbe:message>
 
   <sbe:message name="LoginAccepted" id="101" blockLength="26" description="Requests may follow">
@@ -303,6 +344,33 @@
     <field name="request_id" id="9" type="uint64" offset="24"/>
     <field name="order_id" id="12" type="uint64" offset="32"/>
     <field name="reason" id="31" type="RejectReason" offset="40"/>
+  </sbe:message>
+
+  <sbe:message name="MassCanceled" id="117" blockLength="40" description="A MassCancel or KillSwitch is complete">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="canceled_count" id="203" type="uint64" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="OrderStatus" id="118" blockLength="74" description="The state of a live order">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="order_id" id="12" type="uint64" offset="32"/>
+    <field name="price" id="18" type="Price" offset="40"/>
+    <field name="open_quantity" id="38" type="uint64" offset="48"/>
+    <field name="executed_quantity" id="57" type="uint64" offset="56"/>
+    <field name="average_price" id="58" type="AveragePrice" offset="64"/>
+    <field name="side" id="15" type="Side" offset="72"/>
+    <field name="time_in_force" id="16" type="TimeInForce" offset="73"/>
+  </sbe:message>
+
+  <sbe:message name="DropCopy" id="119" blockLength="12" description="Directly precedes each report of a drop copy channel">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="session" id="2" type="uint32" offset="8"/>
   </sbe:message>
 
   <sbe:message name="FeedLoginAccepted" id="121" blockLength="6" description="One ChannelInfo per partition follows">

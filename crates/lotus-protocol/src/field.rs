@@ -2,9 +2,9 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    Auction, AveragePrice, CancelReason, FirmId, Liquidity, OrderId, PartitionId, Price, Quantity,
-    RefuseReason, RejectReason, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side,
-    Symbol, TimeInForce, Timestamp, TradingPhase,
+    Auction, AveragePrice, CancelReason, CancelScope, FirmId, Liquidity, OrderId, PartitionId,
+    Price, Quantity, RefuseReason, RejectReason, RequestId, Secret, SelfTradePrevention, Sequence,
+    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -150,6 +150,7 @@ define_enumerations! {
     }
     Auction as "Auction" { 1 => [Self::Opening], 2 => [Self::Closing], 3 => [Self::Reopening], }
     Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], 3 => [Self::Auction], }
+    CancelScope as "CancelScope" { 1 => [Self::Session], 2 => [Self::Firm], }
     CancelReason as "CancelReason" {
         1 => [Self::Requested],
         2 => [Self::Unfilled],
@@ -176,11 +177,18 @@ define_enumerations! {
         12 => [Self::WouldTrade],
         13 => [Self::PriceOutOfBand],
         14 => [Self::AuctionInProgress],
+        32 => [Self::KillSwitch],
+        33 => [Self::QuantityLimit],
+        34 => [Self::NotionalLimit],
+        35 => [Self::OpenOrderLimit],
+        36 => [Self::TradedNotionalLimit],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],
         2 => [Self::Overloaded],
         3 => [Self::Unavailable],
+        32 => [Self::Throttled],
+        33 => [Self::Overtaken],
     }
     LogoutReason as "LogoutReason" {
         1 => [Self::Requested],
@@ -193,6 +201,7 @@ define_enumerations! {
         8 => [Self::IdleTimeout],
         9 => [Self::SlowConsumer],
         10 => [Self::Move],
+        32 => [Self::Revoked],
     }
     SubscribeRejectReason as "SubscribeRejectReason" {
         1 => [Self::NotHosted],

@@ -12,10 +12,10 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Action, Auction, AveragePrice, CancelReason, FeedEvent, FeedMessage, FirmId, Instrument,
-    Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RefuseReason, RejectReason,
-    Report, ReportKind, Request, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side,
-    Symbol, TimeInForce, Timestamp, TradingPhase,
+    Action, Auction, AveragePrice, CancelReason, CancelScope, FeedEvent, FeedMessage, FirmId,
+    Instrument, Liquidity, OrderId, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
+    RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
+    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -111,9 +111,13 @@ macro_rules! define_codec {
 }
 
 define_codec! { ClientMessage:
-    1 Login { protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64 }
-    + { partitions: Vec<PartitionPosition> }
-    = [Self::Login { protocol_version, session, secret, login_epoch, partitions }]
+    1 Login {
+        protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64,
+        cancel_on_disconnect: bool,
+    } + { partitions: Vec<PartitionPosition> }
+    = [Self::Login {
+        protocol_version, session, secret, login_epoch, cancel_on_disconnect, partitions,
+    }]
 
     2 NewOrder {
         request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId,
@@ -144,6 +148,22 @@ define_codec! { ClientMessage:
 
     6 LogoutRequest {} = [Self::Logout]
 
+    7 MassCancel {
+        request_id: RequestId, symbol: Symbol, expiry: u64, scope: CancelScope, side: Option<Side>,
+    } = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::MassCancel { scope, side }),
+    } }]
+
+    8 KillSwitch { request_id: RequestId, symbol: Symbol, expiry: u64, is_engaged: bool }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::KillSwitch { is_engaged }),
+    } }]
+
+    9 OrderStatusRequest { request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::OrderStatus { order_id }),
+    } }]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
@@ -152,6 +172,9 @@ define_codec! { ClientMessage:
 
     23 SnapshotRequest { symbol: Option<Symbol>, partition: PartitionId }
     = [Self::SnapshotRequest { partition, symbol }]
+
+    31 DropCopyLogin { protocol_version: u16, session: SessionId, secret: Secret }
+    = [Self::DropCopyLogin { protocol_version, session, secret }]
 }
 
 define_codec! { ServerMessage:
@@ -225,6 +248,24 @@ define_codec! { ServerMessage:
     } = [Self::Report(Report {
         number, timestamp, symbol, kind: ReportKind::Rejected { request_id, order_id, reason },
     })]
+
+    117 MassCanceled {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        canceled_count: u64,
+    } = [Self::Report(Report {
+        number, timestamp, symbol, kind: ReportKind::MassCanceled { request_id, canceled_count },
+    })]
+
+    118 OrderStatus {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        order_id: OrderId, price: Price, open_quantity: Quantity, executed_quantity: Quantity,
+        average_price: AveragePrice, side: Side, time_in_force: TimeInForce,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::OrderStatus {
+        request_id, order_id, side, price, open_quantity, executed_quantity, average_price,
+        time_in_force,
+    } })]
+
+    119 DropCopy { number: u64, session: SessionId } = [Self::DropCopy { number, session }]
 
     121 FeedLoginAccepted { heartbeat_interval_ms: u32, partition_count: u16 }
     = [Self::FeedLoginAccepted { partition_count, heartbeat_interval_ms }]

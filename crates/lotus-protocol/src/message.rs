@@ -20,6 +20,8 @@ pub enum ClientMessage {
         /// Above the epoch of every earlier login of the session: Unix microseconds, raised if
         /// necessary.
         login_epoch: u64,
+        /// Whether the session's day orders are canceled if it stays disconnected afterwards.
+        cancel_on_disconnect: bool,
         /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
         partitions: Vec<PartitionPosition>,
     },
@@ -42,6 +44,16 @@ pub enum ClientMessage {
         /// [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) of the client.
         protocol_version: u16,
         /// The login.
+        session: SessionId,
+        /// Its secret.
+        secret: Secret,
+    },
+    /// Takes the place of `FeedLogin`. The connection's channels then carry the reports of every
+    /// session of the firm instead of market data.
+    DropCopyLogin {
+        /// [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) of the client.
+        protocol_version: u16,
+        /// Any login of the firm.
         session: SessionId,
         /// Its secret.
         secret: Secret,
@@ -170,6 +182,13 @@ pub enum ServerMessage {
     },
     /// A market-data message. Its channel is the partition of its symbol.
     Feed(FeedMessage),
+    /// Directly precedes each [`Report`](Self::Report) of a drop copy channel.
+    DropCopy {
+        /// Position of the report in the firm's channel.
+        number: u64,
+        /// The session that received the report.
+        session: SessionId,
+    },
     /// Starts one instrument of a snapshot.
     SnapshotInstrument {
         /// Reference data.
@@ -243,6 +262,9 @@ pub enum LogoutReason {
     /// The client should log in at another node.
     #[error("the node is cut off from the cluster")]
     Move,
+    /// The operator revoked the login, or replaced its secret.
+    #[error("the credentials were revoked")]
+    Revoked,
 }
 
 /// Why a node does not serve a channel.

@@ -82,7 +82,14 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
         };
         let (new_order_id, login_epoch) = (OrderId(numbers[4]), numbers[4]);
         vec![
-            ClientMessage::Login { protocol_version, session, secret, login_epoch, partitions },
+            ClientMessage::Login {
+                protocol_version,
+                session,
+                secret,
+                login_epoch,
+                cancel_on_disconnect: is_set,
+                partitions,
+            },
             create_request(Action::New { order_id, side, price, quantity, time_in_force, options }),
             create_request(Action::Cancel { order_id, side }),
             create_request(Action::Replace {
@@ -94,9 +101,16 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             }),
             ClientMessage::Heartbeat { client_time: numbers[0] },
             ClientMessage::Logout,
+            create_request(Action::Protection(ProtectionAction::MassCancel {
+                scope: CancelScope::Firm,
+                side: is_set.then_some(side),
+            })),
+            create_request(Action::Protection(ProtectionAction::KillSwitch { is_engaged: is_set })),
+            create_request(Action::Protection(ProtectionAction::OrderStatus { order_id })),
             ClientMessage::FeedLogin { protocol_version, session, secret },
             ClientMessage::Subscribe { partition, from_number: numbers[0], count: numbers[1] },
             ClientMessage::SnapshotRequest { partition, symbol: is_set.then_some(symbol) },
+            ClientMessage::DropCopyLogin { protocol_version, session, secret },
         ]
     })
 }
@@ -153,6 +167,17 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             liquidity,
         },
         ReportKind::Rejected { request_id, order_id, reason: RejectReason::SideMismatch },
+        ReportKind::MassCanceled { request_id, canceled_count: numbers[7] },
+        ReportKind::OrderStatus {
+            request_id,
+            order_id,
+            side,
+            price,
+            open_quantity,
+            executed_quantity,
+            average_price,
+            time_in_force,
+        },
     ];
     let events = [
         FeedEvent::Added { side, price, quantity },
@@ -211,6 +236,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
             Heartbeat { client_time: numbers[0], gateway_time },
             Logout { reason: LogoutReason::Move, value: numbers[0], text },
+            ServerMessage::DropCopy { number: numbers[0], session: SessionId(numbers[1] as u32) },
             FeedLoginAccepted { partition_count, heartbeat_interval_ms },
             ChannelInfo { partition, addresses },
             Subscribed { partition, next_number },
@@ -358,6 +384,7 @@ fn create_login(partition_count: u16) -> ClientMessage {
         protocol_version: PROTOCOL_VERSION,
         session: SessionId(1),
         secret: Secret([7; 32]),
+        cancel_on_disconnect: true,
         login_epoch: 1,
         partitions: partitions.collect(),
     }
@@ -381,9 +408,9 @@ fn names_the_field_and_value_in_errors() {
         (&order, 6, 1, "schema_id 1 is not 19544"),
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
         (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
-        (&login, 0, 56, "Login: the frame ends before partitions"),
-        (&login, 56, 10, "Login: group block_length 10 is outside 11..=22"),
-        (&login, 58, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
+        (&login, 0, 57, "Login: the frame ends before partitions"),
+        (&login, 57, 10, "Login: group block_length 10 is outside 11..=22"),
+        (&login, 59, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
     ] {
         let mut bytes = message.encode_frame();
         write_u16(&mut bytes, offset, value);
@@ -395,10 +422,10 @@ fn names_the_field_and_value_in_errors() {
 fn skips_group_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
     bytes.push(0xff);
-    bytes.insert(60 + 11, 0xff);
-    write_u16(&mut bytes, 0, 84);
-    write_u16(&mut bytes, 56, 12);
-    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 84))));
+    bytes.insert(61 + 11, 0xff);
+    write_u16(&mut bytes, 0, 85);
+    write_u16(&mut bytes, 57, 12);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 85))));
 }
 
 #[test]

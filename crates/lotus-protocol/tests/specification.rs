@@ -30,6 +30,7 @@ fn encodes_the_worked_example() {
         session: SessionId(7),
         secret: Secret([0xab; 32]),
         login_epoch: 1_800_000_000_000_000,
+        cancel_on_disconnect: true,
         partitions: vec![PartitionPosition { partition, last_report_number: 3, is_urgent: false }],
     }
     .encode(&mut frames[0]);

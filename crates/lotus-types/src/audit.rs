@@ -1,8 +1,8 @@
 //! What an offline replay of a partition's journal yields.
 
 use crate::{
-    BookControl, DayBoundary, FeedMessage, FirmId, Instrument, RejectReason, Report, Request,
-    Sequence, SessionId, Symbol, Timestamp,
+    BookControl, DayBoundary, FeedMessage, FirmId, Instrument, ProtectionEvent, RejectReason,
+    Report, Request, Sequence, SessionId, Symbol, Timestamp,
 };
 
 /// A member request that was committed and applied.
@@ -17,7 +17,8 @@ pub struct AppliedRequest {
     /// The request. A successful cancel names the order that it removed, which differs from the
     /// one the member named if that id came from a replace that failed.
     pub request: Request,
-    /// The acknowledgement's sequence number, or the reason for the rejection.
+    /// The acknowledgement's sequence number, which is 0 for a protection request, or the reason
+    /// for the rejection.
     pub outcome: Result<Sequence, RejectReason>,
 }
 
@@ -46,4 +47,6 @@ pub enum JournalRecord {
     Skipped(Symbol),
     /// The trading day ended for all of the partition's instruments.
     DayEnded(DayBoundary),
+    /// The protection state changed at this log timestamp. The resulting cancels follow.
+    Protection(Timestamp, ProtectionEvent),
 }

@@ -9,6 +9,7 @@ mod cache;
 mod feed;
 mod label;
 mod market;
+mod protection;
 mod report;
 mod request;
 mod scalar;
@@ -23,6 +24,10 @@ pub use label::{
     RequestKind, RequestLabel,
 };
 pub use market::{Auction, BookControl, DayBoundary, TradingPhase, TradingRules};
+pub use protection::{
+    CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
+    RiskLimits,
+};
 pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
 pub use request::{
     Action, Instrument, OrderOptions, Origin, Request, SelfTradePrevention, Side, TimeInForce,

@@ -112,6 +112,32 @@ pub enum ReportKind {
         /// Why it is invalid.
         reason: RejectReason,
     },
+    /// A mass cancel or kill switch request is complete. Its `Canceled` reports precede this one.
+    MassCanceled {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The orders that it removed, those of other sessions included.
+        canceled_count: u64,
+    },
+    /// The state of a live order, after every earlier report.
+    OrderStatus {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The order.
+        order_id: OrderId,
+        /// Side of the order.
+        side: Side,
+        /// Limit price.
+        price: Price,
+        /// Quantity that can still trade, any hidden part included.
+        open_quantity: Quantity,
+        /// Quantity that has traded so far, also under earlier order ids.
+        executed_quantity: Quantity,
+        /// Mean price of `executed_quantity`.
+        average_price: AveragePrice,
+        /// Time in force of the order.
+        time_in_force: TimeInForce,
+    },
 }
 
 impl ReportKind {
@@ -120,6 +146,8 @@ impl ReportKind {
         match *self {
             Self::Accepted { request_id, .. }
             | Self::Replaced { request_id, .. }
+            | Self::MassCanceled { request_id, .. }
+            | Self::OrderStatus { request_id, .. }
             | Self::Rejected { request_id, .. } => Some(request_id),
             Self::Canceled { request_id, .. } => request_id,
             Self::Executed { .. } => None,
@@ -209,6 +237,21 @@ pub enum RejectReason {
     /// A market, immediate-or-cancel or fill-or-kill order arrived while orders queue.
     #[error("an auction is in progress and accepts only day and good-till-cancel limit orders")]
     AuctionInProgress,
+    /// The firm or the operator has stopped the firm's trading.
+    #[error("the firm's kill switch is engaged")]
+    KillSwitch,
+    /// The order is too large.
+    #[error("the quantity is above the firm's max_order_quantity")]
+    QuantityLimit,
+    /// The order is worth too much.
+    #[error("price times quantity is above the firm's max_order_notional")]
+    NotionalLimit,
+    /// The session has too many live orders.
+    #[error("the session has max_open_orders live orders in the instrument's partition")]
+    OpenOrderLimit,
+    /// The firm has traded too much today.
+    #[error("the firm's trades in the instrument's partition have reached max_traded_notional")]
+    TradedNotionalLimit,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.
@@ -223,4 +266,10 @@ pub enum RefuseReason {
     /// The partition is failing over, or the session is not yet attached to it.
     #[error("the instrument's partition is unavailable")]
     Unavailable,
+    /// A request rate is used up.
+    #[error("the session or its firm has exceeded its request rate")]
+    Throttled,
+    /// The order or replace was still queued when its session's mass cancel was sequenced.
+    #[error("a later mass cancel or kill switch request of the session overtook the request")]
+    Overtaken,
 }

@@ -1,6 +1,8 @@
 //! What a member asks for.
 
-use crate::{FirmId, OrderId, Price, Quantity, RequestId, SessionId, Symbol, Timestamp};
+use crate::{
+    FirmId, OrderId, Price, ProtectionAction, Quantity, RequestId, SessionId, Symbol, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 /// Reference data of one instrument.
@@ -137,15 +139,20 @@ pub enum Action {
         /// New total quantity, including what has executed.
         quantity: Quantity,
     },
+    /// A mass cancel, kill switch or status request. It never reaches a book.
+    Protection(ProtectionAction),
 }
 
 impl Action {
-    /// Returns the order that the action enters, cancels or replaces.
+    /// Returns the order that the action enters, cancels, replaces or asks for, or else 0.
     pub fn get_order_id(&self) -> OrderId {
-        let (Self::New { order_id, .. }
-        | Self::Cancel { order_id, .. }
-        | Self::Replace { order_id, .. }) = self;
-        *order_id
+        match *self {
+            Self::New { order_id, .. }
+            | Self::Cancel { order_id, .. }
+            | Self::Replace { order_id, .. }
+            | Self::Protection(ProtectionAction::OrderStatus { order_id }) => order_id,
+            Self::Protection(_) => OrderId(0),
+        }
     }
 
     /// Returns the order id that exists afterwards if the action succeeds.
@@ -153,13 +160,13 @@ impl Action {
         match self {
             Self::New { order_id, .. } => Some(*order_id),
             Self::Replace { new_order_id, .. } => Some(*new_order_id),
-            Self::Cancel { .. } => None,
+            Self::Cancel { .. } | Self::Protection(_) => None,
         }
     }
 
-    /// Returns whether the action is a cancel.
+    /// Returns whether the action is a cancel, or a protection request that is served like one.
     pub fn is_cancel(&self) -> bool {
-        matches!(self, Self::Cancel { .. })
+        matches!(self, Self::Cancel { .. } | Self::Protection(_))
     }
 }
 

@@ -19,12 +19,32 @@ pub struct ParseSymbolError(String);
 
 impl Symbol {
     /// Returns the partition that holds this symbol: the 64-bit FNV-1a hash of its eight bytes,
-    /// with the high half XORed into the low half, modulo `partition_count`.
+    /// with the high half XORed into the low half, modulo `partition_count`. A wildcard has its
+    /// number in place of the hash.
     pub fn get_partition(self, partition_count: u16) -> PartitionId {
+        if let Some(PartitionId(number)) = self.get_wildcard_partition() {
+            return PartitionId(number % partition_count);
+        }
         let hash = self.0.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, &byte| {
             (hash ^ u64::from(byte)).wrapping_mul(0x0000_0100_0000_01b3)
         });
         PartitionId(((hash ^ (hash >> 32)) as u32 % u32::from(partition_count)) as u16)
+    }
+
+    /// Returns the symbol that stands for every instrument of `partition` in a mass cancel: `*`
+    /// and the partition's number, such as `*12`. No instrument can have it.
+    pub fn create_wildcard(partition: PartitionId) -> Self {
+        let (text, mut bytes) = (format!("*{partition}"), [0; 8]);
+        bytes[..text.len()].copy_from_slice(text.as_bytes());
+        Self(bytes)
+    }
+
+    /// Returns the argument of [`create_wildcard`](Self::create_wildcard), if this is a wildcard.
+    #[inline]
+    pub fn get_wildcard_partition(self) -> Option<PartitionId> {
+        let digits = str::from_utf8(self.0.strip_prefix(b"*")?).ok()?.trim_end_matches('\0');
+        let partition = PartitionId(digits.parse().ok()?);
+        (Self::create_wildcard(partition) == self).then_some(partition)
     }
 
     /// Returns whether the symbol starts with `_`, which marks availability probes. Exports omit
@@ -82,6 +102,15 @@ mod tests {
             assert!(text.parse::<Symbol>().is_err(), "{text:?} was accepted");
         }
         assert_eq!("BTC/USD".parse::<Symbol>().unwrap().to_string(), "BTC/USD");
+    }
+
+    #[test]
+    fn maps_only_canonical_wildcards_to_their_partitions() {
+        let wildcard = Symbol::create_wildcard(PartitionId(12));
+        assert_eq!((wildcard.to_string().as_str(), wildcard.get_partition(64).0), ("*12", 12));
+        for bytes in [b"*012\0\0\0\0", b"*+1\0\0\0\0\0", b"*\0\0\0\0\0\0\0", b"*9999999"] {
+            assert_eq!(Symbol(*bytes).get_wildcard_partition(), None);
+        }
     }
 
     #[test]

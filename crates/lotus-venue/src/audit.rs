@@ -8,8 +8,8 @@ use crate::history::{HistoryError, LogView, Replay};
 use crate::ledger::{OutputSink, RoutedReport};
 use lotus_journal::{GroupId, LogPosition, StoreContents};
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, JournalRecord, PartitionId, Symbol,
-    Timestamp,
+    AppliedRequest, BookControl, FeedMessage, Instrument, JournalRecord, PartitionId,
+    ProtectionEvent, Symbol, Timestamp,
 };
 use std::collections::BTreeMap;
 
@@ -213,6 +213,10 @@ impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
 
     fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
         self.0(JournalRecord::Control { timestamp, symbol, control });
+    }
+
+    fn handle_protection(&mut self, timestamp: Timestamp, event: ProtectionEvent) {
+        self.0(JournalRecord::Protection(timestamp, event));
     }
 
     fn handle_skip(&mut self, symbol: Symbol) {

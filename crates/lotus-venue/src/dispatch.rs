@@ -1,10 +1,12 @@
 //! Passes the frames that arrive from other nodes to the gateway and the partitions.
 
 use crate::encoding::decode_sequence;
-use crate::frames::FrameHeader;
+use crate::frames::{FrameHeader, Upstream};
 use crate::gateway::Gateway;
 use crate::partition::Partition;
+use crate::presence::Presence;
 use lotus_cluster::{NodeId, PeerHandler};
+use lotus_runtime::Address;
 use lotus_types::PartitionId;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -14,6 +16,7 @@ use std::rc::Rc;
 pub(crate) struct Dispatcher {
     pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
     pub gateway: Option<Rc<Gateway>>,
+    pub presence: Address<Presence>,
 }
 
 impl Dispatcher {
@@ -25,10 +28,23 @@ impl Dispatcher {
         match header {
             FrameHeader::Upstream(stream) => (self.partitions.get(&stream.partition)?.applier)
                 .call(|applier, _| {
-                    visit_items(frame, |item| applier.handle_upstream(from, stream.nonce, item))
+                    visit_items(frame, |item| {
+                        if let Upstream::Attach { session, cancel_on_disconnect: true, .. } = item {
+                            let _ = self.presence.call(|presence, context| {
+                                presence.handle_attach(session, context.get_time())
+                            });
+                        }
+                        applier.handle_upstream(from, stream.nonce, item)
+                    })
                 }),
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
                 visit_items(frame, |item| router.handle_downstream(from, stream, item))
+            }),
+            FrameHeader::Presence => self.presence.call(|presence, context| {
+                let now = context.get_time();
+                visit_items(frame, |(session, is_connected)| {
+                    presence.handle_announcement(session, is_connected, now)
+                })
             }),
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.get(&partition)?.applier)

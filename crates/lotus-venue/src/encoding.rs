@@ -42,6 +42,17 @@ pub(crate) struct Items<'a, T> {
     item_type: PhantomData<T>,
 }
 
+impl<T> Items<'_, T> {
+    pub fn get_remaining_length(&self) -> usize {
+        self.remaining.len()
+    }
+
+    /// Skips to where [`get_remaining_length`](Self::get_remaining_length) was `length`.
+    pub fn set_remaining_length(&mut self, length: usize) {
+        self.remaining = &self.remaining[self.remaining.len() - length..];
+    }
+}
+
 impl<T: DeserializeOwned> Iterator for Items<'_, T> {
     type Item = postcard::Result<T>;
 

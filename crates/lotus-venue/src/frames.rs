@@ -36,6 +36,8 @@ pub(crate) enum FrameHeader {
     Downstream(StreamId),
     /// The sending replica has failed twice on this command. Nothing follows.
     SkipVote(PartitionId, CommandPosition),
+    /// From a gateway to every node. Each item is a session and whether it is connected there.
+    Presence,
 }
 
 /// From a gateway to a leader.
@@ -46,6 +48,7 @@ pub(crate) enum Upstream {
         session: SessionId,
         firm: FirmId,
         login: Login,
+        cancel_on_disconnect: bool,
     },
     /// Opens the stream. `received` is the last stream number that the gateway has seen.
     Fence {

@@ -39,6 +39,7 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
     match postcard::from_bytes(frame)? {
         FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
         FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
+        FrameHeader::Presence => normalize::<(SessionId, bool)>(frame),
         header @ FrameHeader::SkipVote(..) => Ok(encode_sequence::<()>(&header, &[])),
     }
 }
@@ -58,7 +59,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let previous_order_ids = [OrderId(3)].into();
     let upstream = [
         Upstream::Fence { received: Some(4) },
-        Upstream::Attach { session, firm, login: LOGIN },
+        Upstream::Attach { session, firm, login: LOGIN, cancel_on_disconnect: true },
         Upstream::Request(ForwardedRequest {
             session,
             session_epoch,
@@ -94,6 +95,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     vec![
         encode_sequence(&FrameHeader::Upstream(stream), &upstream),
         encode_sequence(&FrameHeader::Downstream(stream), &downstream),
+        encode_sequence(&FrameHeader::Presence, &[(session, true)]),
         encode_sequence::<()>(&vote, &[]),
     ]
 }
@@ -157,7 +159,13 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let setup = [
         Command::List(instrument),
         Command::Fence { gateway, nonce: 7 },
-        Command::Attach(Attach { session, firm: FIRM, gateway, login: LOGIN }),
+        Command::Attach(Attach {
+            session,
+            firm: FIRM,
+            gateway,
+            login: LOGIN,
+            cancel_on_disconnect: true,
+        }),
     ];
     let requests = actions.iter().zip(1..).map(|(&action, request_id)| {
         Command::Request(RequestCommand {

@@ -24,10 +24,11 @@ mod ledger;
 mod node;
 mod options;
 mod partition;
+mod presence;
 mod status;
 
 pub use history::HistoryError;
-pub use ledger::{ApplyError, CommandPosition};
+pub use ledger::{ApplyError, CommandPosition, FirmRisk};
 pub use node::Node;
 pub use options::{Logins, NodeOptions, PlantedBug, VenueOptions};
 pub use status::{GatewayStatus, NodeStatus, PartitionPhase, PartitionStatus};

@@ -5,6 +5,7 @@ use crate::feed::FeedServer;
 use crate::gateway::Gateway;
 use crate::options::NodeOptions;
 use crate::partition::{Partition, PartitionOptions};
+use crate::presence::{Presence, PresenceOptions};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_cluster::replica::Replicas;
 use lotus_cluster::{Cluster, Peers, Service};
@@ -74,7 +75,16 @@ impl Node {
             partitions: partitions.clone(),
         }
         .start(root);
-        let dispatcher = Rc::new(Dispatcher { partitions, gateway });
+        let presence = Presence::start(
+            root,
+            PresenceOptions {
+                peers: peers.clone(),
+                venue,
+                gateway: gateway.clone(),
+                partitions: partitions.clone(),
+            },
+        );
+        let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence });
         peers.register(Service::Application, dispatcher.clone());
         Self { root: root.clone(), peers, journal, dispatcher }
     }

@@ -2,7 +2,7 @@
 
 use lotus_cluster::ClusterOptions;
 use lotus_cluster::replica::ReplicaOptions;
-use lotus_types::{FirmId, Instrument, Secret, SessionId};
+use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, Secret, SessionId};
 use rustc_hash::FxHashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -67,6 +67,14 @@ pub struct VenueOptions {
     /// The most unanswered orders of one firm from one gateway to one partition. Cancels have a
     /// separate limit that is four times as high.
     pub firm_window: u32,
+    /// Whether logins may ask for cancel on disconnect.
+    pub cancel_on_disconnect: bool,
+    /// How long such a session may be without a connection.
+    pub disconnect_grace_period: Duration,
+    /// The limits on the orders of a firm that has none of its own.
+    pub risk_limits: RiskLimits,
+    /// The request rates of a firm that has none of its own.
+    pub rate_limits: RateLimits,
     /// A deliberate defect, for showing that a checker detects it.
     #[cfg(feature = "planted-bugs")]
     pub planted_bug: Option<PlantedBug>,
@@ -86,6 +94,10 @@ impl Default for VenueOptions {
             commit_window: 8192,
             mailbox_capacity: 8192,
             firm_window: 4096,
+            cancel_on_disconnect: false,
+            disconnect_grace_period: Duration::from_secs(10),
+            risk_limits: RiskLimits::default(),
+            rate_limits: RateLimits::default(),
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
         }

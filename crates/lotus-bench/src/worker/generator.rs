@@ -83,7 +83,7 @@ impl Generator {
         let sample_index = self.start_time.map(|start_time| {
             let kind = match action {
                 Action::New { .. } => RequestKind::New,
-                Action::Cancel { .. } => RequestKind::Cancel,
+                Action::Cancel { .. } | Action::Protection(_) => RequestKind::Cancel,
                 Action::Replace { .. } => RequestKind::Replace,
             };
             let sample = Sample { time_ns: step.time_ns, symbol_index, kind, ..Sample::default() };
@@ -143,13 +143,14 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             ReportKind::Accepted { sequence, .. }
             | ReportKind::Replaced { sequence, .. }
             | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
+            ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => Outcome::Accepted,
             ReportKind::Rejected { .. } | ReportKind::Executed { .. } => Outcome::Rejected,
         },
         SessionEvent::Invalid { .. } => Outcome::Rejected,
         SessionEvent::Refused { reason, .. } => Outcome::Refused(match reason {
             RefuseReason::DeadlineExpired => Refusal::DeadlineExpired,
-            RefuseReason::Overloaded => Refusal::Overloaded,
-            RefuseReason::Unavailable => Refusal::Unavailable,
+            RefuseReason::Overloaded | RefuseReason::Throttled => Refusal::Overloaded,
+            RefuseReason::Unavailable | RefuseReason::Overtaken => Refusal::Unavailable,
         }),
         SessionEvent::Voided { .. } => Outcome::Refused(Refusal::Voided),
         _ => Outcome::Unanswered,

@@ -101,7 +101,7 @@ impl OrderTable {
             | ReportKind::Executed { order_id, open_quantity: Quantity(0), .. } => {
                 (order_id, false)
             }
-            ReportKind::Executed { .. } | ReportKind::Rejected { .. } => return,
+            _ => return,
         };
         // A cluster that was already running also reports on the orders of earlier runs.
         let Some(entry) = self

@@ -215,6 +215,7 @@ impl SessionState {
             session: self.options.credentials.session,
             secret: self.options.credentials.secret,
             login_epoch,
+            cancel_on_disconnect: self.options.cancel_on_disconnect,
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);

@@ -14,6 +14,9 @@ pub struct SessionOptions {
     pub first_gateway_index: usize,
     /// The login.
     pub credentials: Credentials,
+    /// Whether the venue cancels the session's day orders once it has been without a connection for
+    /// the venue's grace period, also after a logout. The default is true.
+    pub cancel_on_disconnect: bool,
     /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
     /// get a quarter of it, and further consecutive failures lengthen it.
     pub login_timeout: Duration,
@@ -46,6 +49,7 @@ impl SessionOptions {
             gateways: gateways.into(),
             first_gateway_index: credentials.session.0 as usize,
             credentials,
+            cancel_on_disconnect: true,
             login_timeout: Duration::from_millis(400),
             response_timeout: Duration::from_millis(190),
             max_backoff: Duration::from_millis(500),

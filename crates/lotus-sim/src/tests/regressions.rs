@@ -141,6 +141,7 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
                 session: simulation.members[member_index].get_session(),
                 secret: SECRET,
                 login_epoch: (WALL_TIME_ORIGIN + 3600 * SECOND) / 1000,
+                cancel_on_disconnect: true,
                 partitions: vec![position],
             }
             .encode(&mut login);

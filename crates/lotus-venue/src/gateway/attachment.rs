@@ -112,7 +112,7 @@ impl Member {
     /// Takes the next step in a partition: attach, fill a gap, or settle the requests in flight.
     pub fn advance(&mut self, partition: PartitionId) {
         let route = self.get_route(partition);
-        let (session, firm, login) = (self.session, self.firm, self.login);
+        let Self { session, firm, login, cancel_on_disconnect, .. } = *self;
         let attachment = self.get_attachment(partition);
         if let State::Attached(generation) | State::Replaying(generation, _) = attachment.state
             && generation != route.generation
@@ -127,7 +127,8 @@ impl Member {
             State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
             State::Idle | State::Required | State::Attaching(_) => {
                 attachment.state = State::Attaching(stream.nonce);
-                self.send_upstream(partition, stream, &Upstream::Attach { session, firm, login });
+                let attach = Upstream::Attach { session, firm, login, cancel_on_disconnect };
+                self.send_upstream(partition, stream, &attach);
                 self.mark_active(partition);
             }
             State::Attached(_) | State::Replaying(..) => {

@@ -5,6 +5,7 @@ use super::adapter::Adapter;
 use super::attachment::Attachment;
 use super::renames::Renames;
 use super::route::Route;
+use super::throttle::Throttle;
 use super::window::FirmWindows;
 use crate::connection::{Connection, Logout};
 use crate::ledger::Login;
@@ -26,6 +27,9 @@ pub(super) struct Member {
     pub session: SessionId,
     pub firm: FirmId,
     pub login: Login,
+    /// A front end may clear it before [`start`](Self::start).
+    pub cancel_on_disconnect: bool,
+    pub throttle: Option<Box<Throttle>>,
     /// Indexed by partition.
     pub attachments: Box<[Attachment]>,
     pub windows: FirmWindows,
@@ -57,6 +61,8 @@ impl Member {
         let windows =
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
         Self {
+            cancel_on_disconnect: true,
+            throttle: gateway.create_throttle(firm),
             gateway,
             connection,
             adapter: None,

@@ -20,6 +20,7 @@ mod requests;
 mod route;
 mod router;
 mod session;
+mod throttle;
 mod window;
 
 pub(crate) use router::Router;
@@ -59,6 +60,9 @@ pub(crate) struct Gateway {
     /// The sessions that have yet to attach to some partition, each at most once.
     attach_queue: RefCell<AttachQueue>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
+    firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
+    /// The sessions whose connections have ended since the last announcement.
+    ended_sessions: RefCell<BTreeSet<SessionId>>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
 }
@@ -106,6 +110,8 @@ impl Gateway {
             active_sessions: RefCell::default(),
             attach_queue: RefCell::default(),
             firm_windows: RefCell::default(),
+            firm_buckets: RefCell::default(),
+            ended_sessions: RefCell::default(),
             spare_queues: RefCell::default(),
             peers,
             options,
@@ -136,6 +142,18 @@ impl Gateway {
 
     pub fn get_session_count(&self) -> usize {
         self.directory.borrow().len()
+    }
+
+    /// Returns each session that is connected or has just disconnected, and whether it is connected.
+    pub fn take_announcements(&self) -> Vec<(SessionId, bool)> {
+        let directory = self.directory.borrow();
+        let ended = self.ended_sessions.take().into_iter().filter(|id| !directory.contains_key(id));
+        directory.keys().map(|&id| (id, true)).chain(ended.map(|id| (id, false))).collect()
+    }
+
+    fn create_throttle(&self, firm: FirmId) -> Option<Box<throttle::Throttle>> {
+        let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
+        throttle::Throttle::new(self.options.rate_limits, bucket, self.get_partition_count())
     }
 
     pub fn get_open_route_count(&self) -> usize {

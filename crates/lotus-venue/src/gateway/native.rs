@@ -48,8 +48,14 @@ impl Session {
     }
 
     fn log_in(&mut self, message: ClientMessage, context: &Context<Self>) -> Result<(), Logout> {
-        let ClientMessage::Login { protocol_version, session, secret, login_epoch, partitions } =
-            message
+        let ClientMessage::Login {
+            protocol_version,
+            session,
+            secret,
+            login_epoch,
+            cancel_on_disconnect,
+            partitions,
+        } = message
         else {
             unreachable!("the caller has matched a Login");
         };
@@ -63,7 +69,8 @@ impl Session {
         if partitions.iter().any(|position| position.partition.0 >= partition_count) {
             return Err(LogoutReason::InvalidReportNumber.into());
         }
-        let member = self.create_member(session, firm, login_epoch, context)?;
+        let mut member = self.create_member(session, firm, login_epoch, context)?;
+        member.cancel_on_disconnect = cancel_on_disconnect;
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,

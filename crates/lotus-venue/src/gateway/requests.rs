@@ -8,7 +8,10 @@ use crate::frames::{DeclineReason, ForwardedRequest, Upstream};
 use crate::options::PlantedBug;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
-use lotus_types::{PartitionId, RefuseReason, RejectReason, ReportKind, Request, RequestId};
+use lotus_types::{
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
+    RequestId,
+};
 use std::time::Duration;
 
 /// A request without an outcome for this long, on a stream that seems healthy, causes a fence.
@@ -52,6 +55,11 @@ impl Member {
         };
         if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
+        }
+        if let Some(Err(delay)) =
+            self.throttle.as_ref().map(|throttle| throttle.admit(&request.action, now))
+        {
+            return self.refuse(&request, RefuseReason::Throttled, delay);
         }
         let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
         let is_backlogged = oldest
@@ -124,8 +132,11 @@ impl Member {
                 return None;
             }
             let Request { request_id, action, .. } = entry.request;
+            // The release of a kill switch must not follow the engagement that was sent after it.
+            let is_release =
+                action == Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
             let is_overtaken = request_id <= highest_request_id
-                || (!action.is_cancel() && request_id < highest_cancel_id);
+                || ((!action.is_cancel() || is_release) && request_id < highest_cancel_id);
             if now >= entry.deadline || is_overtaken {
                 return Some(DeclineReason::Refused(RefuseReason::Unavailable));
             }
@@ -261,19 +272,25 @@ impl Member {
     }
 
     fn decline(&mut self, request: &Request, reason: DeclineReason) {
-        self.renames.handle_outcome(request, true);
-        let request_id = request.request_id;
-        self.send(&match reason {
-            DeclineReason::Invalid(reason) => ServerMessage::Invalid { request_id, reason },
-            DeclineReason::Refused(reason) => {
-                let deadline_count = match reason {
-                    RefuseReason::DeadlineExpired | RefuseReason::Overloaded => 1,
-                    RefuseReason::Unavailable => 4,
-                };
-                let retry_after = self.gateway.options.order_deadline * deadline_count;
-                let retry_after_us = retry_after.as_micros().try_into().unwrap_or(u32::MAX);
-                ServerMessage::Refused { request_id, reason, retry_after_us }
+        match reason {
+            DeclineReason::Invalid(reason) => {
+                self.renames.handle_outcome(request, true);
+                self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
+            DeclineReason::Refused(reason) => {
+                let deadline_count = if reason == RefuseReason::Unavailable { 4 } else { 1 };
+                self.refuse(request, reason, self.gateway.options.order_deadline * deadline_count);
+            }
+        }
+    }
+
+    fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
+        self.renames.handle_outcome(request, true);
+        let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        self.send(&ServerMessage::Refused {
+            request_id: request.request_id,
+            reason,
+            retry_after_us,
         });
     }
 }

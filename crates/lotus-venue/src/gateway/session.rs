@@ -120,6 +120,9 @@ impl Process for Session {
         {
             self.gateway.directory.borrow_mut().remove(&member.session);
             self.gateway.active_sessions.borrow_mut().remove(&member.session);
+            if self.gateway.options.cancel_on_disconnect {
+                self.gateway.ended_sessions.borrow_mut().insert(member.session);
+            }
         }
     }
 }

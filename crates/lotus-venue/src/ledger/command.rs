@@ -3,6 +3,7 @@
 //! The order of fields and variants is part of the journal format. New variants go last.
 
 use super::CheckpointRequest;
+use super::ProtectionCommand;
 use lotus_cluster::NodeId;
 use lotus_types::{
     Action, FirmId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
@@ -17,7 +18,7 @@ pub(crate) type InstrumentIndex = u32;
 pub struct CommandPosition {
     /// Log index of the entry.
     pub index: u64,
-    /// Number of commands before it in that entry.
+    /// Number of commands, and steps of mass cancels, before it in that entry.
     pub offset: u32,
 }
 
@@ -45,6 +46,7 @@ pub(crate) enum Command {
     Poison(InstrumentIndex),
     /// Reads or writes a session's checkpoint for the gateway.
     Checkpoint(NodeId, CheckpointRequest),
+    Protection(ProtectionCommand),
 }
 
 /// A member request. It takes effect only if both epochs are current when it is applied.
@@ -69,6 +71,7 @@ pub(crate) struct Attach {
     pub firm: FirmId,
     pub gateway: NodeId,
     pub login: Login,
+    pub cancel_on_disconnect: bool,
 }
 
 /// Identifies one client connection of a session.

@@ -6,9 +6,12 @@
 
 mod checkpoints;
 mod command;
+mod entries;
+mod firm_sessions;
 mod labels;
 mod look_ahead;
 mod output;
+mod protection;
 mod session_map;
 mod sessions;
 
@@ -16,13 +19,13 @@ pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest};
 pub use command::CommandPosition;
 pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
+pub use protection::FirmRisk;
+pub(crate) use protection::{ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 #[cfg(feature = "planted-bugs")]
 pub(crate) use sessions::PLANTED_BUG;
 
-use crate::encoding::decode_sequence;
 use checkpoints::CheckpointTable;
 use lotus_book::{Book, Event};
-use lotus_journal::Entry;
 use lotus_types::{
     Action, AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, ReportKind,
     Request, RequestId, Symbol, Timestamp, TradingPhase,
@@ -74,6 +77,12 @@ pub(crate) struct Ledger {
     pub feed_number: u64,
     pub sessions: SessionTable,
     checkpoints: CheckpointTable,
+    pub protection: protection::ProtectionState,
+    /// The mass cancel that is being applied.
+    #[serde(skip)]
+    sweep: Option<Box<protection::Sweep>>,
+    #[serde(skip)]
+    entry_cursor: Option<entries::EntryCursor>,
     instruments: Vec<Instrument>,
     #[serde(skip)]
     instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
@@ -119,38 +128,6 @@ impl Ledger {
         self.skipped.contains(&position).then_some(()).ok_or(ApplyError::SkipMissed(position))
     }
 
-    /// Applies the next committed entry and returns the number of commands in it.
-    pub fn apply_entry(
-        &mut self,
-        entry: &Entry,
-        books: &mut impl Books,
-        sink: &mut impl OutputSink,
-    ) -> Result<u32, ApplyError> {
-        let index = entry.index;
-        assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
-        let mut offset = 0;
-        if !entry.data.is_empty() {
-            let malformed = |_| ApplyError::Malformed(index);
-            match decode_sequence(&entry.data).map_err(malformed)? {
-                (EntryHeader::Skip(position), _) => self.check_skipped(position)?,
-                (EntryHeader::Commands { timestamp }, mut commands) => {
-                    let timestamp = timestamp.max(self.log_time);
-                    self.log_time = timestamp;
-                    self.decoded_commands.clear();
-                    while let Some(command) = self.take_command(&mut commands, books) {
-                        let position = CommandPosition { index, offset };
-                        let mut step = Step { position, timestamp, books, sink };
-                        self.apply_command(command.map_err(malformed)?, &mut step)?;
-                        offset += 1;
-                    }
-                }
-            }
-        }
-        self.applied_index = index;
-        self.applied_bytes += entry.data.len() as u64;
-        Ok(offset)
-    }
-
     fn apply_command(
         &mut self,
         command: Command,
@@ -158,7 +135,10 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         match command {
             Command::Request(request) => return self.apply_request(&request, step),
-            Command::Attach(attach) => self.sessions.apply_attach(attach, step.sink),
+            Command::Attach(attach) => {
+                self.sessions.apply_attach(attach, step.timestamp, step.sink)
+            }
+            Command::Protection(command) => self.apply_protection_command(command, step),
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
@@ -199,9 +179,12 @@ impl Ledger {
         command: &RequestCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let Some(firm) = self.sessions.admit_request(command) else {
+        let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
             return Ok(());
         };
+        if let Action::Protection(action) = command.action {
+            return self.apply_protection_request(command, firm, action, step);
+        }
         let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
         let symbol = self.get_symbol(instrument, step.position)?;
         let origin = Origin { session, firm, timestamp: step.timestamp };
@@ -219,6 +202,9 @@ impl Ledger {
                     *order_id = candidates
                         .find(|&candidate| book.contains_order(session, candidate))
                         .unwrap_or(*order_id);
+                }
+                if self.protection.risk.has_rules() {
+                    self.protection.risk.check_order(firm, open_order_count, &action, book)?;
                 }
                 book.apply(origin, &action, &mut self.events)
             })?
@@ -280,6 +266,15 @@ impl Ledger {
         let timestamp = step.timestamp;
         for event in &self.events {
             event.for_each_report(request_id, |session, kind| {
+                if let ReportKind::Executed { price, quantity, .. } = kind
+                    && self.protection.risk.has_rules()
+                {
+                    self.protection.risk.record_trade(
+                        self.sessions.get_firm(session),
+                        price,
+                        quantity,
+                    );
+                }
                 let report = self.sessions.number_report(session, timestamp, symbol, kind);
                 step.sink.handle_report(&report);
             });

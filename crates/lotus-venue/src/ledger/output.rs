@@ -3,8 +3,8 @@
 use super::{CheckpointReply, Login};
 use lotus_cluster::NodeId;
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, LabeledReport, Report, ReportLabels,
-    RequestId, SessionId, Symbol, Timestamp,
+    AppliedRequest, BookControl, FeedMessage, Instrument, LabeledReport, ProtectionEvent, Report,
+    ReportLabels, RequestId, SessionId, Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ pub(crate) trait OutputSink {
     fn handle_request(&mut self, _request: &AppliedRequest) {}
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     fn handle_skip(&mut self, _symbol: Symbol) {}
+    fn handle_protection(&mut self, _timestamp: Timestamp, _event: ProtectionEvent) {}
     fn handle_report(&mut self, _report: &RoutedReport) {}
     fn handle_feed_message(&mut self, _message: &FeedMessage) {}
     fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}

@@ -83,6 +83,17 @@ impl<T: SessionKey> SessionMap<T> {
         slot.get_or_insert(initial)
     }
 
+    /// Visits the records in `slot_count` slots from `cursor` on, and returns where to continue.
+    pub fn scan_records(
+        &self,
+        cursor: usize,
+        slot_count: usize,
+        visit: impl FnMut(&T),
+    ) -> Option<usize> {
+        self.slots.iter().skip(cursor).take(slot_count).flat_map(|slot| &slot.0).for_each(visit);
+        Some(cursor + slot_count).filter(|&end| end < self.slots.len())
+    }
+
     /// Returns the records in order of session id, which does not depend on the table's size.
     pub fn list_records(&self) -> Vec<&T> {
         let mut records: Vec<_> = self.slots.iter().filter_map(|slot| slot.0.as_ref()).collect();

@@ -1,24 +1,38 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
+use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_cluster::NodeId;
-use lotus_types::{FirmId, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp};
+use lotus_types::{
+    FirmId, ProtectionEvent, Quantity, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionRecord {
-    session: SessionId,
+    pub session: SessionId,
     firm: FirmId,
     gateway: NodeId,
     /// Number of different connections that have attached.
-    epoch: u32,
+    pub epoch: u32,
     login: Login,
     highest_request_id: RequestId,
     pub last_report_number: u64,
     /// [`RoutedReport::position`] of the last report, or 0.
     pub last_report_position: u64,
+    pub open_order_count: u32,
+    cancel_on_disconnect: bool,
+    /// Whether an order was accepted since the last cancel on disconnect.
+    has_new_orders: bool,
+}
+
+impl SessionRecord {
+    /// Returns whether the session may have orders that a disconnect must cancel.
+    pub fn is_protected(&self) -> bool {
+        self.cancel_on_disconnect && self.has_new_orders && self.open_order_count > 0
+    }
 }
 
 const _: () = assert!(size_of::<Option<SessionRecord>>() <= 64, "one cache line per session");
@@ -32,6 +46,7 @@ impl SessionKey for SessionRecord {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SessionTable {
     records: SessionMap<SessionRecord>,
+    pub firms: FirmSessions,
     gateways: Vec<GatewayState>,
     report_count: u64,
     labels: LabelTable,
@@ -56,6 +71,32 @@ impl SessionTable {
         self.get(session).map_or(0, |record| record.last_report_number)
     }
 
+    pub fn get_open_order_count(&self, session: SessionId) -> u32 {
+        self.get(session).map_or(0, |record| record.open_order_count)
+    }
+
+    /// Returns the firm of a session that has attached at some time.
+    pub fn get_firm(&self, session: SessionId) -> FirmId {
+        self.get(session).expect("the session has attached").firm
+    }
+
+    /// See [`SessionMap::scan_records`].
+    pub fn scan_records(
+        &self,
+        cursor: usize,
+        slot_count: usize,
+        visit: impl FnMut(&SessionRecord),
+    ) -> Option<usize> {
+        self.records.scan_records(cursor, slot_count, visit)
+    }
+
+    /// Records that the orders of the connection with `epoch` are being canceled. Returns false,
+    /// and changes nothing, if a later connection has attached.
+    pub fn end_connection(&mut self, session: SessionId, epoch: u32) -> bool {
+        let record = self.records.get_mut(session).filter(|record| record.epoch == epoch);
+        record.map(|record| record.has_new_orders = false).is_some()
+    }
+
     pub fn get_report_count(&self) -> u64 {
         self.report_count
     }
@@ -75,8 +116,18 @@ impl SessionTable {
     }
 
     /// Attaches a login with a higher epoch. Repeating the current attach changes nothing.
-    pub fn apply_attach(&mut self, attach: Attach, sink: &mut impl OutputSink) {
-        let Attach { session, firm, gateway, login } = attach;
+    pub fn apply_attach(
+        &mut self,
+        attach: Attach,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
+        let Attach { session, firm, gateway, login, cancel_on_disconnect } = attach;
+        let event = ProtectionEvent::Attached { session, firm, cancel_on_disconnect };
+        if self.get(session).is_none() {
+            self.firms.insert(firm, session, 0);
+            sink.handle_protection(timestamp, event);
+        }
         let record = self.records.get_or_insert(SessionRecord {
             session,
             firm,
@@ -86,6 +137,9 @@ impl SessionTable {
             highest_request_id: RequestId(0),
             last_report_number: 0,
             last_report_position: 0,
+            open_order_count: 0,
+            cancel_on_disconnect,
+            has_new_orders: false,
         });
         if (record.gateway, record.login) != (gateway, login) {
             if login.epoch <= record.login.epoch {
@@ -94,7 +148,13 @@ impl SessionTable {
             if record.gateway != gateway {
                 sink.handle_supersede(record.gateway, session, login);
             }
+            if record.firm != firm {
+                self.firms.remove(record.firm, session, record.last_report_number);
+                self.firms.insert(firm, session, record.last_report_number);
+            }
+            sink.handle_protection(timestamp, event);
             *record = SessionRecord {
+                cancel_on_disconnect,
                 firm,
                 gateway,
                 login,
@@ -112,8 +172,9 @@ impl SessionTable {
         sink.handle_attach(gateway, attached);
     }
 
-    /// Returns the sender's firm if the command's session and gateway epochs are both current.
-    pub fn admit_request(&mut self, command: &RequestCommand) -> Option<FirmId> {
+    /// Returns the sender's firm and its number of live orders, if the command's session and
+    /// gateway epochs are both current.
+    pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
         let record = self.records.get_mut(command.session)?;
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         let is_current =
@@ -125,7 +186,7 @@ impl SessionTable {
         if let Some(label) = &command.label {
             self.labels.start_request(command.session, command.request_id, label);
         }
-        Some(record.firm)
+        Some((record.firm, record.open_order_count))
     }
 
     /// Numbers a report for a session that has attached at some time.
@@ -141,6 +202,17 @@ impl SessionTable {
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         gateway.stream_number += 1;
         record.last_report_number += 1;
+        match kind {
+            ReportKind::Accepted { .. } => {
+                record.open_order_count += 1;
+                record.has_new_orders = true;
+            }
+            ReportKind::Canceled { .. }
+            | ReportKind::Executed { open_quantity: Quantity(0), .. } => {
+                record.open_order_count -= 1;
+            }
+            _ => {}
+        }
         self.report_count += 1;
         let report = Report { number: record.last_report_number, timestamp, symbol, kind };
         RoutedReport {

@@ -12,11 +12,14 @@ use crate::frames::{
     send_downstream,
 };
 use crate::history::{History, HistoryError, LogView, Rebuilt, rebuild_partition};
-use crate::ledger::{ApplyError, Attach, Command, CommandPosition, RequestCommand};
+use crate::ledger::{
+    ApplyError, Attach, Command, CommandPosition, Ledger, ProtectionCommand, RequestCommand,
+    create_wildcard_index,
+};
 use crate::status::PartitionPhase;
 use lotus_cluster::NodeId;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
-use lotus_types::{RejectReason, Symbol};
+use lotus_types::{Action, ProtectionAction, RejectReason, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -85,6 +88,17 @@ impl Applier {
         Some(self.get_state()?.capture_history(&self.partition))
     }
 
+    pub(super) fn propose_commands<I: IntoIterator<Item = Command>>(
+        &self,
+        decide: impl FnOnce(u64, &Ledger) -> I,
+    ) {
+        if let (Some(term), Some(state)) = (self.serving_term, self.get_state()) {
+            for command in decide(term, &state.ledger) {
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
+        }
+    }
+
     /// Fault injection: sequences a command that panics on every replica, if this one serves.
     pub fn poison_instrument(&mut self, symbol: Symbol) -> bool {
         let instrument = self.get_state().and_then(|state| state.ledger.find_instrument(symbol));
@@ -113,8 +127,9 @@ impl Applier {
             (Upstream::Request(request), Some(gateway_epoch)) => {
                 self.submit_request(request, (gateway, nonce), gateway_epoch);
             }
-            (Upstream::Attach { session, firm, login }, Some(_)) => {
-                let command = Command::Attach(Attach { session, firm, gateway, login });
+            (Upstream::Attach { session, firm, login, cancel_on_disconnect }, Some(_)) => {
+                let command =
+                    Command::Attach(Attach { session, firm, gateway, login, cancel_on_disconnect });
                 self.call_sequencer(|sequencer| sequencer.append_command(&command));
             }
             (Upstream::Checkpoint(request), Some(_)) => {
@@ -146,6 +161,13 @@ impl Applier {
         let (request_id, action) = (request.request_id, request.action);
         let instrument =
             self.get_state().and_then(|state| state.ledger.find_instrument(request.symbol));
+        let instrument = instrument.or_else(|| {
+            use ProtectionAction::{KillSwitch, MassCancel};
+            let accepts_wildcard =
+                matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }));
+            let id = request.symbol.get_wildcard_partition()?;
+            (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
+        });
         let Some(instrument) = instrument else {
             let reason = DeclineReason::Invalid(RejectReason::UnknownSymbol);
             let declined = Downstream::Declined { session, session_epoch, request_id, reason };
@@ -219,6 +241,12 @@ impl Applier {
         {
             self.call_sequencer(|sequencer| {
                 sequencer.set_term(term);
+                let limits = self.partition.options.risk_limits;
+                if ledger.protection.risk.default_limits != limits {
+                    sequencer.append_command(&Command::Protection(
+                        ProtectionCommand::SetDefaultLimits(limits),
+                    ));
+                }
                 for instrument in &self.partition.instruments {
                     let index = ledger.find_instrument(instrument.symbol);
                     if index

@@ -16,6 +16,7 @@
 
 mod admission;
 mod applier;
+mod barriers;
 mod instrument;
 mod publisher;
 mod replays;
@@ -29,7 +30,7 @@ pub(crate) use applier::Applier;
 pub(crate) use publisher::Publisher;
 
 use crate::history::{History, HistoryError};
-use crate::ledger::CommandPosition;
+use crate::ledger::{Command, CommandPosition, Ledger};
 use crate::options::VenueOptions;
 use crate::status::{PartitionPhase, PartitionStatus};
 use instrument::Owners;
@@ -148,6 +149,15 @@ impl Partition {
         matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
             && !self.group.is_recovering()
             && self.group.get_leader().is_some_and(|leader| !self.peers.is_suspected(leader))
+    }
+
+    /// If this replica serves, sequences the commands that `decide` derives from its term and state.
+    /// A change of leader may drop them.
+    pub fn propose_commands<I: IntoIterator<Item = Command>>(
+        &self,
+        decide: impl FnOnce(u64, &Ledger) -> I,
+    ) {
+        let _ = self.applier.call(|applier, _| applier.propose_commands(decide));
     }
 
     /// Captures the applied log for a background query, unless the replica is rebuilding.

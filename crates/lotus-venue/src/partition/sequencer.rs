@@ -5,6 +5,7 @@
 
 use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission};
+use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use crate::encoding::append_encoded;
 use crate::frames::{DeclineReason, Downstream, StreamId, send_downstream};
@@ -12,7 +13,7 @@ use crate::ledger::{Command, EntryHeader};
 use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use bytes::Bytes;
 use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
-use lotus_types::{RefuseReason, Timestamp};
+use lotus_types::{Action, ProtectionAction, RefuseReason, Timestamp};
 use rustc_hash::FxHashSet;
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -29,6 +30,7 @@ pub(super) struct Sequencer {
     batch_command_count: u32,
     window: CommitWindow,
     queued: QueuedOrders,
+    barriers: Barriers,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
@@ -42,6 +44,7 @@ impl Sequencer {
             batch_command_count: 0,
             window: CommitWindow::default(),
             queued: QueuedOrders::new(partition.hash_seed),
+            barriers: Barriers::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             partition,
@@ -75,7 +78,7 @@ impl Sequencer {
             submission.deadline = Time::MAX;
         }
         let Some(order_id) = submission.command.action.get_created_order_id() else {
-            return self.enqueue_cancel(submission);
+            return self.enqueue_cancel(submission, now);
         };
         let owner = self.partition.owners.get(submission.command.instrument).clone();
         if !self.queued.has_share(submission.firm, options.mailbox_capacity)
@@ -92,8 +95,16 @@ impl Sequencer {
         let _ = owner.send_with_deadline(Lane::Normal, submission, deadline);
     }
 
-    fn enqueue_cancel(&mut self, cancel: Submission) {
+    fn enqueue_cancel(&mut self, cancel: Submission, now: Time) {
         let options = &self.partition.options;
+        if let Action::Protection(
+            ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },
+        ) = cancel.command.action
+        {
+            // It may span instruments, so it passes through no owner's mailbox.
+            self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
+            return self.sequence(cancel, now);
+        }
         let target = self.queued.find_target(&cancel);
         let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
         {
@@ -138,6 +149,8 @@ impl Sequencer {
         let max_count = self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR);
         if now >= submission.deadline {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
+        } else if self.barriers.is_overtaken(&submission.command, now) {
+            self.refuse(&submission, RefuseReason::Overtaken);
         } else if self.get_uncommitted_count() >= max_count {
             self.refuse(&submission, RefuseReason::Overloaded);
         } else {

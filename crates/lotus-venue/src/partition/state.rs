@@ -16,6 +16,8 @@ use std::rc::Rc;
 
 /// About this many commands are applied before other processes and the sockets get a turn.
 const COMMANDS_PER_SLICE: u32 = 2048;
+/// A mass cancel pauses after work worth this many commands, about 100 µs.
+const MASS_CANCEL_SLICE_COST: u32 = 256;
 
 pub(super) struct PartitionState {
     pub ledger: Ledger,
@@ -73,7 +75,12 @@ impl PartitionState {
             let Some(entry) = partition.group.get_committed_entry(ledger.applied_index + 1) else {
                 break Progress::Trimmed;
             };
-            command_count += 1 + ledger.apply_entry(&entry, &mut books, &mut sink)?;
+            let max_cost = MASS_CANCEL_SLICE_COST.saturating_sub(command_count);
+            command_count +=
+                1 + ledger.apply_entry_slice(&entry, &mut books, &mut sink, max_cost)?;
+            if ledger.is_paused() {
+                break Progress::Behind;
+            }
         };
         streams.flush();
         if !feed_messages.is_empty() {

@@ -201,7 +201,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (symbol, action) = arguments.request.create_action(default_order_id);
     let (gateways, credentials) =
         arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
-    let options = SessionOptions::new(gateways, credentials);
+    // The order must keep resting after this process has exited.
+    let options = SessionOptions {
+        cancel_on_disconnect: false,
+        ..SessionOptions::new(gateways, credentials)
+    };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
 
     let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
@@ -372,6 +376,32 @@ fn describe_report(report: &Report) -> (String, Value) {
                         "quantity": quantity, "open_quantity": open_quantity,
                         "liquidity": liquidity }),
             )
+        }
+        ReportKind::MassCanceled { canceled_count, .. } => {
+            return (
+                format!("mass cancel: {canceled_count} orders canceled"),
+                json!({ "type": "mass_canceled", "canceled_count": canceled_count }),
+            );
+        }
+        ReportKind::OrderStatus {
+            order_id,
+            side,
+            price,
+            open_quantity,
+            executed_quantity,
+            average_price,
+            ..
+        } => {
+            let (side, price) = (format_side(side), price.format_decimal());
+            return (
+                format!(
+                    "live: order {order_id}, {side} {open_quantity} open at {price}, \
+                     {executed_quantity} executed"
+                ),
+                json!({ "type": "status", "order_id": order_id, "side": side, "price": price,
+                        "open_quantity": open_quantity, "executed_quantity": executed_quantity,
+                        "average_price": average_price.format_decimal() }),
+            );
         }
         ReportKind::Rejected { order_id, reason, .. } => {
             return describe_rejection(order_id, reason);

@@ -183,6 +183,7 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
             session,
             secret,
             login_epoch,
+            cancel_on_disconnect: true,
             partitions,
         })
     };

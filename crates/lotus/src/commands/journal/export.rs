@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use lotus_types::{
-    Action, AppliedRequest, JournalRecord, OrderId, PartitionId, Report, ReportKind, SessionId,
-    Side, TimeInForce,
+    Action, AppliedRequest, CancelReason, FirmId, JournalRecord, OrderId, PartitionId,
+    ProtectionAction, ProtectionEvent, Report, ReportKind, SessionId, Side, TimeInForce,
 };
 use lotus_venue::audit::ClusterJournals;
+use std::collections::HashMap;
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, Write};
 
@@ -33,13 +34,21 @@ pub fn write_rows(
     };
     writeln!(output, "{header}")?;
     for partition in partitions {
-        let (mut written, mut maker) = (Ok(()), None);
+        let (mut written, mut maker, mut firms) = (Ok(()), None, HashMap::new());
         journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
             (Kind::Commands, JournalRecord::Request(applied))
                 if !applied.request.symbol.is_reserved() =>
             {
                 written = write_command(&mut output, &applied);
+            }
+            (_, JournalRecord::Protection(_, ProtectionEvent::Attached { session, firm, .. })) => {
+                firms.insert(session, firm);
+            }
+            (Kind::Commands, JournalRecord::Report(session, report))
+                if !report.symbol.is_reserved() =>
+            {
+                written = write_protective_cancel(&mut output, session, &firms, &report);
             }
             (Kind::Trades, JournalRecord::Report(session, report))
                 if !report.symbol.is_reserved() =>
@@ -66,11 +75,20 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
     let AppliedRequest { timestamp, session, firm, request, outcome } = applied;
     let (name, side, new_order_id, price, quantity, time_in_force) = match request.action {
         Action::New { side, price, quantity, time_in_force, .. } => {
-            ("new", side, None, price, Some(quantity), Some(time_in_force))
+            ("new", Some(side), None, price, Some(quantity), Some(time_in_force))
         }
-        Action::Cancel { side, .. } => ("cancel", side, None, None, None, None),
+        Action::Cancel { side, .. } => ("cancel", Some(side), None, None, None, None),
         Action::Replace { new_order_id, side, price, quantity, .. } => {
-            ("replace", side, Some(new_order_id), Some(price), Some(quantity), None)
+            ("replace", Some(side), Some(new_order_id), Some(price), Some(quantity), None)
+        }
+        Action::Protection(action) => {
+            let (name, side) = match action {
+                ProtectionAction::MassCancel { side, .. } => ("mass_cancel", side),
+                ProtectionAction::KillSwitch { is_engaged: true } => ("engage_kill_switch", None),
+                ProtectionAction::KillSwitch { is_engaged: false } => ("release_kill_switch", None),
+                ProtectionAction::OrderStatus { .. } => ("status", None),
+            };
+            (name, side, None, None, None, None)
         }
     };
     let time_in_force = time_in_force.map(|time_in_force| match time_in_force {
@@ -85,11 +103,41 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
         request.action.get_order_id(),
         Field(new_order_id),
         request.symbol,
-        if side == Side::Buy { "B" } else { "S" },
+        Field(side.map(format_side)),
         Field(price),
         Field(quantity),
         Field(time_in_force),
-        Field(outcome.ok())
+        Field(outcome.ok().filter(|sequence| sequence.0 > 0))
+    )
+}
+
+fn format_side(side: Side) -> &'static str {
+    if side == Side::Buy { "B" } else { "S" }
+}
+
+/// Writes a `cancel` row for an order that a mass cancel, a kill switch or a disconnect removed, so
+/// that the rows still replay in a plain book.
+fn write_protective_cancel(
+    output: &mut impl Write,
+    session: SessionId,
+    firms: &HashMap<SessionId, FirmId>,
+    Report { timestamp, symbol, kind, .. }: &Report,
+) -> io::Result<()> {
+    use CancelReason::{Disconnected, KillSwitch, MassCancel, Operator};
+    let ReportKind::Canceled {
+        sequence,
+        order_id,
+        side,
+        reason: MassCancel | Disconnected | KillSwitch | Operator,
+        ..
+    } = *kind
+    else {
+        return Ok(());
+    };
+    let (firm, side) = (Field(firms.get(&session)), format_side(side));
+    writeln!(
+        output,
+        "{timestamp},{session},{firm},cancel,{order_id},,{symbol},{side},,,,{sequence}"
     )
 }
 

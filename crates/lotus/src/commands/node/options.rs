@@ -43,6 +43,10 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             order_deadline: settings.order_deadline,
             cancel_deadline: settings.cancel_deadline,
             session_heartbeat_interval: settings.session_heartbeat_interval,
+            cancel_on_disconnect: settings.cancel_on_disconnect,
+            disconnect_grace_period: settings.disconnect_grace_period,
+            risk_limits: settings.get_risk_limits(),
+            rate_limits: settings.get_rate_limits(),
             ..VenueOptions::default()
         },
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),

@@ -1,0 +1,256 @@
+//! The reference model of limits, kill switches, mass cancels, cancel on disconnect and status.
+
+use crate::journal::JournalModel;
+use crate::reference_book::{ReferenceBook, ReferenceOrder};
+use crate::violations::{Violations, add_violation};
+use lotus_types::{
+    Action, AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, Price,
+    ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, RiskLimits, Sequence,
+    SessionId, Side, Symbol, TimeInForce, Timestamp,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Default)]
+struct SessionModel {
+    firm: FirmId,
+    cancel_on_disconnect: bool,
+    attach_time: Timestamp,
+    /// An upper bound on its live orders, which saves counting them in the books.
+    accepted_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct FirmModel {
+    /// The firm's own switch and the operator's.
+    kill_switches: [bool; 2],
+    limits: Option<RiskLimits>,
+    traded_value: u128,
+}
+
+#[derive(Default)]
+pub(crate) struct ProtectionModel {
+    /// In order of listing.
+    pub(crate) symbols: Vec<Symbol>,
+    default_limits: RiskLimits,
+    firms: FxHashMap<FirmId, FirmModel>,
+    sessions: FxHashMap<SessionId, SessionModel>,
+    /// The sessions of an incomplete batch of `SessionEnded` events.
+    ended_sessions: FxHashSet<SessionId>,
+}
+
+impl ProtectionModel {
+    pub(crate) fn get_firm(&self, session: SessionId) -> Option<FirmId> {
+        self.sessions.get(&session).map(|session| session.firm)
+    }
+
+    /// Counts a journaled report, which the caller has compared with the reference book's.
+    pub(crate) fn count_report(&mut self, session: SessionId, report: &Report) {
+        let session = self.sessions.entry(session).or_default();
+        match report.kind {
+            ReportKind::Accepted { .. } => session.accepted_count += 1,
+            ReportKind::Executed { price, quantity, .. } => {
+                let firm = self.firms.entry(session.firm).or_default();
+                if firm.limits.unwrap_or(self.default_limits).max_traded_notional > 0 {
+                    firm.traded_value += u128::from(price.0) * u128::from(quantity.0);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn end_day(&mut self) {
+        self.firms.values_mut().for_each(|firm| firm.traded_value = 0);
+    }
+}
+
+impl JournalModel {
+    /// Returns why the request must not reach its book, if it must not.
+    pub(crate) fn find_limit_violation(&self, applied: &AppliedRequest) -> Option<RejectReason> {
+        let AppliedRequest { session, firm, request, .. } = *applied;
+        let (side, price, quantity, may_rest) = match request.action {
+            Action::New { side, price, quantity, time_in_force, .. } => {
+                (side, price, quantity, time_in_force.can_rest() && price.is_some())
+            }
+            Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
+            _ => return None,
+        };
+        let firm = self.protection.firms.get(&firm).copied().unwrap_or_default();
+        let limits = firm.limits.unwrap_or(self.protection.default_limits);
+        if firm.kill_switches.contains(&true) {
+            return Some(RejectReason::KillSwitch);
+        } else if limits == RiskLimits::default() {
+            return None;
+        }
+        let book = self.books.get(&request.symbol)?;
+        let [bid, offer] =
+            [Side::Buy, Side::Sell].map(|side| book.get_best_price(side).unwrap_or(Price(0)));
+        let price = match (side, price) {
+            (Side::Buy, price) => price.unwrap_or(offer),
+            (Side::Sell, price) => price.unwrap_or(bid).max(bid),
+        };
+        let accepted_count = self.protection.sessions.get(&session).map_or(0, |s| s.accepted_count);
+        let order_count = if may_rest && (1..=accepted_count).contains(&limits.max_open_orders) {
+            let orders = self.books.values().flat_map(ReferenceBook::iterate_orders);
+            orders.filter(|order| order.session == session).count() as u128 + 1
+        } else {
+            0
+        };
+        let (quantity, scale) = (u128::from(quantity.0), u128::from(Price::SCALE));
+        [
+            (
+                RejectReason::TradedNotionalLimit,
+                limits.max_traded_notional,
+                firm.traded_value / scale + 1,
+            ),
+            (RejectReason::QuantityLimit, limits.max_order_quantity, quantity),
+            (
+                RejectReason::NotionalLimit,
+                limits.max_order_notional,
+                (u128::from(price.0) * quantity).div_ceil(scale),
+            ),
+            (RejectReason::OpenOrderLimit, limits.max_open_orders, order_count),
+        ]
+        .into_iter()
+        .find_map(|(reason, limit, value)| (limit > 0 && value > limit.into()).then_some(reason))
+    }
+
+    /// Adds the output of a protection request, and returns its expected outcome.
+    pub(crate) fn apply_protection_request(
+        &mut self,
+        applied: &AppliedRequest,
+        action: ProtectionAction,
+    ) -> Result<Sequence, RejectReason> {
+        let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
+        let (request_id, symbol) = (request.request_id, request.symbol);
+        let kind = match action {
+            ProtectionAction::MassCancel { scope, side } => {
+                let symbol =
+                    Some(symbol).filter(|symbol| symbol.get_wildcard_partition().is_none());
+                let canceled_count =
+                    self.cancel_orders(timestamp, symbol, CancelReason::MassCancel, |order| {
+                        (order.session == session
+                            || scope == CancelScope::Firm && order.firm == firm)
+                            && side.unwrap_or(order.side) == order.side
+                    });
+                ReportKind::MassCanceled { request_id, canceled_count }
+            }
+            ProtectionAction::KillSwitch { is_engaged } => {
+                let canceled_count = self.set_kill_switch(timestamp, firm, 0, is_engaged);
+                ReportKind::MassCanceled { request_id, canceled_count }
+            }
+            ProtectionAction::OrderStatus { order_id } => {
+                let order =
+                    self.books.get(&symbol).and_then(|book| book.get_order(session, order_id));
+                let order = order.ok_or(RejectReason::UnknownOrder)?;
+                ReportKind::OrderStatus {
+                    request_id,
+                    order_id,
+                    side: order.side,
+                    price: order.price,
+                    open_quantity: order.open_quantity,
+                    executed_quantity: order.executed_quantity,
+                    average_price: order.get_average_price(),
+                    time_in_force: order.time_in_force,
+                }
+            }
+        };
+        self.output.add_report(timestamp, symbol, session, kind);
+        Ok(Sequence(0))
+    }
+
+    /// `min_grace_period` is the least log time between an attach and a cancel on disconnect.
+    pub(crate) fn check_protection_event(
+        &mut self,
+        timestamp: Timestamp,
+        event: ProtectionEvent,
+        min_grace_period: Duration,
+        violations: &mut Violations,
+    ) {
+        self.check_output_complete(violations);
+        let model = &mut self.protection;
+        match event {
+            ProtectionEvent::Attached { session, firm, cancel_on_disconnect } => {
+                let session = model.sessions.entry(session).or_default();
+                *session =
+                    SessionModel { firm, cancel_on_disconnect, attach_time: timestamp, ..*session };
+            }
+            ProtectionEvent::DefaultLimits(limits) => model.default_limits = limits,
+            ProtectionEvent::FirmLimits(firm, limits) => {
+                model.firms.entry(firm).or_default().limits = limits;
+            }
+            ProtectionEvent::Operator(OperatorAction::KillSwitch { firm, is_engaged }) => {
+                self.set_kill_switch(timestamp, firm, 1, is_engaged);
+            }
+            ProtectionEvent::Operator(OperatorAction::MassCancel { firm, session, symbol }) => {
+                self.cancel_orders(timestamp, symbol, CancelReason::Operator, |order| {
+                    firm.unwrap_or(order.firm) == order.firm
+                        && session.unwrap_or(order.session) == order.session
+                });
+            }
+            ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
+                let SessionModel { cancel_on_disconnect, attach_time, .. } =
+                    model.sessions.get(&session).copied().unwrap_or_default();
+                let elapsed = Duration::from_nanos(timestamp.0.saturating_sub(attach_time.0));
+                if !is_revoked && (!cancel_on_disconnect || elapsed < min_grace_period) {
+                    add_violation!(
+                        violations,
+                        "session {session} was canceled on disconnect {elapsed:?} after an attach \
+                         with cancel_on_disconnect {cancel_on_disconnect}"
+                    );
+                }
+                model.ended_sessions.insert(session);
+                if is_last {
+                    let sessions = std::mem::take(&mut model.ended_sessions);
+                    let reason = if is_revoked {
+                        CancelReason::Operator
+                    } else {
+                        CancelReason::Disconnected
+                    };
+                    self.cancel_orders(timestamp, None, reason, |order| {
+                        sessions.contains(&order.session)
+                            && (is_revoked || order.time_in_force == TimeInForce::Day)
+                    });
+                }
+            }
+        }
+    }
+
+    fn set_kill_switch(
+        &mut self,
+        timestamp: Timestamp,
+        firm: FirmId,
+        switch_index: usize,
+        is_engaged: bool,
+    ) -> u64 {
+        self.protection.firms.entry(firm).or_default().kill_switches[switch_index] = is_engaged;
+        self.cancel_orders(timestamp, None, CancelReason::KillSwitch, |order| {
+            is_engaged && order.firm == firm
+        })
+    }
+
+    /// Cancels the selected orders in one instrument or all, and returns their number.
+    fn cancel_orders(
+        &mut self,
+        timestamp: Timestamp,
+        only_symbol: Option<Symbol>,
+        reason: CancelReason,
+        is_selected: impl Fn(&ReferenceOrder) -> bool,
+    ) -> u64 {
+        let mut canceled_count = 0;
+        for &symbol in &self.protection.symbols {
+            let book = self.books.get_mut(&symbol);
+            let Some(book) = book.filter(|_| only_symbol.unwrap_or(symbol) == symbol) else {
+                continue;
+            };
+            let mut orders: Vec<_> = book.iterate_orders().copied().filter(&is_selected).collect();
+            orders.sort_by_key(|order| order.reference);
+            for order in orders {
+                let event = book.cancel_order(order.session, order.order_id, reason);
+                self.output.add_event(timestamp, symbol, &event.expect("the order is live"));
+                canceled_count += 1;
+            }
+        }
+        canceled_count
+    }
+}

@@ -1,0 +1,124 @@
+//! Requests, limits and operator actions that protect a firm from its own orders.
+
+use crate::{FirmId, OrderId, Report, SessionId, Side, Symbol};
+use serde::{Deserialize, Serialize};
+
+/// A member request that is served like a cancel, and that the partition answers instead of a book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProtectionAction {
+    /// Cancels orders in the request's instrument, or in all instruments of a
+    /// [wildcard](Symbol::create_wildcard)'s partition.
+    MassCancel {
+        /// Whose orders.
+        scope: CancelScope,
+        /// One side, or `None` for both.
+        side: Option<Side>,
+    },
+    /// Sets the firm's own kill switch in the partition of the request's symbol.
+    KillSwitch {
+        /// `true` cancels the firm's orders and rejects its orders and replaces until `false`.
+        is_engaged: bool,
+    },
+    /// Asks for the state of one of the session's live orders.
+    OrderStatus {
+        /// The order.
+        order_id: OrderId,
+    },
+}
+
+/// Whose orders a mass cancel removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelScope {
+    /// Those of the requesting session.
+    Session,
+    /// Those of every session of the requesting firm.
+    Firm,
+}
+
+/// The limits that a partition applies to a firm's orders and replaces. 0 means no limit.
+/// A notional value is price times quantity, in whole currency units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RiskLimits {
+    /// Highest total quantity of one order.
+    pub max_order_quantity: u64,
+    /// Highest notional value of one order.
+    pub max_order_notional: u64,
+    /// Most live orders of one session in one partition.
+    pub max_open_orders: u64,
+    /// The notional value of a firm's purchases and sales, in one partition and trading day, at
+    /// which its further orders are rejected.
+    pub max_traded_notional: u64,
+}
+
+/// The requests per second that a gateway admits. 0 means no limit. Cancels are never limited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateLimits {
+    /// Orders, replaces and status requests of one session.
+    pub session_rate: u32,
+    /// The same for all sessions of one firm at one gateway.
+    pub firm_rate: u32,
+    /// Mass cancels of one session. A mass cancel of every instrument is one per partition.
+    pub mass_cancel_rate: u32,
+}
+
+/// An operator's intervention. Each partition applies it separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum OperatorAction {
+    /// Cancels the orders that match every filter that is given.
+    MassCancel {
+        /// Only this firm's orders.
+        firm: Option<FirmId>,
+        /// Only this session's orders.
+        session: Option<SessionId>,
+        /// Only this instrument's orders.
+        symbol: Option<Symbol>,
+    },
+    /// Sets the operator's kill switch, which the firm cannot release.
+    KillSwitch {
+        /// The firm.
+        firm: FirmId,
+        /// `false` releases only the operator's switch, and leaves the firm's own as it is.
+        is_engaged: bool,
+    },
+}
+
+/// A journaled change to a partition's protection state that is not a member request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProtectionEvent {
+    /// A connection of `session` attached.
+    Attached {
+        /// The session.
+        session: SessionId,
+        /// Its firm.
+        firm: FirmId,
+        /// What its login asked for.
+        cancel_on_disconnect: bool,
+    },
+    /// The limits of firms that have none of their own changed.
+    DefaultLimits(RiskLimits),
+    /// A firm got its own limits, or returned to the default ones.
+    FirmLimits(FirmId, Option<RiskLimits>),
+    /// An operator intervened.
+    Operator(OperatorAction),
+    /// One session of a batch whose orders are canceled together, after the last of these records.
+    SessionEnded {
+        /// The session.
+        session: SessionId,
+        /// Whether its login was revoked. Otherwise its grace period expired.
+        is_revoked: bool,
+        /// Whether it is the last of the batch.
+        is_last: bool,
+    },
+}
+
+/// A copy of a report to one of a firm's sessions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropCopy {
+    /// Position among the firm's reports from the symbol's partition: gap-free, starting at 1.
+    pub number: u64,
+    /// The session that received the report.
+    pub session: SessionId,
+    /// The report.
+    pub report: Report,
+}

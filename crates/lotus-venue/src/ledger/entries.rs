@@ -1,0 +1,81 @@
+//! Applies a log entry, all at once or with pauses inside its mass cancels.
+
+use super::{ApplyError, Books, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
+use crate::encoding::decode_sequence;
+use lotus_journal::Entry;
+
+/// Where a partly applied entry continues.
+#[derive(Clone, Copy)]
+pub(super) struct EntryCursor {
+    position: CommandPosition,
+    remaining_length: usize,
+}
+
+impl Ledger {
+    /// Applies the next committed entry.
+    pub fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        books: &mut impl Books,
+        sink: &mut impl OutputSink,
+    ) -> Result<(), ApplyError> {
+        self.apply_entry_slice(entry, books, sink, u32::MAX).map(drop)
+    }
+
+    /// Returns whether the entry after `applied_index` is partly applied.
+    pub fn is_paused(&self) -> bool {
+        self.entry_cursor.is_some()
+    }
+
+    /// Starts or continues the next committed entry, and returns the cost, counted in commands.
+    /// It pauses only in a mass cancel, once the cost has reached `max_cost`.
+    pub fn apply_entry_slice(
+        &mut self,
+        entry: &Entry,
+        books: &mut impl Books,
+        sink: &mut impl OutputSink,
+        max_cost: u32,
+    ) -> Result<u32, ApplyError> {
+        let index = entry.index;
+        assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
+        let mut cost = 0;
+        if !entry.data.is_empty() {
+            let malformed = |_| ApplyError::Malformed(index);
+            match decode_sequence(&entry.data).map_err(malformed)? {
+                (EntryHeader::Skip(position), _) => self.check_skipped(position)?,
+                (EntryHeader::Commands { timestamp }, mut commands) => {
+                    let timestamp = timestamp.max(self.log_time);
+                    self.log_time = timestamp;
+                    let position = CommandPosition { index, offset: 0 };
+                    let mut step = Step { position, timestamp, books, sink };
+                    if let Some(cursor) = self.entry_cursor.take() {
+                        step.position = cursor.position;
+                        commands.set_remaining_length(cursor.remaining_length);
+                    } else {
+                        self.decoded_commands.clear();
+                    }
+                    loop {
+                        if self.sweep.is_some() {
+                            self.continue_sweep(&mut step, &mut cost, max_cost)?;
+                            if self.sweep.is_some() {
+                                let remaining_length = commands.get_remaining_length();
+                                self.entry_cursor =
+                                    Some(EntryCursor { position: step.position, remaining_length });
+                                return Ok(cost);
+                            }
+                        }
+                        let Some(command) = self.take_command(&mut commands, step.books) else {
+                            break;
+                        };
+                        self.apply_command(command.map_err(malformed)?, &mut step)?;
+                        step.position.offset += 1;
+                        cost += 1;
+                    }
+                }
+            }
+        }
+        self.applied_index = index;
+        self.applied_bytes += entry.data.len() as u64;
+        Ok(cost)
+    }
+}

@@ -1,0 +1,167 @@
+//! Cancels many orders as one atomic command, a slice at a time.
+//!
+//! No other command of the partition is applied between two slices, so the result does not depend
+//! on where they end, and no snapshot holds a sweep. Orders are canceled by instrument, in order of
+//! listing, and within an instrument by ascending reference.
+//!
+//! The scan of each book and each cancel takes its own [`CommandPosition`]. If one of them panics
+//! on every replica, only that one is skipped, and the output released before it stays valid.
+//!
+//! [`CommandPosition`]: crate::ledger::CommandPosition
+
+use crate::ledger::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::RestingOrder;
+use lotus_types::{
+    CancelReason, OrderId, ReportKind, RequestId, Sequence, SessionId, Side, Symbol, TimeInForce,
+};
+use rustc_hash::FxHashSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+/// Scanning this many orders costs about [`SCAN_COST`] commands.
+const SCAN_LENGTH: usize = 128;
+const SCAN_COST: u32 = 4;
+
+/// Selects the orders of a sweep.
+pub(super) struct OrderFilter {
+    /// `None` selects every session.
+    pub sessions: Option<FxHashSet<SessionId>>,
+    pub instruments: Range<InstrumentIndex>,
+    pub side: Option<Side>,
+    pub reason: CancelReason,
+}
+
+impl OrderFilter {
+    #[inline]
+    fn is_selected(&self, order: &RestingOrder) -> bool {
+        self.sessions.as_ref().is_none_or(|sessions| sessions.contains(&order.session))
+            && self.side.is_none_or(|side| side == order.side)
+            && !(self.reason == CancelReason::Disconnected
+                && order.time_in_force == TimeInForce::GoodTillCancel)
+    }
+}
+
+/// Who is told that a sweep is complete.
+#[derive(Clone, Copy)]
+pub(super) enum Requester {
+    Member { session: SessionId, request_id: RequestId, symbol: Symbol },
+    Operator { command_id: u64 },
+    Venue,
+}
+
+pub(in crate::ledger) struct Sweep {
+    /// Its `instruments` start at the book that is being scanned or emptied.
+    filter: OrderFilter,
+    requester: Requester,
+    /// The live orders of the selected sessions. The sweep ends early once it has canceled them all.
+    max_count: u64,
+    canceled_count: u64,
+    /// `None` once the current book is scanned.
+    scan_cursor: Option<usize>,
+    selected: BinaryHeap<Reverse<(Sequence, SessionId, OrderId)>>,
+}
+
+impl Ledger {
+    pub(super) fn start_sweep(&mut self, filter: OrderFilter, requester: Requester) {
+        let count_orders = |&session| u64::from(self.sessions.get_open_order_count(session));
+        let sessions = filter.sessions.as_ref();
+        self.sweep = Some(Box::new(Sweep {
+            max_count: sessions.map_or(u64::MAX, |set| set.iter().map(count_orders).sum()),
+            canceled_count: 0,
+            scan_cursor: Some(0),
+            selected: BinaryHeap::new(),
+            filter,
+            requester,
+        }));
+    }
+
+    /// Continues the current sweep until it ends or `cost`, counted in commands, is `max_cost`.
+    #[cold]
+    pub(in crate::ledger) fn continue_sweep(
+        &mut self,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        cost: &mut u32,
+        max_cost: u32,
+    ) -> Result<(), ApplyError> {
+        let Some(mut sweep) = self.sweep.take() else { return Ok(()) };
+        while !sweep.filter.instruments.is_empty() && sweep.canceled_count < sweep.max_count {
+            if *cost >= max_cost {
+                self.sweep = Some(sweep);
+                return Ok(());
+            }
+            if let Some(cursor) = sweep.scan_cursor {
+                self.scan_book(&mut sweep, cursor, step)?;
+                *cost += SCAN_COST;
+            } else {
+                self.cancel_next_order(&mut sweep, step)?;
+                *cost += 1;
+            }
+        }
+        let Sweep { requester, canceled_count, .. } = *sweep;
+        self.complete_request(requester, canceled_count, step);
+        Ok(())
+    }
+
+    fn scan_book(
+        &mut self,
+        Sweep { filter, scan_cursor, selected, .. }: &mut Sweep,
+        cursor: usize,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let instrument = filter.instruments.start;
+        *scan_cursor = None;
+        if !self.skip_if_declared(instrument, step)? {
+            *scan_cursor = step.access_book(instrument, |book| {
+                book.scan_orders(cursor, SCAN_LENGTH, |order| {
+                    if filter.is_selected(order) {
+                        selected.push(Reverse((order.reference, order.session, order.order_id)));
+                    }
+                })
+            })?;
+        }
+        step.position.offset += u32::from(scan_cursor.is_none());
+        Ok(())
+    }
+
+    fn cancel_next_order(
+        &mut self,
+        sweep: &mut Sweep,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let instrument = sweep.filter.instruments.start;
+        let Some(Reverse((_, session, order_id))) = sweep.selected.pop() else {
+            sweep.filter.instruments.start += 1;
+            sweep.scan_cursor = Some(0);
+            return Ok(());
+        };
+        if !self.skip_if_declared(instrument, step)? {
+            self.events.clear();
+            step.access_book(instrument, |book| {
+                book.cancel_order(session, order_id, sweep.filter.reason, &mut self.events)
+            })?;
+            self.publish_events(self.get_symbol(instrument, step.position)?, RequestId(0), step);
+            sweep.canceled_count += 1;
+        }
+        step.position.offset += 1;
+        Ok(())
+    }
+
+    pub(super) fn complete_request(
+        &mut self,
+        requester: Requester,
+        canceled_count: u64,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        match requester {
+            Requester::Member { session, request_id, symbol } => {
+                let kind = ReportKind::MassCanceled { request_id, canceled_count };
+                self.send_report(session, symbol, kind, step);
+            }
+            Requester::Operator { command_id } => {
+                self.protection.record_operator_result(command_id, canceled_count);
+            }
+            Requester::Venue => {}
+        }
+    }
+}
