@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub feed_address: SocketAddr,
     /// Listener of the HTTP admin API.
     pub admin_address: SocketAddr,
+    /// Listener for FIX sessions, if the node is a gateway and has one.
+    pub fix_address: Option<SocketAddr>,
     /// Holds the journal. Absolute after loading.
     pub data_directory: PathBuf,
 }
@@ -52,14 +54,16 @@ impl NodeConfig {
         self.roles.contains(&role)
     }
 
-    /// Returns the four listeners with their keys.
-    pub fn list_addresses(&self) -> [(&'static str, SocketAddr); 4] {
-        [
+    /// Returns the listeners with their keys.
+    pub fn list_addresses(&self) -> Vec<(&'static str, SocketAddr)> {
+        let mut addresses = vec![
             ("peer_address", self.peer_address),
             ("order_address", self.order_address),
             ("feed_address", self.feed_address),
             ("admin_address", self.admin_address),
-        ]
+        ];
+        addresses.extend(self.fix_address.map(|address| ("fix_address", address)));
+        addresses
     }
 }
 
@@ -153,6 +157,12 @@ impl ClusterConfig {
     pub fn list_order_addresses(&self) -> Vec<SocketAddr> {
         let gateways = self.nodes.iter().filter(|node| node.has_role(Role::Gateway));
         gateways.map(|node| node.order_address).collect()
+    }
+
+    /// Returns the FIX addresses of the nodes with the gateway role.
+    pub fn list_fix_addresses(&self) -> Vec<SocketAddr> {
+        let gateways = self.nodes.iter().filter(|node| node.has_role(Role::Gateway));
+        gateways.filter_map(|node| node.fix_address).collect()
     }
 
     /// Returns the feed addresses of all nodes.

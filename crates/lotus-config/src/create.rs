@@ -12,8 +12,11 @@ use std::path::{Path, PathBuf};
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const ZONE_COUNT: u16 = 3;
 
-/// The peer, order, feed and admin address of a node.
-pub type NodeAddresses = [SocketAddr; 4];
+/// The number of [`NodeAddresses`].
+pub const NODE_PORT_COUNT: u16 = 5;
+
+/// The peer, order, feed, admin and FIX address of a node.
+pub type NodeAddresses = [SocketAddr; NODE_PORT_COUNT as usize];
 
 /// Returns the directory of one node inside a cluster directory.
 pub fn get_node_directory(directory: &Path, node_id: u16) -> PathBuf {
@@ -46,7 +49,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     create_data: impl FnOnce(&ClusterConfig) -> Result<(), E>,
 ) -> Result<ClusterConfig, E> {
     let create_node = |(id, addresses): (u16, &NodeAddresses)| {
-        let [peer_address, order_address, feed_address, admin_address] = *addresses;
+        let [peer_address, order_address, feed_address, admin_address, fix_address] = *addresses;
         NodeConfig {
             id,
             zone: id % ZONE_COUNT,
@@ -55,6 +58,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
             order_address,
             feed_address,
             admin_address,
+            fix_address: Some(fix_address),
             data_directory: get_node_directory(Path::new(""), id).join("data"),
         }
     };

@@ -1,14 +1,14 @@
 //! Chooses loopback ports for a local cluster.
 //!
-//! A node takes an aligned block of four TCP ports below the ephemeral range, so no outgoing
+//! A node takes an aligned block of TCP ports below the ephemeral range, so no outgoing
 //! connection can take them while the node is down. Binding the block's first port for UDP reserves
 //! the block against other clusters without preventing the node's own TCP listeners.
 
 use anyhow::{Result, anyhow, bail};
-use lotus_config::NodeAddresses;
+use lotus_config::{NODE_PORT_COUNT, NodeAddresses};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
-const BLOCK_LENGTH: u16 = 4;
+const BLOCK_LENGTH: u16 = NODE_PORT_COUNT;
 const FIRST_PORT: u16 = 10_000;
 /// The start of the ephemeral range on Linux. It is higher on other systems.
 const DEFAULT_PORT_LIMIT: u16 = 32_768;
@@ -51,7 +51,7 @@ mod tests {
 
         let addresses: BTreeSet<_> = blocks.iter().flat_map(|(addresses, _)| addresses).collect();
 
-        assert_eq!(addresses.len(), 800);
+        assert_eq!(addresses.len(), 200 * usize::from(BLOCK_LENGTH));
         assert!(addresses.iter().all(|address| address.port() < get_port_limit()));
     }
 }

@@ -22,7 +22,7 @@ thread_local! {
     /// A temporary directory with a valid cluster, and the cluster's configuration.
     static CLUSTER: (TempDir, ClusterConfig) = {
         let directory = tempfile::tempdir().unwrap();
-        let addresses = [0, 4, 8].map(|first| [0, 1, 2, 3].map(|port| get_address(first + port)));
+        let addresses = [0, 16, 32].map(|first| std::array::from_fn(|port| get_address(first + port as u16)));
         let data = ReferenceData { instruments: vec![INSTRUMENT], ..ReferenceData::default() };
         let settings = Settings::default();
         let config = create_cluster_files(directory.path(), 3, &addresses, &settings, &data, |_| {

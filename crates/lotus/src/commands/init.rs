@@ -3,7 +3,7 @@
 use super::UsageError;
 use super::creation::CreationArguments;
 use anyhow::{Context, Result};
-use lotus_config::{NodeAddresses, get_node_file};
+use lotus_config::{NODE_PORT_COUNT, NodeAddresses, get_node_file};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ pub struct Arguments {
     /// Address or name of each node's machine, in order; node N is in zone N mod 3
     #[arg(long = "host", value_name = "HOST", value_delimiter = ',', required = true)]
     hosts: Vec<String>,
-    /// First of a node's four ports: peer, order, feed, admin. A repeated host takes the next four
+    /// First of a node's ports: peer, order, feed, admin, FIX. A repeated host takes the next ones
     #[arg(long, value_name = "PORT", default_value_t = 7000)]
     base_port: u16,
     #[command(flatten)]
@@ -29,9 +29,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for host in &arguments.hosts {
         let ip = resolve_host(host)?;
         let earlier_count = addresses.iter().filter(|addresses| addresses[0].ip() == ip).count();
-        let last_port = u16::try_from(usize::from(arguments.base_port) + 4 * earlier_count + 3)
+        let port_count = usize::from(NODE_PORT_COUNT);
+        let first_port = usize::from(arguments.base_port) + port_count * earlier_count;
+        u16::try_from(first_port + port_count - 1)
             .map_err(|_| UsageError(format!("--base-port {} is too high", arguments.base_port)))?;
-        addresses.push([3, 2, 1, 0].map(|offset| SocketAddr::new(ip, last_port - offset)));
+        addresses
+            .push(std::array::from_fn(|offset| SocketAddr::new(ip, (first_port + offset) as u16)));
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
     let config = lotus_control::create_cluster(&arguments.directory, &addresses, &options)?;

@@ -48,13 +48,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
-    writeln!(output, "node  zone  state      pid  memory  leads  orders                 feed")?;
+    writeln!(
+        output,
+        "node  zone  state      pid  memory  leads  orders                 feed                   FIX"
+    )?;
     for node in &status.nodes {
         let NodeReport { id, zone, order_address, feed_address, .. } = node;
         if let Some(error) = &node.error {
             writeln!(output, "{id:>4}  {zone:>4}  down   {error}")?;
             continue;
         }
+        let fix_address = format_optional(node.fix_address);
         let pid = format_optional(node.pid);
         let memory =
             format_optional(node.rss_bytes.map(|bytes| format!("{} MB", bytes / 1_000_000)));
@@ -62,7 +66,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             status.partitions.iter().filter(|partition| partition.leader == Some(*id)).count();
         writeln!(
             output,
-            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address}"
+            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address}"
         )?;
     }
     Ok(())

@@ -98,6 +98,9 @@ fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
         config.partition_count,
         instruments.len(),
     )?;
+    if let Some(address) = config.list_fix_addresses().first() {
+        writeln!(output, "FIX 4.4 is at {address}; `lotus status` lists every gateway.")?;
+    }
     writeln!(output, "  lotus status --dir {directory}")?;
     if let Some(instrument) = instruments.first() {
         let (symbol, lot_size) = (instrument.symbol, instrument.lot_size);
