@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lotus_journal::{LogDevice, OsLogBackend};
@@ -14,7 +15,7 @@ use crate::PeerFaults;
 use crate::clock::OsClock;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
-use crate::network::OsNetwork;
+use crate::network::{Handshakes, NodeTls, OsNetwork};
 use crate::sleep::Sleeper;
 use crate::spin::SpinPolicy;
 
@@ -34,6 +35,8 @@ pub struct DriverOptions {
     pub max_connections: Option<usize>,
     /// The listener that is exempt from `max_connections`.
     pub peer_address: Option<SocketAddr>,
+    /// `None` leaves all connections unencrypted.
+    pub tls: Option<NodeTls>,
 }
 
 /// Owns a runtime and serves its ports on the calling thread.
@@ -57,15 +60,17 @@ impl Driver {
         let poll = Poll::new()?;
         let descriptor_budget = prepare_descriptor_table(poll.registry().as_fd());
         let runtime = Runtime::new(OsClock::new(), options.runtime);
+        let waker = Arc::new(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?);
         let network = OsNetwork::new(
             runtime.get_system().clone(),
             poll.registry().try_clone()?,
             options.max_connections.unwrap_or(descriptor_budget),
             options.peer_address,
+            Handshakes::spawn(options.tls, &waker)?,
         );
         Ok(Driver {
             last_poll_time: runtime.get_system().get_time(),
-            jobs: JobThreads::spawn(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?)?,
+            jobs: JobThreads::spawn(&waker)?,
             sleeper: Sleeper::new(runtime.get_system().clone()),
             runtime,
             poll,

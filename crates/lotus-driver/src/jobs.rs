@@ -54,8 +54,7 @@ pub(crate) struct JobThreads(Vec<Worker>);
 
 impl JobThreads {
     /// `waker` interrupts the scheduler's sleep when a job has finished.
-    pub fn spawn(waker: mio::Waker) -> io::Result<JobThreads> {
-        let waker = Arc::new(waker);
+    pub fn spawn(waker: &Arc<mio::Waker>) -> io::Result<JobThreads> {
         let workers = JobQueue::ALL.into_iter().map(|queue| Worker::spawn(queue, waker.clone()));
         workers.collect::<io::Result<_>>().map(JobThreads)
     }

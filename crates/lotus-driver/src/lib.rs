@@ -5,6 +5,7 @@
 //! neither a flood nor a login storm delays peer traffic or timers for long.
 
 mod clock;
+mod connection_groups;
 mod descriptors;
 mod driver;
 mod heap;
@@ -14,7 +15,8 @@ mod sleep;
 mod slow_disk;
 mod spin;
 
+pub use connection_groups::{ConnectionGroups, get_source_host};
 pub use driver::{Driver, DriverOptions};
 pub use heap::Heap;
-pub use network::PeerFaults;
+pub use network::{NodeTls, PeerFaults};
 pub use slow_disk::SlowFileSystem;

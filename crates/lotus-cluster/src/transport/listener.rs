@@ -80,6 +80,7 @@ impl ListenerProcess {
             return tracing::warn!(peer = dialer.0, "refused a connection with an invalid node id");
         };
         let PendingConnection { socket, serial, .. } = pending;
+        socket.set_authenticated(dialer.0.into());
         let connection = AuthenticatedConnection { socket, remote, request, serial };
         match request.purpose {
             Purpose::Relay(target) => drop(self.relay.send(Lane::Normal, (connection, target))),

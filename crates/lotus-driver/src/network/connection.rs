@@ -1,12 +1,14 @@
 //! One TCP connection. Readiness is edge-triggered, so it is remembered here.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io;
 
 use lotus_runtime::{SocketPort, Time};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use super::faults::{DelayQueue, LinkFaults, PeerFaults};
+use super::handshakes::HandshakeRole;
+use super::stream::Stream;
 
 pub(super) enum ReadResult {
     /// Nothing more can be read until an event, a `ResumeInput` or a change of the faults.
@@ -15,6 +17,8 @@ pub(super) enum ReadResult {
     Incomplete,
     /// The connection was established, so its output can be sent.
     Connected,
+    /// The TLS handshake can advance.
+    Handshaking,
     Closed,
 }
 
@@ -29,8 +33,13 @@ pub(super) enum WriteResult {
 
 pub(super) struct Connection {
     pub port: SocketPort,
-    /// `None` until an outbound connection is dialed.
-    stream: Option<TcpStream>,
+    /// `None` until an outbound connection is dialed, and during a step of the handshake.
+    pub stream: Option<Stream>,
+    has_socket: bool,
+    /// `Some` until the TLS handshake has finished.
+    pub handshake_role: Option<HandshakeRole>,
+    /// The connection was accepted, and the driver has not seen its account yet.
+    pub is_unauthenticated: bool,
     pub is_connecting: bool,
     /// `Some` if the kernel may hold input, none of which is older than this time. Only a read
     /// that empties the kernel's buffer clears it, so a backlog stays old to its last byte.
@@ -52,6 +61,9 @@ impl Connection {
         Connection {
             port,
             stream: None,
+            has_socket: false,
+            handshake_role: None,
+            is_unauthenticated: false,
             is_connecting: false,
             input_time: None,
             is_in_read_queue: false,
@@ -76,7 +88,8 @@ impl Connection {
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        self.stream = Some(stream);
+        self.stream = Some(Stream { socket: stream, session: None });
+        self.has_socket = true;
         Ok(())
     }
 
@@ -87,8 +100,7 @@ impl Connection {
         registry: &Registry,
         token: Token,
     ) -> io::Result<()> {
-        if self.stream.is_some() || self.is_closing || self.apply_faults(faults).is_outbound_blocked
-        {
+        if self.has_socket || self.is_closing || self.apply_faults(faults).is_outbound_blocked {
             return Ok(());
         }
         self.is_connecting = true;
@@ -121,33 +133,39 @@ impl Connection {
         if self.is_connecting {
             return (0, self.complete_connect());
         }
-        let capacity = buffer.len().min(self.port.get_input_capacity());
+        if self.handshake_role.is_some() {
+            return (0, ReadResult::Handshaking);
+        }
+        let capacity = self.port.get_input_capacity();
         if capacity == 0 {
             return (0, ReadResult::Waiting);
         }
-        let count = match stream.read(&mut buffer[..capacity]) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {
-                return (0, ReadResult::Incomplete);
-            }
-            Ok(0) | Err(_) => return (0, ReadResult::Closed),
-            Ok(count) => count,
+        let size = buffer.len().min(stream.get_read_size(capacity));
+        let deliver = |bytes: &[u8]| self.port.deliver_input(bytes, input_time);
+        let Ok(count) = stream.read(&mut buffer[..size], deliver) else {
+            return (0, ReadResult::Closed);
         };
-        self.port.deliver_input(&buffer[..count], input_time);
-        // A short read has emptied the kernel's buffer (see epoll(7)), which saves a second call.
-        // After a hang-up no further event comes, so reading continues to the end of the stream.
-        if count == capacity || (self.is_hung_up && count > 0) {
+        if self.may_have_more_input(count, size) {
             return (count, ReadResult::Incomplete);
         }
         self.input_time = None;
         (count, ReadResult::Waiting)
     }
 
+    /// A short read has emptied the kernel's buffer (see epoll(7)), which saves a second call.
+    /// After a hang-up no further event comes, so reading continues to the end of the stream.
+    pub fn may_have_more_input(&self, read_count: usize, read_size: usize) -> bool {
+        read_count == read_size || (self.is_hung_up && read_count > 0)
+    }
+
     fn complete_connect(&mut self) -> ReadResult {
         let Some(stream) = &self.stream else { return ReadResult::Waiting };
-        match (stream.take_error(), stream.peer_addr()) {
+        match (stream.socket.take_error(), stream.socket.peer_addr()) {
             (Ok(None), Ok(_)) => {
                 self.is_connecting = false;
+                if self.handshake_role.is_some() {
+                    return ReadResult::Handshaking;
+                }
                 self.port.set_connected();
                 ReadResult::Connected
             }
@@ -162,12 +180,14 @@ impl Connection {
     /// Sends as much output as the kernel and the faults permit.
     pub fn write(&mut self, faults: &PeerFaults, get_time: impl Fn() -> Time) -> WriteResult {
         let link = self.apply_faults(faults);
-        let can_send = self.stream.is_some() && !self.is_connecting;
+        let can_send =
+            self.stream.is_some() && !self.is_connecting && self.handshake_role.is_none();
         // No remote process can observe the close of such a connection, so no fault holds it.
         if self.is_closing && (!can_send || (self.is_hung_up && link.is_outbound_blocked)) {
             return WriteResult::Finished;
         }
-        let (Some(stream), true, false) = (&self.stream, can_send, link.is_outbound_blocked) else {
+        let (Some(stream), true, false) = (&mut self.stream, can_send, link.is_outbound_blocked)
+        else {
             return WriteResult::Waiting;
         };
         let is_full = &mut self.is_send_buffer_full;
@@ -179,11 +199,13 @@ impl Connection {
             {
                 return WriteResult::DelayedUntil(time);
             }
-            self.port.drain_output(|bytes| send_bytes(stream, bytes, is_full));
+            self.port.drain_output(|bytes| stream.send(bytes, is_full));
         } else {
             let now = get_time();
             let queue = self.delay_queue.get_or_insert_default();
-            queue.release_chunks(now - link.delay, |bytes| send_bytes(stream, bytes, is_full));
+            // A TLS session may hold output whose delay has passed.
+            stream.send(&[], is_full);
+            queue.release_chunks(now - link.delay, |bytes| stream.send(bytes, is_full));
             queue.take_output(&self.port, now);
             match queue.get_oldest_time() {
                 Some(time) if !*is_full => return WriteResult::DelayedUntil(time + link.delay),
@@ -193,27 +215,4 @@ impl Connection {
         }
         if self.is_closing { WriteResult::Finished } else { WriteResult::Waiting }
     }
-
-    /// Closing a socket with unread input resets it, which can discard its last output.
-    pub fn discard_input(&mut self, buffer: &mut [u8]) {
-        if let Some(stream) = &mut self.stream {
-            // The connection is closed whatever the result.
-            let _ = stream.read(buffer);
-        }
-    }
-}
-
-/// Returns how many of `bytes` are done with, and sets `is_full` if the kernel refused the rest.
-fn send_bytes(mut stream: &TcpStream, bytes: &[u8], is_full: &mut bool) -> usize {
-    let mut sent_count = 0;
-    while sent_count < bytes.len() && !*is_full {
-        match stream.write(&bytes[sent_count..]) {
-            Ok(count) => sent_count += count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => *is_full = true,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            // The failure also raises an event. Reading reports it, after the remaining input.
-            Err(_) => return bytes.len(),
-        }
-    }
-    sent_count
 }

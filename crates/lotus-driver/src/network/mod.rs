@@ -7,18 +7,25 @@
 mod coalescing;
 mod connection;
 mod faults;
+mod handshakes;
+mod limits;
 mod listener;
+mod stream;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 pub use faults::PeerFaults;
+pub(crate) use handshakes::Handshakes;
+pub use handshakes::NodeTls;
 use lotus_runtime::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time};
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
 
 use connection::{Connection, ReadResult, WriteResult};
+use handshakes::HandshakeRole;
+use limits::AcceptedConnections;
 use listener::Listener;
 
 /// The most bytes read from one socket in an iteration.
@@ -42,6 +49,8 @@ pub(crate) struct OsNetwork {
     peer_address: Option<SocketAddr>,
     listeners: Slab<Listener>,
     connections: Slab<Connection>,
+    accepted: AcceptedConnections,
+    handshakes: Handshakes,
     peer_reads: VecDeque<usize>,
     client_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
@@ -60,6 +69,7 @@ impl OsNetwork {
         registry: Registry,
         max_connections: usize,
         peer_address: Option<SocketAddr>,
+        handshakes: Handshakes,
     ) -> OsNetwork {
         OsNetwork {
             system,
@@ -68,6 +78,8 @@ impl OsNetwork {
             peer_address,
             listeners: Slab::new(),
             connections: Slab::new(),
+            accepted: AcceptedConnections::default(),
+            handshakes,
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
             client_writes: VecDeque::new(),
@@ -85,7 +97,8 @@ impl OsNetwork {
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
-        let accept_times = self.listeners.iter().filter_map(|(_, entry)| entry.get_accept_time());
+        let listeners = self.listeners.iter().filter(|&(key, _)| self.can_accept(key));
+        let accept_times = listeners.filter_map(|(_, entry)| entry.get_accept_time());
         accept_times.chain(self.delayed_writes.values().copied()).min()
     }
 
@@ -103,7 +116,9 @@ impl OsNetwork {
         let is_writable = event.is_writable() || connection.is_hung_up;
         let was_full = is_writable && std::mem::take(&mut connection.is_send_buffer_full);
         let is_closing = connection.is_closing;
-        if event.is_readable() || connection.is_hung_up || connection.is_connecting {
+        let is_opening =
+            connection.is_connecting || (was_full && connection.handshake_role.is_some());
+        if event.is_readable() || connection.is_hung_up || is_opening {
             connection.input_time.get_or_insert(earliest_time);
             self.schedule_read(key);
         }
@@ -114,6 +129,7 @@ impl OsNetwork {
 
     /// Accepts and reads within the budgets. Returns the number of client reads.
     pub fn read_input(&mut self, now: Time) -> u32 {
+        self.complete_handshake_steps(now);
         for _ in 0..self.peer_reads.len() {
             let Some(key) = self.peer_reads.pop_front() else { break };
             self.read_connection(key, PEER_READ_SIZE);
@@ -189,7 +205,9 @@ impl OsNetwork {
                 self.listeners.retain(|_, listener| listener.port.get_id() != port.get_id());
             }
             NetworkCommand::Connect(port) => {
+                let has_tls = self.handshakes.is_required(port.get_remote_address());
                 let key = self.add_connection(port);
+                self.connections[key].handshake_role = has_tls.then_some(HandshakeRole::Dialer);
                 self.dial_connection(key);
             }
             NetworkCommand::ResumeInput(port) => {
@@ -215,12 +233,27 @@ impl OsNetwork {
         }
     }
 
+    fn is_peer_listener(&self, listener_key: usize) -> bool {
+        let listener = self.listeners.get(listener_key);
+        listener.is_some_and(|listener| Some(listener.port.get_address()) == self.peer_address)
+    }
+
+    fn can_accept(&self, listener_key: usize) -> bool {
+        self.handshakes.can_accept_client() || self.is_peer_listener(listener_key)
+    }
+
     fn accept_connections(&mut self, listener_key: usize, now: Time) {
+        if !self.can_accept(listener_key) {
+            return;
+        }
         for _ in 0..MAX_ACCEPTS_PER_LISTENER {
             let Some(listener) = self.listeners.get_mut(listener_key) else { return };
             let Some((stream, remote_address, input_time)) = listener.accept(now) else { return };
             let (count, address) = (self.connections.len(), listener.port.get_address());
-            if count >= self.max_connections && Some(address) != self.peer_address {
+            let is_peer = self.is_peer_listener(listener_key);
+            let is_within_limits = self.reserve_connection(is_peer);
+            let listener = &mut self.listeners[listener_key];
+            if !is_within_limits {
                 // Closing at once lets the client move to another node without a timeout.
                 listener.log_failure(now, format_args!("the limit of {count} is reached"));
                 continue;
@@ -235,6 +268,10 @@ impl OsNetwork {
             }
             // Input may have arrived while the connection was in the backlog.
             connection.input_time = Some(input_time);
+            let role =
+                if is_peer { HandshakeRole::PeerAcceptor } else { HandshakeRole::ClientAcceptor };
+            connection.handshake_role = self.handshakes.is_required(address).then_some(role);
+            self.record_acceptance(key, listener_key, is_peer);
             self.schedule_read(key);
         }
     }
@@ -254,6 +291,7 @@ impl OsNetwork {
 
     fn remove_connection(&mut self, key: usize) {
         let port = self.connections.remove(key).port;
+        self.accepted.remove(port.get_id());
         port.set_token(None);
         port.set_closed();
     }
@@ -289,18 +327,24 @@ impl OsNetwork {
                 self.schedule_read(key);
                 self.schedule_write(key);
             }
+            ReadResult::Handshaking => self.schedule_handshake_step(key),
             ReadResult::Closed => self.remove_connection(key),
         }
         count
     }
 
     fn write_connection(&mut self, key: usize) {
+        if self.connections.get(key).is_some_and(|connection| connection.is_unauthenticated) {
+            self.check_authentication(key);
+        }
         let Some(connection) = self.connections.get_mut(key) else { return };
         match connection.write(&self.faults, || self.system.get_time()) {
             WriteResult::Waiting => {}
             WriteResult::DelayedUntil(time) => _ = self.delayed_writes.insert(key, time),
             WriteResult::Finished => {
-                connection.discard_input(&mut self.read_buffer);
+                if let Some(stream) = &mut connection.stream {
+                    stream.prepare_close(&mut self.read_buffer);
+                }
                 self.remove_connection(key);
             }
         }

@@ -5,5 +5,7 @@
 
 mod faults;
 mod fixture;
+mod limits;
 mod ports;
 mod sockets;
+mod tls;

@@ -111,6 +111,7 @@ fn connection_above_the_limit_is_closed_except_on_the_peer_listener() {
     });
     let peer_listener = fixture.system.get_network().listen(peer_port.address, Waker::noop());
     let first = fixture.connect_client();
+    first.1.set_authenticated(1);
 
     let second = TcpStream::connect(fixture.port.address).unwrap();
     assert_eq!(fixture.receive_bytes(&second, usize::MAX), b"");

@@ -38,6 +38,7 @@ struct SocketState {
     waker: RefCell<Waker>,
     status: Cell<Status>,
     peer_tag: Cell<Option<u16>>,
+    account: Cell<Option<u32>>,
     input: BufferSlot,
     input_limit: Cell<usize>,
     /// The input reached its limit, so the driver waits for `ResumeInput`.
@@ -91,6 +92,7 @@ impl Socket {
             waker: RefCell::new(waker),
             status: Cell::new(Status::Connecting),
             peer_tag: Cell::new(None),
+            account: Cell::new(None),
             input: RefCell::new(None),
             input_limit: Cell::new(DEFAULT_INPUT_LIMIT),
             is_input_paused: Cell::new(false),
@@ -227,6 +229,12 @@ impl Socket {
     pub fn set_peer_tag(&self, peer_tag: u16) {
         self.0.peer_tag.set(Some(peer_tag));
     }
+
+    /// Records that the remote end has logged in as `account`, such as a session id. A driver may
+    /// close an accepted connection without an account to admit another, and limits each account.
+    pub fn set_authenticated(&self, account: u32) {
+        self.0.account.set(Some(account));
+    }
 }
 
 impl Drop for Socket {
@@ -270,6 +278,11 @@ impl SocketPort {
         self.0.peer_tag.get()
     }
 
+    /// Returns the value of [`Socket::set_authenticated`].
+    pub fn get_account(&self) -> Option<u32> {
+        self.0.account.get()
+    }
+
     /// Returns the value of [`set_token`](Self::set_token), initially `None`.
     #[inline]
     pub fn get_token(&self) -> Option<usize> {
@@ -309,7 +322,8 @@ impl SocketPort {
     }
 
     /// Appends `bytes`, none of which reached this machine before `earliest_arrival_time`.
-    /// The driver keeps within [`get_input_capacity`](Self::get_input_capacity).
+    /// The driver exceeds [`get_input_capacity`](Self::get_input_capacity) by at most two TLS
+    /// records.
     pub fn deliver_input(&self, bytes: &[u8], earliest_arrival_time: Time) {
         if bytes.is_empty() {
             return;

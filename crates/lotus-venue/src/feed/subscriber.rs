@@ -64,6 +64,7 @@ impl Subscriber {
         match (self.is_logged_in, message) {
             (false, ClientMessage::FeedLogin { protocol_version, session, secret }) => {
                 authenticate(&self.server.logins, protocol_version, session, &secret)?;
+                self.connection.socket.set_authenticated(session.0);
                 self.is_logged_in = true;
                 self.send_directory();
             }

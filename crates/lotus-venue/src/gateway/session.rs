@@ -61,6 +61,7 @@ impl Session {
         login_epoch: u64,
         context: &Context<Self>,
     ) -> Result<Member, Logout> {
+        self.connection.socket.set_authenticated(session.0);
         let gateway = &self.gateway;
         if gateway.peers.is_isolated() {
             return Err(LogoutReason::Move.into());

@@ -1,0 +1,104 @@
+//! Keeps unauthenticated connections, and those of any one account, from filling the node.
+
+use std::net::IpAddr;
+
+use super::OsNetwork;
+use crate::{ConnectionGroups, get_source_host};
+
+/// For all client listeners together.
+const MAX_UNAUTHENTICATED_CLIENTS: usize = 4096;
+/// Above the number of nodes, and below the limit of the process that authenticates peers.
+const MAX_UNAUTHENTICATED_PEERS: usize = 192;
+/// For one account on one client listener.
+const MAX_ACCOUNT_CONNECTIONS: usize = 64;
+
+#[derive(Clone, Copy)]
+struct AcceptedConnection {
+    key: usize,
+    listener_key: usize,
+}
+
+/// Accepted connections by socket id.
+#[derive(Default)]
+pub(super) struct AcceptedConnections {
+    unauthenticated_clients: ConnectionGroups<IpAddr, AcceptedConnection>,
+    /// The values are keys.
+    unauthenticated_peers: ConnectionGroups<IpAddr, usize>,
+    /// Keys by listener key and account.
+    authenticated_clients: ConnectionGroups<(usize, u32), usize>,
+}
+
+impl AcceptedConnections {
+    pub fn remove(&mut self, socket_id: u64) {
+        self.unauthenticated_clients.remove(socket_id);
+        self.unauthenticated_peers.remove(socket_id);
+        self.authenticated_clients.remove(socket_id);
+    }
+}
+
+impl OsNetwork {
+    /// Closes unauthenticated connections until a new one is within the limits. Returns false if
+    /// authenticated connections alone exceed them.
+    pub(super) fn reserve_connection(&mut self, is_peer: bool) -> bool {
+        if is_peer {
+            let peers = &mut self.accepted.unauthenticated_peers;
+            if peers.count_connections() >= MAX_UNAUTHENTICATED_PEERS
+                && let Some(key) = peers.evict()
+                && self.connections[key].port.get_account().is_none()
+            {
+                self.remove_connection(key);
+            }
+            return true;
+        }
+        while self.connections.len() - self.accepted.unauthenticated_peers.count_connections()
+            >= self.max_connections
+            || self.accepted.unauthenticated_clients.count_connections()
+                >= MAX_UNAUTHENTICATED_CLIENTS
+        {
+            let Some(evicted) = self.accepted.unauthenticated_clients.evict() else { return false };
+            match self.connections[evicted.key].port.get_account() {
+                Some(account) => self.add_authenticated_client(evicted, account),
+                None => self.remove_connection(evicted.key),
+            }
+        }
+        true
+    }
+
+    pub(super) fn record_acceptance(&mut self, key: usize, listener_key: usize, is_peer: bool) {
+        let connection = &mut self.connections[key];
+        connection.is_unauthenticated = true;
+        let id = connection.port.get_id();
+        let host = get_source_host(connection.port.get_remote_address());
+        if is_peer {
+            self.accepted.unauthenticated_peers.insert(id, host, key);
+        } else {
+            let accepted = AcceptedConnection { key, listener_key };
+            self.accepted.unauthenticated_clients.insert(id, host, accepted);
+        }
+    }
+
+    /// Moves the connection to its account if its process has authenticated it. This can close any
+    /// connection of that account.
+    #[cold]
+    pub(super) fn check_authentication(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        let Some(account) = connection.port.get_account() else { return };
+        connection.is_unauthenticated = false;
+        let id = connection.port.get_id();
+        self.accepted.unauthenticated_peers.remove(id);
+        if let Some(accepted) = self.accepted.unauthenticated_clients.remove(id) {
+            self.add_authenticated_client(accepted, account);
+        }
+    }
+
+    fn add_authenticated_client(&mut self, accepted: AcceptedConnection, account: u32) {
+        let AcceptedConnection { key, listener_key } = accepted;
+        let clients = &mut self.accepted.authenticated_clients;
+        clients.insert(self.connections[key].port.get_id(), (listener_key, account), key);
+        if clients.get_largest_group_size() > MAX_ACCOUNT_CONNECTIONS
+            && let Some(oldest_key) = clients.evict()
+        {
+            self.remove_connection(oldest_key);
+        }
+    }
+}

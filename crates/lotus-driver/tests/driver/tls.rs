@@ -1,0 +1,156 @@
+//! TLS below the socket port, between two drivers.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use lotus_driver::{DriverOptions, NodeTls};
+use lotus_runtime::{Socket, Waker};
+use lotus_tls::{Authority, TlsClient, TlsOptions, TlsServer};
+
+use crate::fixture::*;
+
+/// Returns a certificate for `host` from a new authority, and a client that trusts only that.
+fn create_tls(host: &str) -> NodeTls {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, text: &str| {
+        std::fs::write(directory.path().join(name), text).unwrap();
+        directory.path().join(name)
+    };
+    let root = Authority::generate("test").unwrap();
+    let authority = Authority::load("test", &root.key).unwrap();
+    let node = authority.issue_certificate("node", &[host.to_owned()]).unwrap();
+    let options = TlsOptions::with_ca_file(write_file("ca.pem", &root.certificate));
+    let certificate_file = write_file("node.pem", &node.certificate);
+    let server = TlsServer::load(&certificate_file, &write_file("node.key", &node.key)).unwrap();
+    NodeTls { client: TlsClient::load(&options).unwrap(), server }
+}
+
+fn create_fixture(tls: &NodeTls) -> Fixture {
+    Fixture::with_options(DriverOptions { tls: Some(tls.clone()), ..Default::default() })
+}
+
+struct Pair {
+    dialer: Fixture,
+    acceptor: Fixture,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let tls = create_tls("127.0.0.1");
+        Pair { dialer: create_fixture(&tls), acceptor: create_fixture(&tls) }
+    }
+
+    /// Returns the dialer's and the acceptor's socket. The handshake may be unfinished.
+    fn connect_sockets(&mut self) -> (Socket, Socket) {
+        let network = self.dialer.system.get_network();
+        let dialed = network.connect(self.acceptor.port.address, Waker::noop());
+        self.dialer.driver.run_iteration().unwrap();
+        (dialed, self.acceptor.accept_socket())
+    }
+
+    #[track_caller]
+    fn run_until(&mut self, mut condition: impl FnMut() -> bool) {
+        self.dialer.run_until(|| {
+            self.acceptor.driver.run_iteration().unwrap();
+            condition()
+        });
+    }
+}
+
+#[test]
+fn transfers_more_than_all_buffers_hold_to_a_slow_reader_with_and_without_delay() {
+    for delay in [Duration::ZERO, Duration::from_millis(1)] {
+        let mut pair = Pair::new();
+        pair.dialer.driver.update_peer_faults(|faults| _ = faults.outbound_delays.insert(1, delay));
+        let (sender, receiver) = pair.connect_sockets();
+        sender.set_peer_tag(1);
+        receiver.set_peer_tag(0);
+        let (expected, mut actual) = (create_pattern(12 << 20), Vec::new());
+        write_bytes(&sender, &expected);
+        pair.run_until(|| receiver.get_input_length() >= 64 << 10);
+        pair.acceptor.run_briefly();
+        assert!(receiver.get_input_length() <= 96 << 10);
+
+        pair.run_until(|| {
+            actual.extend(read_all(&receiver));
+            actual.len() == expected.len()
+        });
+
+        assert!(actual == expected);
+        write_bytes(&receiver, b"logout");
+        drop(receiver);
+        pair.run_until(|| sender.is_closed());
+        assert_eq!(read_all(&sender), b"logout");
+    }
+}
+
+#[test]
+fn dates_input_before_a_stall_during_and_after_the_handshake() {
+    let mut pair = Pair::new();
+    let (sender, receiver) = pair.connect_sockets();
+    // The acceptor must not run once the dialer has finished, so it reads the first order in the
+    // last step of its handshake.
+    let start = Instant::now();
+    while !sender.is_connected() {
+        assert!(start.elapsed() < TIMEOUT);
+        pair.acceptor.driver.run_iteration().unwrap();
+        pair.dialer.driver.run_iteration().unwrap();
+    }
+    let mut earliest_time = lotus_runtime::Time::ZERO;
+    for _ in 0..2 {
+        write_bytes(&sender, b"order");
+        pair.dialer.run_until(|| sender.get_output_length() == 0);
+        let stall_start = pair.acceptor.system.refresh_time();
+        std::thread::sleep(Duration::from_millis(50));
+
+        pair.acceptor.run_until(|| receiver.get_input_length() > 0);
+
+        assert!((earliest_time..=stall_start).contains(&receiver.get_arrival_time()));
+        assert_eq!(read_all(&receiver), b"order");
+        earliest_time = pair.acceptor.system.refresh_time();
+        pair.acceptor.run_briefly();
+    }
+}
+
+#[test]
+fn completes_more_concurrent_handshakes_than_the_queues_hold() {
+    let mut pair = Pair::new();
+    let network = pair.dialer.system.get_network().clone();
+    let senders = [(); 800].map(|()| network.connect(pair.acceptor.port.address, Waker::noop()));
+    senders.iter().for_each(|sender| write_bytes(sender, b"login"));
+    pair.dialer.run_briefly();
+
+    let (Pair { dialer, acceptor }, mut receivers) = (&mut pair, Vec::new());
+    dialer.run_until(|| {
+        acceptor.driver.run_iteration().unwrap();
+        receivers.extend(std::iter::from_fn(|| acceptor.listener.accept()));
+        receivers.iter().filter(|socket| socket.get_input_length() == 5).count() == senders.len()
+    });
+}
+
+#[test]
+fn sends_nothing_to_a_certificate_of_another_authority_or_address() {
+    let other_address = create_tls("127.0.0.2");
+    let other_authority = (create_tls("127.0.0.1"), create_tls("127.0.0.1"));
+    for (dialer, acceptor) in [(other_address.clone(), other_address), other_authority] {
+        let mut pair =
+            Pair { dialer: create_fixture(&dialer), acceptor: create_fixture(&acceptor) };
+        let (sender, receiver) = pair.connect_sockets();
+        write_bytes(&sender, b"secret");
+
+        pair.run_until(|| sender.is_closed() && receiver.is_closed());
+
+        assert_eq!(read_all(&receiver), b"");
+    }
+}
+
+#[test]
+fn closes_an_unencrypted_client_without_delivering_its_input() {
+    let mut fixture = create_fixture(&create_tls("127.0.0.1"));
+    let (mut remote, socket) = fixture.connect_client();
+    remote.write_all(b"an unencrypted login").unwrap();
+
+    fixture.run_until(|| socket.is_closed());
+
+    assert_eq!(read_all(&socket), b"");
+}

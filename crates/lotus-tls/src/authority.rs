@@ -1,0 +1,73 @@
+//! A private certificate authority. Keys are ECDSA P-256, which every TLS library supports.
+
+use rcgen::{BasicConstraints, CertificateParams, DnType, Error, IsCa, Issuer, KeyPair};
+use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose};
+use std::time::{Duration, SystemTime};
+
+const DAY: Duration = Duration::from_hours(24);
+const AUTHORITY_LIFETIME_DAYS: u32 = 20 * 365;
+const CERTIFICATE_LIFETIME_DAYS: u32 = 825;
+
+/// A certificate and its private key, in PEM format.
+pub struct IssuedCertificate {
+    /// The certificate.
+    pub certificate: String,
+    /// The private key.
+    pub key: String,
+}
+
+/// Signs the certificates of one cluster's nodes.
+pub struct Authority(Issuer<'static, KeyPair>);
+
+impl Authority {
+    /// Generates the self-signed certificate of an authority with the common name `name`.
+    pub fn generate(name: &str) -> Result<IssuedCertificate, Error> {
+        let key = KeyPair::generate()?;
+        let certificate = create_authority_parameters(name)?.self_signed(&key)?.pem();
+        Ok(IssuedCertificate { certificate, key: key.serialize_pem() })
+    }
+
+    /// Loads the authority that was generated with `name` and has the PEM text `key`.
+    pub fn load(name: &str, key: &str) -> Result<Self, Error> {
+        // The parser's own message can quote a part of the key.
+        let key = KeyPair::from_pem(key).map_err(|_| Error::CouldNotParseKeyPair)?;
+        Ok(Self(Issuer::new(create_authority_parameters(name)?, key)))
+    }
+
+    /// Issues a server certificate for `hosts`, which are IP addresses or DNS names.
+    pub fn issue_certificate(
+        &self,
+        name: &str,
+        hosts: &[String],
+    ) -> Result<IssuedCertificate, Error> {
+        let mut parameters = create_parameters(name, hosts, CERTIFICATE_LIFETIME_DAYS)?;
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &self.0)?.pem();
+        Ok(IssuedCertificate { certificate, key: key.serialize_pem() })
+    }
+}
+
+fn create_authority_parameters(name: &str) -> Result<CertificateParams, Error> {
+    let mut parameters = create_parameters(name, &[], AUTHORITY_LIFETIME_DAYS)?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(parameters)
+}
+
+fn create_parameters(
+    name: &str,
+    hosts: &[String],
+    lifetime_days: u32,
+) -> Result<CertificateParams, Error> {
+    let mut parameters = CertificateParams::new(hosts)?;
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    // Tolerates a verifier whose clock is behind.
+    let start_time = SystemTime::now() - DAY;
+    parameters.not_before = start_time.into();
+    parameters.not_after = (start_time + DAY * lifetime_days).into();
+    Ok(parameters)
+}
