@@ -204,6 +204,7 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
     let environment = Environment {
         order_addresses: config.list_order_addresses(),
         feed_addresses: config.list_feed_addresses(),
+        tls: config.get_tls_options(),
         partition_count: config.partition_count,
         symbols: load.symbols,
         reserved_symbols,

@@ -6,7 +6,7 @@
 use crate::{
     DisconnectReason, Poller, SendError, SentRequest, SessionEvent, SessionOptions,
     SessionPosition, SessionState, Snapshot, Start, StateMachine, SubscribeError, SubscriberEvent,
-    SubscriberOptions, SubscriberState, Subscription, machine::convert_to_ns,
+    SubscriberOptions, SubscriberState, Subscription, TlsOptions, machine::convert_to_ns,
 };
 use lotus_types::{
     Action, PartitionId, RefuseReason, RejectReason, Report, RequestId, Symbol, Timestamp,
@@ -16,9 +16,9 @@ use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
 /// Failure of a [`Client`] or [`Subscriber`] call.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The event loop failed. Socket errors cause a failover instead.
-    #[error("polling failed: {0}")]
-    Poll(#[from] io::Error),
+    /// The event loop failed or the CA file is invalid. Socket errors cause a failover instead.
+    #[error(transparent)]
+    Io(#[from] io::Error),
     /// The venue ended the login for good.
     #[error("the venue ended the session: {0}")]
     Stopped(DisconnectReason),
@@ -108,8 +108,8 @@ struct Driver<M: StateMachine> {
 }
 
 impl<M: StateMachine<Event: Event>> Driver<M> {
-    fn new(create_machine: impl FnOnce(u64) -> M) -> io::Result<Self> {
-        let mut poller = Poller::new()?;
+    fn new(tls: TlsOptions, create_machine: impl FnOnce(u64) -> M) -> io::Result<Self> {
+        let mut poller = Poller::with_tls(&tls)?;
         poller.add(create_machine(poller.get_time()));
         Ok(Self { poller, events: VecDeque::new(), last_failure: None, stop_reason: None })
     }
@@ -197,8 +197,9 @@ impl Client {
         position: Option<SessionPosition>,
         timeout: Duration,
     ) -> Result<Self, ClientError> {
-        let mut driver =
-            Driver::new(|now| SessionState::new(options, position, now, Timestamp(now)))?;
+        let mut driver = Driver::new(options.tls.clone(), |now| {
+            SessionState::new(options, position, now, Timestamp(now))
+        })?;
         driver.update(SessionState::connect);
         let mut client = Self { driver };
         client.wait_for_login(timeout)?;
@@ -284,7 +285,8 @@ pub struct Subscriber {
 impl Subscriber {
     /// Logs in and learns the channels, trying the addresses until `timeout`.
     pub fn connect(options: SubscriberOptions, timeout: Duration) -> Result<Self, ClientError> {
-        let mut driver = Driver::new(|now| SubscriberState::new(options, now))?;
+        let mut driver =
+            Driver::new(options.tls.clone(), |now| SubscriberState::new(options, now))?;
         let partition_count = (driver
             .wait_until(timeout, |state, _| state.get_partition_count())?)
         .ok_or_else(|| driver.create_timeout_error("feed login", timeout))?;

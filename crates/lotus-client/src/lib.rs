@@ -53,6 +53,7 @@ mod subscriber;
 
 pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};
+pub use lotus_tls::{TlsOptions, TlsScope};
 pub use machine::{Command, ConnectionId, Credentials, DisconnectReason, StateMachine};
 pub use poller::Poller;
 pub use session::{

@@ -5,6 +5,7 @@ use crate::{
     machine::convert_to_ns,
     socket::{BufferedSocket, ReadStatus},
 };
+use lotus_tls::{TlsClient, TlsOptions};
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use std::{
@@ -64,6 +65,7 @@ pub struct Poller<M: StateMachine> {
     connection_count: u64,
     last_error: Option<(SocketAddr, io::Error)>,
     clock: Clock,
+    tls: TlsClient,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,8 +81,13 @@ impl Clock {
 }
 
 impl<M: StateMachine> Poller<M> {
-    /// Creates an empty poller.
+    /// Creates an empty poller that connects only to loopback addresses, without TLS.
     pub fn new() -> io::Result<Self> {
+        Self::with_tls(&TlsOptions::default())
+    }
+
+    /// Creates an empty poller. `tls` applies to all its machines, whatever their own options.
+    pub fn with_tls(tls: &TlsOptions) -> io::Result<Self> {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
         let start_time = wall_time.as_nanos() as u64;
         let clock = Clock { start_instant: Instant::now(), start_time };
@@ -98,6 +105,7 @@ impl<M: StateMachine> Poller<M> {
             connection_count: 0,
             last_error: None,
             clock,
+            tls: TlsClient::load(tls)?,
         })
     }
 
@@ -260,7 +268,13 @@ impl<M: StateMachine> Poller<M> {
             Command::Connect(id, address) => {
                 self.connection_count += 1;
                 let entry = self.connections.vacant_entry();
-                match open_socket(&self.poll, entry.key(), address, self.connection_count) {
+                match open_socket(
+                    &self.poll,
+                    &self.tls,
+                    entry.key(),
+                    address,
+                    self.connection_count,
+                ) {
                     Ok(socket) => {
                         connection_keys.push((id, entry.key()));
                         entry.insert(Connection {
@@ -320,11 +334,13 @@ impl Connection {
 
 fn open_socket(
     poll: &Poll,
+    tls: &TlsClient,
     key: usize,
     address: SocketAddr,
     connection_number: u64,
 ) -> io::Result<BufferedSocket> {
-    let mut socket = BufferedSocket::connect(address, connection_number)?;
+    let mut socket =
+        BufferedSocket::connect(address, tls.start_session(address)?, connection_number)?;
     let interests = Interest::READABLE | Interest::WRITABLE;
     poll.registry().register(&mut socket.stream, Token(key), interests)?;
     Ok(socket)

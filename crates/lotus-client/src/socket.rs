@@ -1,5 +1,6 @@
 //! A non-blocking TCP connection with the buffers for partial reads and writes.
 
+use lotus_tls::TlsSession;
 use mio::net::TcpStream;
 use socket2::{Domain, Socket, Type};
 use std::{
@@ -19,6 +20,7 @@ pub(crate) enum ReadStatus {
 #[derive(Debug)]
 pub(crate) struct BufferedSocket {
     pub stream: TcpStream,
+    session: Option<TlsSession>,
     /// The start of an incomplete message.
     input: Vec<u8>,
     output: Vec<u8>,
@@ -29,7 +31,11 @@ pub(crate) struct BufferedSocket {
 
 impl BufferedSocket {
     /// Starts connecting. `connection_number` selects the source address of loopback connections.
-    pub fn connect(address: SocketAddr, connection_number: u64) -> io::Result<Self> {
+    pub fn connect(
+        address: SocketAddr,
+        session: Option<TlsSession>,
+        connection_number: u64,
+    ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
@@ -46,6 +52,7 @@ impl BufferedSocket {
         }
         Ok(Self {
             stream: TcpStream::from_std(socket.into()),
+            session,
             input: Vec::new(),
             output: Vec::new(),
             written_length: 0,
@@ -56,7 +63,8 @@ impl BufferedSocket {
     /// Writes `bytes` with one system call, and buffers what the kernel does not take.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let is_writable = self.is_established && self.output.is_empty();
-        let length = if is_writable { write_available(&self.stream, bytes)? } else { 0 };
+        let length =
+            if is_writable { write_available(&self.stream, &mut self.session, bytes)? } else { 0 };
         self.output.extend_from_slice(&bytes[length..]);
         Ok(())
     }
@@ -64,42 +72,73 @@ impl BufferedSocket {
     /// Writes buffered output after a writable event.
     pub fn handle_writable(&mut self) -> io::Result<()> {
         self.is_established = true;
-        self.written_length += write_available(&self.stream, &self.output[self.written_length..])?;
+        self.written_length +=
+            write_available(&self.stream, &mut self.session, &self.output[self.written_length..])?;
         if self.written_length > self.output.len() / 2 {
             self.output = self.output.split_off(std::mem::take(&mut self.written_length));
         }
         Ok(())
     }
 
-    /// Reads once into `scratch`, which is longer than any message, and passes the unconsumed input
-    /// to `consume`, which returns the length that it used.
+    /// Reads once into `scratch`, which is several times longer than any message or TLS record, and
+    /// passes the unconsumed input to `consume`, which returns the length that it used.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
         consume: impl FnOnce(&[u8]) -> usize,
     ) -> io::Result<ReadStatus> {
         let start = self.input.len();
-        let end = match self.stream.read(&mut scratch[start..]) {
-            Ok(0) => return Ok(ReadStatus::Closed),
-            Ok(length) => start + length,
-            Err(error) => {
-                return match error.kind() {
-                    ErrorKind::WouldBlock => Ok(ReadStatus::Drained),
-                    ErrorKind::Interrupted => Ok(ReadStatus::MoreInput),
-                    _ => Err(error),
-                };
+        let (end, status) = match &mut self.session {
+            None => {
+                let (length, status) = read_available(&self.stream, &mut scratch[start..])?;
+                (start + length, status)
+            }
+            Some(session) => {
+                let (plaintext, ciphertext) = scratch.split_at_mut(scratch.len() / 3 * 2);
+                let (length, status) = read_available(&self.stream, ciphertext)?;
+                let (was_handshaking, mut end) = (session.is_handshaking(), start);
+                let result = session.decrypt(&ciphertext[..length], |bytes| {
+                    plaintext[end..][..bytes.len()].copy_from_slice(bytes);
+                    end += bytes.len();
+                });
+                let is_open = result.inspect_err(|_| session.close(&self.stream))?;
+                if was_handshaking {
+                    self.handle_writable()?;
+                }
+                (end, if is_open { status } else { ReadStatus::Closed })
             }
         };
-        scratch[..start].copy_from_slice(&self.input);
-        let consumed_length = consume(&scratch[..end]);
-        self.input = scratch[consumed_length..end].to_vec();
+        if end > start {
+            scratch[..start].copy_from_slice(&self.input);
+            let consumed_length = consume(&scratch[..end]);
+            self.input = scratch[consumed_length..end].to_vec();
+        }
+        Ok(status)
+    }
+}
+
+/// Reads once, and returns the length read.
+fn read_available(mut stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, ReadStatus)> {
+    match stream.read(buffer) {
+        Ok(0) => Ok((0, ReadStatus::Closed)),
         // A short read has emptied a stream socket (epoll(7)), which saves the read that would block.
-        Ok(if end < scratch.len() { ReadStatus::Drained } else { ReadStatus::MoreInput })
+        Ok(length) if length < buffer.len() => Ok((length, ReadStatus::Drained)),
+        Ok(length) => Ok((length, ReadStatus::MoreInput)),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok((0, ReadStatus::Drained)),
+        Err(error) if error.kind() == ErrorKind::Interrupted => Ok((0, ReadStatus::MoreInput)),
+        Err(error) => Err(error),
     }
 }
 
 /// Writes until `bytes` is exhausted or the socket would block, and returns the length written.
-fn write_available(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+fn write_available(
+    mut stream: &TcpStream,
+    session: &mut Option<TlsSession>,
+    bytes: &[u8],
+) -> io::Result<usize> {
+    if let Some(session) = session {
+        return Ok(session.write(stream, bytes)?.length);
+    }
     let mut length = 0;
     while length < bytes.len() {
         match stream.write(&bytes[length..]) {

@@ -34,7 +34,8 @@ struct Tables<'a> {
     nodes: &'a [NodeConfig],
 }
 
-/// Writes a cluster file with a new cluster id, secrets, reference data and node files.
+/// Writes a cluster file with a new cluster id, secrets, reference data, node files and any
+/// certificates that the nodes need.
 /// Node `n` has `addresses[n]`, both roles and zone `n % 3`. No existing file is replaced, and
 /// nothing is written if the nodes or settings are invalid.
 ///
@@ -96,6 +97,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     }
     files.iter().try_for_each(|(path, contents)| write_file(path, contents, WriteMode::Create))?;
     let config = ClusterConfig::parse(&path, &text)?;
+    config.nodes.iter().try_for_each(|node| config.issue_missing_certificate(node))?;
     create_data(&config)?;
     write_file(&path, text.as_bytes(), WriteMode::Create)?;
     Ok(config)
@@ -117,6 +119,7 @@ pub fn update_settings(
     }
     let text = document.to_string();
     let updated_config = ClusterConfig::parse(path, &text)?;
+    config.nodes.iter().try_for_each(|node| updated_config.issue_missing_certificate(node))?;
     write_file(path, text.as_bytes(), WriteMode::Replace)?;
     Ok(updated_config)
 }

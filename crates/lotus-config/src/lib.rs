@@ -11,6 +11,7 @@ mod files;
 mod reference;
 mod settings;
 mod table;
+mod tls;
 mod validation;
 
 pub use cluster::{ClusterConfig, NodeConfig, Role};

@@ -74,8 +74,12 @@ pub struct Settings {
     pub fault_injection: bool,
     /// Allows fewer than three zones, where losing one node can lose acknowledged orders.
     pub development: bool,
-    /// Declares the network private, which allows unencrypted listeners beyond loopback.
+    /// Declares the network private, so that listeners beyond loopback do not use TLS.
     pub private_network: bool,
+    /// Whether every listener uses TLS, whatever its address and `private_network`. It is off
+    /// because loopback traffic does not leave the machine and TLS costs CPU time
+    /// (`journal/tls.md`); turn it on to test members' TLS or to measure that cost locally.
+    pub force_tls: bool,
 }
 
 impl Default for Settings {
@@ -103,6 +107,7 @@ impl Default for Settings {
             fault_injection: false,
             development: false,
             private_network: false,
+            force_tls: false,
         }
     }
 }

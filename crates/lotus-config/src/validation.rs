@@ -26,7 +26,7 @@ pub fn validate_cluster(
 ) -> Result<(), (Location, String)> {
     validate_settings(settings).map_err(|cause| (Location::Settings, cause))?;
     for (index, node) in nodes.iter().enumerate() {
-        validate_node(node, &nodes[..index], settings)
+        validate_node(node, &nodes[..index])
             .map_err(|cause| (Location::Node(index), format!("node {}: {cause}", node.id)))?;
     }
     validate_topology(nodes, settings).map_err(|cause| (Location::Node(0), cause))?;
@@ -66,11 +66,7 @@ fn validate_settings(settings: &Settings) -> Result<(), String> {
     Ok(())
 }
 
-fn validate_node(
-    node: &NodeConfig,
-    earlier_nodes: &[NodeConfig],
-    settings: &Settings,
-) -> Result<(), String> {
+fn validate_node(node: &NodeConfig, earlier_nodes: &[NodeConfig]) -> Result<(), String> {
     let expected_id = earlier_nodes.len();
     if usize::from(node.id) < expected_id {
         return Err("the id is used twice".to_owned());
@@ -85,12 +81,6 @@ fn validate_node(
     for (key, address) in node.list_addresses() {
         if address.ip().is_unspecified() || address.port() == 0 {
             return Err(format!("{key} {address} must be an address that others can connect to"));
-        }
-        if !address.ip().is_loopback() && !settings.private_network {
-            return Err(format!(
-                "{key} {address} is not a loopback address, and traffic is not encrypted; \
-                 if the network is private, set private_network = true"
-            ));
         }
         if let Some(other_key) = own_addresses.insert(address, key) {
             return Err(format!("{key} {address} is also its {other_key}"));

@@ -207,3 +207,36 @@ fn rejects_invalid_overrides() {
         assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
     }
 }
+
+#[test]
+fn names_the_cause_of_an_unusable_certificate_without_quoting_its_key() {
+    let create_tls_cluster = |directory: &Path| {
+        let config = create_cluster(directory, &create_reference_data(1)).unwrap();
+        assert_eq!(config.get_tls_options().ca_file, None);
+        update_settings(&config, &Settings { force_tls: true, ..Settings::default() }).unwrap()
+    };
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [config, other] = [0, 1].map(|index| create_tls_cluster(directories[index].path()));
+    let (node, now) = (&config.nodes[0], std::time::SystemTime::now());
+    let assert_error = |node, time, expected: &str| {
+        let actual = config.load_tls_server(node, time).unwrap_err().to_string();
+        assert!(actual.contains(expected), "{actual}");
+    };
+    let get_key_file = |node_id| config.get_certificate_file(node_id).with_extension("key");
+    assert!(config.load_tls_server(node, now).unwrap().is_some());
+
+    assert_error(node, now + Duration::from_hours(826 * 24), "expired");
+    let moved_node = NodeConfig { feed_address: "127.0.0.2:1".parse().unwrap(), ..node.clone() };
+    assert_error(&moved_node, now, "not valid for name");
+    fs::copy(other.get_ca_file(), config.get_ca_file()).unwrap();
+    assert_error(node, now, "UnknownIssuer");
+    let key = fs::read_to_string(get_key_file(0)).unwrap();
+    assert!(config.issue_certificate(0, &[node.peer_address.ip()].into(), &[]).is_err());
+    assert!(key == fs::read_to_string(get_key_file(0)).unwrap());
+    fs::copy(get_key_file(1), get_key_file(0)).unwrap();
+    assert_error(node, now, "KeyMismatch");
+    fs::write(get_key_file(0), key.replace('\n', " ")).unwrap();
+    assert_error(node, now, "node-0.key: expected an unencrypted private key in PEM format");
+    fs::set_permissions(get_key_file(0), fs::Permissions::from_mode(0o640)).unwrap();
+    assert_error(node, now, "chmod 600");
+}

@@ -2,12 +2,16 @@
 
 use crate::NodeFault;
 use anyhow::{Context, Result, ensure};
+use lotus_config::ClusterConfig;
+use lotus_tls::TlsOptions;
 use lotus_types::{PartitionId, Secret};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 use ureq::http::Request;
+use ureq::tls::{Certificate, TlsConfig};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
@@ -32,13 +36,15 @@ pub struct ForceRecoveryResponse {
 pub struct AdminClient {
     address: SocketAddr,
     secret: Secret,
+    tls: TlsOptions,
     timeout: Duration,
 }
 
 impl AdminClient {
-    /// Creates a client for the node's `admin_address` with the cluster's admin secret.
-    pub fn new(address: SocketAddr, secret: Secret) -> Self {
-        Self { address, secret, timeout: DEFAULT_TIMEOUT }
+    /// Creates a client for a node's `admin_address`, with the cluster's secret and authorities.
+    pub fn for_cluster(config: &ClusterConfig, address: SocketAddr) -> Self {
+        let (secret, tls) = (config.admin_secret, config.get_tls_options());
+        Self { address, secret, tls, timeout: DEFAULT_TIMEOUT }
     }
 
     /// Limits each call, which otherwise waits 5 s for a paused node.
@@ -71,9 +77,13 @@ impl AdminClient {
         // A proxy from the environment or a redirect would receive the secret.
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
         let config = config.http_status_as_error(false).timeout_global(Some(self.timeout));
+        let (scheme, config) = match self.tls.get_ca_file(self.address)? {
+            Some(ca_file) => ("https", config.tls_config(create_tls_config(ca_file)?)),
+            None => ("http", config),
+        };
         let request = Request::builder()
             .method(method)
-            .uri(format!("http://{}{path}", self.address))
+            .uri(format!("{scheme}://{}{path}", self.address))
             .header("Authorization", format!("Bearer {}", self.secret.expose_hex()))
             .header("Content-Type", "application/json")
             .body(body)?;
@@ -90,4 +100,11 @@ impl AdminClient {
         };
         exchange().with_context(|| format!("{method} {path} at {} failed", self.address))
     }
+}
+
+fn create_tls_config(ca_file: &Path) -> Result<TlsConfig> {
+    let certificates = lotus_tls::read_certificates(ca_file)?;
+    let roots = certificates.iter().map(|der| Certificate::from_der(der).to_owned());
+    let builder = TlsConfig::builder().root_certs(roots.into());
+    Ok(builder.unversioned_rustls_crypto_provider(lotus_tls::create_crypto_provider()).build())
 }

@@ -111,7 +111,7 @@ impl LocalCluster {
     /// Returns a client for the admin API of `node`.
     pub fn get_admin_client(&self, node: u16) -> AdminClient {
         let address = self.config.nodes[usize::from(node)].admin_address;
-        AdminClient::new(address, self.config.admin_secret)
+        AdminClient::for_cluster(&self.config, address)
     }
 
     /// Returns the file that receives the output of `node`.

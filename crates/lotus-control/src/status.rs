@@ -101,7 +101,7 @@ impl ClusterStatus {
     ) -> Self {
         let fetch_node = |node: &NodeConfig| {
             anyhow::ensure!(is_asked(node.id), "it was not asked");
-            let client = AdminClient::new(node.admin_address, config.admin_secret);
+            let client = AdminClient::for_cluster(config, node.admin_address);
             let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
             anyhow::Ok((NodeView::deserialize(&answer)?, answer))
         };

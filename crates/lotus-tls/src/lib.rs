@@ -7,12 +7,14 @@ mod client;
 mod pem;
 mod server;
 mod session;
+mod stream;
 
 pub use authority::{Authority, IssuedCertificate};
 pub use client::{TlsClient, TlsOptions, TlsScope};
 pub use pem::read_certificates;
 pub use server::TlsServer;
 pub use session::{TlsSession, WriteProgress};
+pub use stream::TlsStream;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use std::sync::Arc;

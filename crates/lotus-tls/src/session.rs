@@ -17,7 +17,7 @@ pub struct WriteProgress {
 
 /// One end of a TLS connection.
 #[derive(Debug)]
-pub struct TlsSession(Box<Connection>);
+pub struct TlsSession(pub(crate) Box<Connection>);
 
 impl TlsSession {
     pub(crate) fn new(connection: Connection) -> Self {

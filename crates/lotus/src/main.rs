@@ -38,6 +38,7 @@ define_commands! {
     Down => down,
     Status => status,
     Init => init,
+    Certificate => certificate,
     Node => node,
     Bench => bench,
     BenchWorker => bench_worker,

@@ -240,15 +240,21 @@ fn runs_nodes_from_separate_copies_of_an_initialized_directory() {
 }
 
 #[test]
-fn refuses_other_hosts_unless_the_network_is_declared_private() {
+fn issues_certificates_for_other_hosts_unless_the_network_is_declared_private() {
     let workspace = Workspace::new();
-    // `init` only writes these documentation addresses to a file.
-    let init = "init --dir remote --host 192.0.2.1,192.0.2.2,192.0.2.3";
+    // `init` only writes these documentation addresses to files.
+    let init = "init --host 192.0.2.1,192.0.2.2,192.0.2.3";
 
-    workspace.assert_failure(init, 1, "private_network = true");
-    workspace.run_command(&format!("{init} --set private_network=true"));
+    workspace.run_command(&format!("{init} --dir public"));
+    workspace.run_command(&format!("{init} --dir private --set private_network=true"));
 
-    assert!(workspace.run_command("check --config remote/cluster.toml").contains("3 nodes"));
+    assert!(workspace.run_command("check --config public/cluster.toml").contains("3 certificates"));
+    assert!(
+        workspace.run_command("check --config private/cluster.toml").contains("0 certificates")
+    );
+    workspace.assert_failure("certificate --dir public --node 3", 2, "--host");
+    let command = "certificate --dir public --node 3 --host 192.0.2.4,gateway.example";
+    assert!(workspace.run_command(command).contains("tls/node-3.pem"));
 }
 
 #[test]

@@ -148,8 +148,10 @@ fn fails_with_the_cause_when_the_root_supervisor_gives_up() {
 #[test]
 fn refuses_requests_with_another_secret() {
     let (node, _) = TestNode::start(true);
-    let address = node.cluster.get_config().nodes[0].admin_address;
-    let client = AdminClient::new(address, generate_secret()).with_timeout(TIMEOUT);
+    let mut config = node.cluster.get_config().clone();
+    config.admin_secret = generate_secret();
+    let client =
+        AdminClient::for_cluster(&config, config.nodes[0].admin_address).with_timeout(TIMEOUT);
 
     assert_error(client.get_json::<Value>("/status"), "401");
     assert_error(client.get_json::<Value>("/processes"), "401");

@@ -8,7 +8,7 @@ use crate::{
 };
 use anyhow::Result;
 use bytes::Bytes;
-use lotus_client::Credentials;
+use lotus_client::{Credentials, TlsOptions};
 use lotus_config::Login;
 use lotus_types::{PartitionId, Secret, SessionId, Symbol};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -23,6 +23,7 @@ use std::{
 pub(crate) struct Environment {
     pub order_addresses: Vec<SocketAddr>,
     pub feed_addresses: Vec<SocketAddr>,
+    pub tls: TlsOptions,
     pub partition_count: u16,
     /// Steps and samples refer to these by index.
     pub symbols: Vec<Symbol>,

@@ -114,7 +114,7 @@ pub fn run_worker() -> Result<()> {
             &instructions,
         ),
         Role::StalledSubscriber(login) => {
-            drive_worker(neighbours::StalledSubscriber::new(environment, &login), &instructions)
+            drive_worker(neighbours::StalledSubscriber::new(environment, &login)?, &instructions)
         }
     }
 }

@@ -9,10 +9,11 @@ use super::{
 use anyhow::Result;
 use lotus_client::{Credentials, Poller, SessionEvent, SessionOptions, SessionState};
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION};
+use lotus_tls::{TlsClient, TlsStream};
 use lotus_types::{PartitionId, Timestamp};
 use std::{
     io::Write,
-    net::{SocketAddr, TcpStream},
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -41,7 +42,7 @@ impl ReplayLoop {
         Ok(Self {
             sessions: Sessions::new(&environment, std::slice::from_ref(&login), recorder, |_| 0)?,
             missing_order_count: order_count,
-            poller: Poller::new()?,
+            poller: Poller::with_tls(&environment.tls)?,
             is_started: false,
             is_draining: false,
             replay_count: 0,
@@ -142,13 +143,14 @@ impl Worker for ReplayLoop {
 pub(super) struct StalledSubscriber {
     /// The login and the subscriptions.
     greeting: Vec<u8>,
-    streams: Vec<(SocketAddr, Option<TcpStream>)>,
+    streams: Vec<(SocketAddr, Option<TlsStream>)>,
+    tls: TlsClient,
     next_heartbeat_time: Instant,
     disconnect_count: u64,
 }
 
 impl StalledSubscriber {
-    pub fn new(environment: Environment, login: &SessionPlan) -> Self {
+    pub fn new(environment: Environment, login: &SessionPlan) -> Result<Self> {
         let Credentials { session, secret } = login.get_credentials();
         let mut greeting = Vec::new();
         ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret }
@@ -157,13 +159,23 @@ impl StalledSubscriber {
             ClientMessage::Subscribe { partition, from_number: 0, count: 0 }.encode(&mut greeting);
         }
         let streams = environment.feed_addresses.iter().map(|&address| (address, None)).collect();
-        Self { greeting, streams, next_heartbeat_time: Instant::now(), disconnect_count: 0 }
+        let tls = TlsClient::load(&environment.tls)?;
+        Ok(Self {
+            greeting,
+            streams,
+            tls,
+            next_heartbeat_time: Instant::now(),
+            disconnect_count: 0,
+        })
     }
 }
 
-fn open_stream(address: &SocketAddr, greeting: &[u8]) -> std::io::Result<TcpStream> {
-    let mut stream = TcpStream::connect_timeout(address, HEARTBEAT_INTERVAL)?;
-    stream.set_write_timeout(Some(HEARTBEAT_INTERVAL))?;
+fn open_stream(
+    tls: &TlsClient,
+    address: SocketAddr,
+    greeting: &[u8],
+) -> std::io::Result<TlsStream> {
+    let mut stream = TlsStream::connect(tls, address, HEARTBEAT_INTERVAL)?;
     stream.write_all(greeting)?;
     Ok(stream)
 }
@@ -179,7 +191,7 @@ impl Worker for StalledSubscriber {
         for (address, stream) in &mut self.streams {
             if stream.is_none() {
                 // A node that is down is tried again at the next heartbeat.
-                *stream = open_stream(address, &self.greeting).ok();
+                *stream = open_stream(&self.tls, *address, &self.greeting).ok();
             } else if stream.take_if(|stream| stream.write_all(&heartbeat).is_err()).is_some() {
                 self.disconnect_count += 1;
             }

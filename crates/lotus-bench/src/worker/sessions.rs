@@ -71,7 +71,7 @@ impl<Tag: Copy> Sessions<Tag> {
         recorder: Recorder,
         choose_gateway: impl Fn(usize) -> usize,
     ) -> Result<Self> {
-        let mut poller = Poller::new()?;
+        let mut poller = Poller::with_tls(&environment.tls)?;
         let now = poller.get_time();
         let gateways: Arc<[SocketAddr]> = environment.order_addresses.as_slice().into();
         let mut sessions = Vec::new();

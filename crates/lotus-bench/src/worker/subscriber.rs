@@ -39,7 +39,7 @@ impl Subscriber {
         let recorded_bytes = plan.estimated_message_count * RECORDING_BYTES_PER_FEED_MESSAGE;
         let recorder = Recorder::new(environment.partition_count, recorded_bytes);
         let arrivals = ChunkedLog::new(plan.estimated_message_count as usize);
-        let mut poller = Poller::new()?;
+        let mut poller = Poller::with_tls(&environment.tls)?;
         let options = SubscriberOptions::new(
             environment.feed_addresses.clone(),
             plan.login.get_credentials(),

@@ -1,6 +1,6 @@
 //! Options, events and errors of a session.
 
-use crate::{Credentials, DisconnectReason};
+use crate::{Credentials, DisconnectReason, TlsOptions};
 use lotus_types::{FirmId, PartitionId, RefuseReason, RejectReason, Report, RequestId};
 use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -17,6 +17,8 @@ pub struct SessionOptions {
     /// Whether the venue cancels the session's day orders once it has been without a connection for
     /// the venue's grace period, also after a logout. The default is true.
     pub cancel_on_disconnect: bool,
+    /// How the blocking client connects. The default allows only loopback addresses.
+    pub tls: TlsOptions,
     /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
     /// get a quarter of it, and further consecutive failures lengthen it.
     pub login_timeout: Duration,
@@ -50,6 +52,7 @@ impl SessionOptions {
             first_gateway_index: credentials.session.0 as usize,
             credentials,
             cancel_on_disconnect: true,
+            tls: TlsOptions::default(),
             login_timeout: Duration::from_millis(400),
             response_timeout: Duration::from_millis(190),
             max_backoff: Duration::from_millis(500),

@@ -1,6 +1,6 @@
 //! Options, events and errors of a subscriber.
 
-use crate::{Credentials, DisconnectReason, InstrumentSnapshot};
+use crate::{Credentials, DisconnectReason, InstrumentSnapshot, TlsOptions};
 use lotus_types::{FeedMessage, PartitionId, Symbol};
 use std::{net::SocketAddr, time::Duration};
 
@@ -11,6 +11,8 @@ pub struct SubscriberOptions {
     pub addresses: Vec<SocketAddr>,
     /// The login. A feed login does not disturb the session's order connection.
     pub credentials: Credentials,
+    /// How the blocking client connects. The default allows only loopback addresses.
+    pub tls: TlsOptions,
     /// A node is abandoned when it has sent nothing for this long, plus the time that its login
     /// took, although heartbeats were sent. The default is 80 ms.
     pub silence_timeout: Duration,
@@ -26,6 +28,7 @@ impl SubscriberOptions {
         Self {
             addresses: addresses.into(),
             credentials,
+            tls: TlsOptions::default(),
             silence_timeout: Duration::from_millis(80),
             max_backoff: Duration::from_millis(500),
             seed: credentials.session.0.into(),

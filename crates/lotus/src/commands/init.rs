@@ -54,6 +54,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             node_file.display()
         )?;
     }
+    if let Some(ca_file) = config.get_tls_options().ca_file {
+        writeln!(output, "Connections use TLS. Give members {}.", ca_file.display())?;
+        writeln!(output, "Of the directory tls, node N needs only ca.pem and node-N.*.")?;
+    }
     Ok(writeln!(output, "To replace a lost disk, start its node with an empty data directory.")?)
 }
 

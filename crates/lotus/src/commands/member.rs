@@ -2,7 +2,7 @@
 
 use super::UsageError;
 use anyhow::Context;
-use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions};
+use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions, TlsOptions};
 use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use lotus_types::{SessionId, Side, Symbol};
 use std::env;
@@ -27,6 +27,12 @@ pub struct ConnectionArguments {
     /// File with the session's secret [default: the logins of --dir, or else $LOTUS_SECRET]
     #[arg(long, value_name = "FILE", global = true)]
     secret_file: Option<PathBuf>,
+    /// Use TLS and trust the authorities in this PEM file [default with --dir: as the cluster does]
+    #[arg(long, value_name = "FILE", global = true)]
+    ca_file: Option<PathBuf>,
+    /// Use no TLS even beyond loopback, for a venue on a private network
+    #[arg(long, global = true, conflicts_with = "ca_file")]
+    private_network: bool,
     /// How long to wait for the login, and for each answer
     #[arg(long, value_name = "SECONDS", default_value = "10", global = true)]
     #[arg(value_parser = parse_seconds)]
@@ -34,11 +40,11 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
-    /// Returns the addresses and the login. `list_addresses` selects the port in a cluster file.
+    /// Returns where and how to log in. `list_addresses` selects the port in a cluster file.
     pub fn resolve(
         &self,
         list_addresses: fn(&ClusterConfig) -> Vec<SocketAddr>,
-    ) -> anyhow::Result<(Vec<SocketAddr>, Credentials)> {
+    ) -> anyhow::Result<(Vec<SocketAddr>, Credentials, TlsOptions)> {
         let load_config =
             |directory: &Path| ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME));
         let config = self.directory.as_deref().map(load_config).transpose()?;
@@ -58,12 +64,23 @@ impl ConnectionArguments {
             Some(config) if self.secret_file.is_none() => self.find_login(config)?,
             _ => self.read_credentials()?,
         };
-        Ok((addresses, credentials))
+        let tls = match &self.ca_file {
+            Some(ca_file) => TlsOptions::with_ca_file(ca_file),
+            None if self.private_network => TlsOptions::for_private_network(),
+            None => config.as_ref().map(ClusterConfig::get_tls_options).unwrap_or_default(),
+        };
+        if let Some(address) = addresses.iter().find(|&&address| tls.get_ca_file(address).is_err())
+        {
+            let message = format!("{address} is remote, so pass --ca-file or --private-network");
+            return Err(UsageError(message).into());
+        }
+        Ok((addresses, credentials, tls))
     }
 
     pub fn connect_subscriber(&self) -> anyhow::Result<Subscriber> {
-        let (addresses, credentials) = self.resolve(ClusterConfig::list_feed_addresses)?;
-        Ok(Subscriber::connect(SubscriberOptions::new(addresses, credentials), self.timeout)?)
+        let (addresses, credentials, tls) = self.resolve(ClusterConfig::list_feed_addresses)?;
+        let options = SubscriberOptions { tls, ..SubscriberOptions::new(addresses, credentials) };
+        Ok(Subscriber::connect(options, self.timeout)?)
     }
 
     /// Returns a snapshot of `symbol`, which must be listed.

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bench;
 pub mod bench_worker;
 pub mod book;
+pub mod certificate;
 pub mod check;
 mod creation;
 pub mod demo;

@@ -199,11 +199,12 @@ impl RequestArguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let default_order_id = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
     let (symbol, action) = arguments.request.create_action(default_order_id);
-    let (gateways, credentials) =
+    let (gateways, credentials, tls) =
         arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
     // The order must keep resting after this process has exited.
     let options = SessionOptions {
         cancel_on_disconnect: false,
+        tls,
         ..SessionOptions::new(gateways, credentials)
     };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;

@@ -68,6 +68,7 @@ fn run_market(
     let get_credentials =
         |login: &Login| Credentials { session: login.session, secret: login.secret };
     let options = SubscriberOptions::new(config.list_feed_addresses(), get_credentials(&logins[0]));
+    let options = SubscriberOptions { tls: config.get_tls_options(), ..options };
     let mut subscriber = Subscriber::connect(options, CLIENT_TIMEOUT)?;
     for partition in 0..config.partition_count {
         subscriber.subscribe(PartitionId(partition), Start::Number(1))?;
@@ -75,6 +76,7 @@ fn run_market(
     let mut traders = Vec::new();
     for login in logins {
         let options = SessionOptions::new(config.list_order_addresses(), get_credentials(login));
+        let options = SessionOptions { tls: config.get_tls_options(), ..options };
         traders.push(Trader::connect(options, instruments, CLIENT_TIMEOUT)?);
     }
     let mut display = Display::start(instruments, logins.len())?;

@@ -1,13 +1,14 @@
 //! `lotus node`: runs one node on the real driver.
 
 mod admin;
+mod http_server;
 mod logging;
 mod options;
 
 use anyhow::{Context, Result, bail};
 use lotus_bench::Interrupt;
 use lotus_config::ClusterConfig;
-use lotus_driver::{Driver, SlowFileSystem};
+use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
 use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
 use lotus_venue::Node;
 use std::path::PathBuf;
@@ -44,8 +45,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
     config.settings.busy_poll |= arguments.cpu.is_some();
     let _log_guard = logging::start_logging(arguments.log_level);
-    let mut requests = admin::start_server(&config, node_id)?;
-    let mut running = start_node(&config, node_id)?;
+    let driver_options = options::create_driver_options(&config, node_id)?;
+    let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
+    let mut running = start_node(&config, node_id, driver_options)?;
     // After the background threads have started, because they would inherit the CPU.
     arguments.cpu.map(lotus_control::pin_thread).transpose()?;
     while interrupt.check().is_ok() {
@@ -62,7 +64,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     running.node.close().context("cannot record a clean stop")
 }
 
-fn start_node(config: &ClusterConfig, node_id: u16) -> Result<RunningNode> {
+fn start_node(
+    config: &ClusterConfig,
+    node_id: u16,
+    driver_options: DriverOptions,
+) -> Result<RunningNode> {
     let node_options = options::create_node_options(config, node_id)?;
     let directory = &config.nodes[usize::from(node_id)].data_directory;
     let file_system = Arc::new(SlowFileSystem::new(Arc::new(OsFileSystem)));
@@ -71,7 +77,6 @@ fn start_node(config: &ClusterConfig, node_id: u16) -> Result<RunningNode> {
     let mut store = open_store(file_system.clone(), directory, identity, store_options)
         .with_context(|| format!("cannot open the journal in {}", directory.display()))?;
 
-    let driver_options = options::create_driver_options(config, node_id)?;
     let mut driver = Driver::new(driver_options).context("cannot start the I/O driver")?;
     let log_device = store.get_log_device();
     driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;

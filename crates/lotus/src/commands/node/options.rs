@@ -3,13 +3,16 @@
 use anyhow::{Context, Result};
 use lotus_cluster::{ClusterId, ClusterOptions, DetectorOptions, NodeId, ReplicaOptions};
 use lotus_config::{ClusterConfig, Durability, Role, Settings};
-use lotus_driver::DriverOptions;
+use lotus_driver::{DriverOptions, NodeTls};
 use lotus_journal::StoreOptions;
 use lotus_runtime::RuntimeOptions;
+use lotus_tls::TlsClient;
 use lotus_venue::{NodeOptions, VenueOptions};
+use std::time::{Duration, SystemTime};
 
 /// The log may grow to at least this many segments before the node stops.
 const MIN_SEGMENT_LIMIT: u64 = 16;
+const RENEWAL_PERIOD: Duration = Duration::from_hours(90 * 24);
 
 fn generate_seed<const N: usize>() -> Result<[u8; N]> {
     let mut seed = [0; N];
@@ -69,12 +72,26 @@ pub fn create_store_options(settings: &Settings) -> StoreOptions {
     }
 }
 
+/// Returns `None` if no listener of the node uses TLS.
+pub fn load_tls(config: &ClusterConfig, node_id: u16) -> Result<Option<NodeTls>> {
+    let (node, now) = (&config.nodes[usize::from(node_id)], SystemTime::now());
+    let server = config.load_tls_server(node, now);
+    let server =
+        server.context("the node has no valid TLS certificate; see `lotus certificate`")?;
+    let Some(server) = server else { return Ok(None) };
+    if config.load_tls_server(node, now + RENEWAL_PERIOD).is_err() {
+        tracing::warn!("the TLS certificate expires within 90 days; see `lotus certificate`");
+    }
+    Ok(Some(NodeTls { server, client: TlsClient::load(&config.get_tls_options())? }))
+}
+
 pub fn create_driver_options(config: &ClusterConfig, node_id: u16) -> Result<DriverOptions> {
     let seed = u64::from_le_bytes(generate_seed()?);
     Ok(DriverOptions {
         runtime: RuntimeOptions { seed, ..RuntimeOptions::default() },
         busy_poll: config.settings.busy_poll,
         max_connections: None,
+        tls: load_tls(config, node_id)?,
         peer_address: Some(config.nodes[usize::from(node_id)].peer_address),
     })
 }

@@ -6,6 +6,7 @@ mod recovery;
 mod status;
 
 use super::RunningNode;
+use super::http_server::{has_bearer_token, serve_http};
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
@@ -13,6 +14,7 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use lotus_config::ClusterConfig;
+use lotus_driver::NodeTls;
 use lotus_types::Secret;
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -60,6 +62,7 @@ impl Api {
 pub(super) fn start_server(
     config: &ClusterConfig,
     node_id: u16,
+    tls: Option<&NodeTls>,
 ) -> Result<mpsc::Receiver<SchedulerRequest>> {
     let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let allows_faults = config.settings.fault_injection;
@@ -76,18 +79,16 @@ pub(super) fn start_server(
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = executor.block_on(TcpListener::bind(address));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-    let serve = move || executor.block_on(axum::serve(listener, router).into_future());
+    let tls = tls.filter(|tls| tls.client.get_scope().contains(address));
+    let tls = tls.map(|tls| tls.server.clone());
+    let secret = config.admin_secret;
+    let serve = move || executor.block_on(serve_http(listener, router, tls, secret));
     std::thread::Builder::new().name("admin".to_owned()).spawn(serve)?;
     Ok(receiver)
 }
 
 async fn authenticate_request(State(api): State<Api>, request: Request, next: Next) -> Response {
-    let secret = request.headers().get(header::AUTHORIZATION).and_then(|value| {
-        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
-        token.trim().parse::<Secret>().ok().filter(|_| scheme.eq_ignore_ascii_case("Bearer"))
-    });
-    // Secrets compare in constant time.
-    if secret == Some(api.secret) {
+    if has_bearer_token(request.headers(), api.secret) {
         return next.run(request).await;
     }
     let message = "expected the header `Authorization: Bearer <admin secret>`";

@@ -1,0 +1,127 @@
+//! The TLS policy of a cluster, and the certificates in the directory `tls` beside its file.
+
+use crate::files::{WriteMode, check_permissions, read_text, write_file};
+use crate::{ClusterConfig, ConfigError, NodeConfig};
+use lotus_tls::{Authority, IssuedCertificate, TlsOptions, TlsScope, TlsServer};
+use std::collections::BTreeSet;
+use std::io;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+impl ClusterConfig {
+    /// Returns the PEM file of the authorities that nodes and clients trust.
+    pub fn get_ca_file(&self) -> PathBuf {
+        self.path.with_file_name("tls/ca.pem")
+    }
+
+    /// Returns the certificate file of a node. Its key has the extension `key`.
+    pub fn get_certificate_file(&self, node_id: u16) -> PathBuf {
+        self.path.with_file_name(format!("tls/node-{node_id}.pem"))
+    }
+
+    /// Returns how to connect to any listener of this cluster.
+    pub fn get_tls_options(&self) -> TlsOptions {
+        let has_tls = self.nodes.iter().any(|node| !self.list_tls_hosts(node).is_empty());
+        TlsOptions { scope: self.get_tls_scope(), ca_file: has_tls.then(|| self.get_ca_file()) }
+    }
+
+    fn get_tls_scope(&self) -> TlsScope {
+        match (self.settings.force_tls, self.settings.private_network) {
+            (true, _) => TlsScope::Everywhere,
+            (false, true) => TlsScope::Nowhere,
+            (false, false) => TlsScope::BeyondLoopback,
+        }
+    }
+
+    fn list_tls_hosts(&self, node: &NodeConfig) -> BTreeSet<IpAddr> {
+        let addresses = node.list_addresses().into_iter().map(|(_, address)| address);
+        let scope = self.get_tls_scope();
+        addresses.filter(|&address| scope.contains(address)).map(|address| address.ip()).collect()
+    }
+
+    /// Loads the certificate of `node` and checks that clients accept it at `time` for each of its
+    /// TLS listeners. Returns `None` if it has no such listener.
+    pub fn load_tls_server(
+        &self,
+        node: &NodeConfig,
+        time: SystemTime,
+    ) -> io::Result<Option<TlsServer>> {
+        let hosts = self.list_tls_hosts(node);
+        let load_server = || self.verify_files(&self.get_certificate_file(node.id), &hosts, time);
+        (!hosts.is_empty()).then(load_server).transpose()
+    }
+
+    fn verify_files(
+        &self,
+        certificate_file: &Path,
+        hosts: &BTreeSet<IpAddr>,
+        time: SystemTime,
+    ) -> io::Result<TlsServer> {
+        let key_file = get_key_file(certificate_file);
+        check_permissions(&key_file).map_err(io::Error::other)?;
+        let server = TlsServer::load(certificate_file, &key_file)?;
+        hosts
+            .iter()
+            .try_for_each(|&ip| server.verify_certificate(&self.get_ca_file(), ip, time))?;
+        Ok(server)
+    }
+
+    /// Issues a certificate if `node` needs one and has none. It need not be in the cluster file.
+    pub fn issue_missing_certificate(&self, node: &NodeConfig) -> Result<(), ConfigError> {
+        if self.list_tls_hosts(node).is_empty() || self.get_certificate_file(node.id).exists() {
+            return Ok(());
+        }
+        let hosts = node.list_addresses().into_iter().map(|(_, address)| address.ip());
+        self.issue_certificate(node.id, &hosts.collect(), &[])
+    }
+
+    /// Writes a new key and certificate for a node, signed with `tls/ca.key`. Creates that
+    /// authority if there is no CA file.
+    pub fn issue_certificate(
+        &self,
+        node_id: u16,
+        hosts: &BTreeSet<IpAddr>,
+        dns_names: &[String],
+    ) -> Result<(), ConfigError> {
+        let path = self.get_certificate_file(node_id);
+        let names: Vec<_> = hosts.iter().map(IpAddr::to_string).chain(dns_names.to_vec()).collect();
+        let issued = self.open_authority()?.issue_certificate(&format!("node-{node_id}"), &names);
+        let issued = issued.map_err(|error| ConfigError::new(&path, error))?;
+
+        // A working certificate must not be replaced by one that nobody trusts.
+        let trial_directory = tempfile::tempdir_in(path.with_file_name(""));
+        let trial_directory = trial_directory.map_err(|error| ConfigError::new(&path, error))?;
+        let trial_file = trial_directory.path().join("node.pem");
+        write_certificate(&trial_file, &issued)?;
+        self.verify_files(&trial_file, hosts, SystemTime::now()).map_err(|_| {
+            ConfigError::new(&self.get_ca_file(), "no valid authority here belongs to ca.key")
+        })?;
+        write_certificate(&path, &issued)
+    }
+
+    fn open_authority(&self) -> Result<Authority, ConfigError> {
+        let name = format!("Lotus Exchange CA {}", hex::encode(self.cluster_id));
+        let (ca_file, key_file) = (self.get_ca_file(), get_key_file(&self.get_ca_file()));
+        let convert_error = |error| ConfigError::new(&key_file, error);
+        if !key_file.exists() {
+            if ca_file.exists() {
+                let cause =
+                    "the authority's key is missing; issue the certificate where it is kept";
+                return Err(ConfigError::new(&key_file, cause));
+            }
+            write_certificate(&ca_file, &Authority::generate(&name).map_err(convert_error)?)?;
+        }
+        check_permissions(&key_file)?;
+        Authority::load(&name, &read_text(&key_file)?).map_err(convert_error)
+    }
+}
+
+fn get_key_file(certificate_file: &Path) -> PathBuf {
+    certificate_file.with_extension("key")
+}
+
+fn write_certificate(path: &Path, issued: &IssuedCertificate) -> Result<(), ConfigError> {
+    write_file(&get_key_file(path), issued.key.as_bytes(), WriteMode::Replace)?;
+    write_file(path, issued.certificate.as_bytes(), WriteMode::Replace)
+}

@@ -1,0 +1,112 @@
+//! The connections of the admin API: TLS, timeouts and a limit on their number.
+
+use axum::Router;
+use axum::http::{HeaderMap, Request, header};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use lotus_driver::{ConnectionGroups, get_source_host};
+use lotus_tls::TlsServer;
+use lotus_types::Secret;
+use std::cell::RefCell;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, LocalSet};
+use tokio_rustls::TlsAcceptor;
+
+/// They fit in the descriptors that the driver keeps free of members.
+const MAX_CONNECTIONS: usize = 128;
+/// For the TLS handshake, and for each request's header including the idle time before it.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HEADER_LENGTH: usize = 64 << 10;
+/// How long to wait after `accept` fails, typically because no descriptor is free.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Returns whether `headers` have `secret` as their bearer token. Secrets compare in constant time.
+pub(super) fn has_bearer_token(headers: &HeaderMap, secret: Secret) -> bool {
+    let token = headers.get(header::AUTHORIZATION).and_then(|value| {
+        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
+        token.trim().parse().ok().filter(|_| scheme.eq_ignore_ascii_case("Bearer"))
+    });
+    token == Some(secret)
+}
+
+struct Server {
+    router: TowerToHyperService<Router>,
+    tls: Option<TlsAcceptor>,
+    secret: Secret,
+    unauthenticated_tasks: RefCell<ConnectionGroups<IpAddr, AbortHandle>>,
+}
+
+/// Serves `router` without end. A connection that has not presented `secret` can be closed to admit
+/// another. The router must check the secret of each request itself.
+pub(super) async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    tls: Option<TlsServer>,
+    secret: Secret,
+) {
+    let server = Rc::new(Server {
+        router: TowerToHyperService::new(router),
+        tls: tls.map(|server| server.get_config().into()),
+        secret,
+        unauthenticated_tasks: RefCell::default(),
+    });
+    LocalSet::new().run_until(server.accept_connections(listener)).await;
+}
+
+impl Server {
+    async fn accept_connections(self: Rc<Self>, listener: TcpListener) {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        for id in 0.. {
+            let Ok((stream, address)) = listener.accept().await else {
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            };
+            if permits.available_permits() == 0 {
+                let Some(task) = self.unauthenticated_tasks.borrow_mut().evict() else { continue };
+                task.abort();
+            }
+            let (permit, server) = (permits.clone().acquire_owned().await, self.clone());
+            let task = tokio::task::spawn_local(async move {
+                server.serve_connection(id, stream).await;
+                server.unauthenticated_tasks.borrow_mut().remove(id);
+                drop(permit);
+            });
+            let mut tasks = self.unauthenticated_tasks.borrow_mut();
+            tasks.insert(id, get_source_host(address), task.abort_handle());
+        }
+    }
+
+    async fn serve_connection(&self, id: u64, stream: TcpStream) {
+        // A failure only delays responses.
+        let _ = stream.set_nodelay(true);
+        let Some(tls) = &self.tls else { return self.serve_requests(id, stream).await };
+        if let Ok(Ok(stream)) = tokio::time::timeout(HEADER_TIMEOUT, tls.accept(stream)).await {
+            self.serve_requests(id, stream).await;
+        }
+    }
+
+    async fn serve_requests(&self, id: u64, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let service = service_fn(|request: Request<_>| {
+            if has_bearer_token(request.headers(), self.secret) {
+                self.unauthenticated_tasks.borrow_mut().remove(id);
+            }
+            self.router.call(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_HEADER_LENGTH)
+            .serve_connection(TokioIo::new(stream), service);
+        if let Err(error) = connection.await {
+            tracing::debug!(%error, "an admin connection failed");
+        }
+    }
+}
