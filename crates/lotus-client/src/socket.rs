@@ -60,6 +60,10 @@ impl BufferedSocket {
         })
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        self.session.as_ref().is_some_and(TlsSession::is_handshaking)
+    }
+
     /// Writes `bytes` with one system call, and buffers what the kernel does not take.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let is_writable = self.is_established && self.output.is_empty();

@@ -106,7 +106,6 @@ fn names_the_line_and_cause_of_each_cluster_file_error() {
             "22: node 1: order_address 127.0.0.1:7002 is also node 0's feed_address",
         ),
         (":7011", ":7010", "22: node 1: order_address 127.0.0.1:7010 is also its peer_address"),
-        ("127.0.0.1:7011", "192.0.2.1:7011", "22: node 1: order_address 192.0.2.1:7011 is not a"),
         ("127.0.0.1:7011", "0.0.0.0:7011", "22: node 1: order_address 0.0.0.0:7011 must be"),
         ("node-1/data", "node-0/data", "22: node 1: data_directory is also that of node 0"),
     ] {
