@@ -6,7 +6,7 @@ use crate::recording::{
 };
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
-use lotus_types::FeedMessage;
+use lotus_types::{FeedMessage, Symbol};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub(crate) struct Subscribers {
     streams: BTreeMap<SubscriberId, Stream>,
     /// Unchecked snapshots by `next_number`.
     snapshots: BTreeMap<u64, Vec<(SubscriberId, Snapshot)>>,
+    /// Empty instruments of snapshots. A listing takes no feed number, so theirs may still follow.
+    unlisted_symbols: BTreeSet<Symbol>,
 }
 
 impl Subscribers {
@@ -87,6 +89,10 @@ impl Subscribers {
                 missing_symbols.remove(&symbol);
                 let difference = match model.books.get(&symbol) {
                     Some(book) => find_difference(actual, book),
+                    None if actual.last_sequence.0 == 0 && actual.orders.is_empty() => {
+                        self.unlisted_symbols.insert(symbol);
+                        None
+                    }
                     None => Some("the symbol is not listed".to_owned()),
                 };
                 if let Some(difference) = difference {
@@ -113,6 +119,9 @@ impl Subscribers {
                 violations,
                 "{subscriber:?}: snapshot before number {next_number} is not between two requests"
             );
+        }
+        for symbol in self.unlisted_symbols.iter().filter(|id| !model.books.contains_key(id)) {
+            add_violation!(violations, "snapshot of {symbol}: the symbol is not listed");
         }
         let last_number = model.get_last_feed_number();
         for (subscriber, stream) in &self.streams {

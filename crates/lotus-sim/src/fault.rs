@@ -90,6 +90,10 @@ pub(crate) enum Fault {
     Poison {
         symbol: Symbol,
     },
+    /// An operator sends a command twice, without waiting for its result.
+    Operator {
+        command: lotus_venue::OperatorCommand,
+    },
     /// A member sends `request_count` requests at once.
     Overload {
         member: usize,
@@ -187,6 +191,7 @@ impl Simulation {
                     self.network.set_extra_delay(from, to, select(delay));
                 }
             }
+            Fault::Operator { command } => _ = self.poll_operator_command(command),
             Fault::SlowDisk { node, delay } => self.nodes[node].faults.disk_delay = select(delay),
             Fault::HangDisk { node } => self.nodes[node].faults.hang_count += count_change,
             Fault::FillDisk { node } => self.nodes[node].set_disk_full(is_active),

@@ -7,8 +7,10 @@
 use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::network::HostIndex;
 use crate::node::Damage;
+use crate::protection::generate_operator_command;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::simulation::Simulation;
+use lotus_runtime::ProcessTree;
 use lotus_types::PartitionId;
 
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +105,9 @@ impl FaultGenerator {
         let others = Vec::from_iter((0..host_count).filter(|host| !nodes.contains(host)));
         let others = if others.is_empty() { all_nodes } else { others };
         let member = random.draw_index(plan.member_count);
+        if plan.protection_percent > 0 && random.draw_chance(10) {
+            return Fault::Operator { command: generate_operator_command(plan, random) };
+        }
         match random.choose(&self.kinds) {
             FaultKind::Kill => Fault::Stop { nodes, is_power_loss: false, damage: None },
             FaultKind::PowerLoss => Fault::Stop { nodes, is_power_loss: true, damage: None },
@@ -218,12 +223,17 @@ fn draw_direction(
 }
 
 /// Picks a process by a random descent of the supervision tree, so that rare kinds of process are
-/// not outnumbered by instruments. The descent sometimes stops at a supervisor below the root.
+/// not outnumbered by instruments. Deep subtrees are likelier, because they hold more kinds. The
+/// descent sometimes stops at a supervisor below the root.
 fn draw_process_crash(simulation: &Simulation, node: HostIndex, random: &mut Random) -> Fault {
     let tree = simulation.nodes[node].get_process_tree();
     let mut process = tree.as_ref();
     while let Some(parent) = process.filter(|process| !process.children.is_empty()) {
-        process = parent.children.get(random.draw_index(parent.children.len()));
+        let weighted = parent
+            .children
+            .iter()
+            .flat_map(|child| std::iter::repeat_n(child, count_levels(child)));
+        process = Some(random.choose(&Vec::from_iter(weighted)));
         if random.draw_chance(5) {
             break;
         }
@@ -232,4 +242,8 @@ fn draw_process_crash(simulation: &Simulation, node: HostIndex, random: &mut Ran
         node,
         name: process.map(|leaf| leaf.name.to_string()).unwrap_or_default(),
     }
+}
+
+fn count_levels(tree: &ProcessTree) -> usize {
+    1 + tree.children.iter().map(count_levels).max().unwrap_or(0)
 }

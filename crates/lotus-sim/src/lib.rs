@@ -14,6 +14,7 @@ mod fault_generator;
 mod network;
 mod node;
 mod plan;
+mod protection;
 mod random;
 mod runner;
 mod schedule;

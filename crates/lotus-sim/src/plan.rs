@@ -8,7 +8,7 @@ use lotus_cluster::replica::ReplicaOptions;
 use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, PlacementNode};
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
-use lotus_types::{FirmId, Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
+use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
 use lotus_venue::{NodeOptions, VenueOptions};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(crate) struct Plan {
     pub member_count: usize,
     pub subscriber_count: usize,
     pub traffic: MemberOptions,
+    /// The share of requests that are mass cancels, kill switch or status requests.
+    pub protection_percent: u32,
     pub network: NetworkOptions,
     pub max_sync_latency: u64,
     pub max_job_latency: u64,
@@ -75,6 +77,7 @@ impl Plan {
                 burst_interval: random.draw_logarithmic(8 * MILLISECOND..=60 * MILLISECOND),
                 max_burst_size: random.choose(&[1, 3, 7, 15]),
             },
+            protection_percent: 0,
             network: NetworkOptions {
                 latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
                 jitter: random.draw_logarithmic(MICROSECOND..=200 * MICROSECOND),
@@ -151,7 +154,7 @@ impl Plan {
         let create_probe_instrument =
             |&symbol| Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         let probe_instruments = self.probe_symbols.iter().map(create_probe_instrument);
-        let create_login = |index| (SessionId(index), FirmId(index % 3), SECRET);
+        let create_login = |index| (SessionId(index), self.get_firm(index as usize), SECRET);
         NodeOptions {
             cluster: ClusterOptions {
                 node: NodeId(node as u16),
@@ -183,6 +186,7 @@ impl Plan {
                 _ => OrderLifetime::TwoDeadlines,
             },
             seed: random.generate_seed(),
+            cancel_on_disconnect: index != 1,
             ..SessionOptions::new(addresses, credentials)
         }
     }

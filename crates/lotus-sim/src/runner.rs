@@ -32,7 +32,13 @@ pub struct SeedResult {
 /// the plan, the faults, the clients' events and the nodes' logs to standard error.
 pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
     let _logging = is_verbose.then(diagnostics::enable_logging);
-    run_simulation(seed, |_| {}, run_schedule)
+    let adjust_plan = |plan: &mut Plan| {
+        let mut random = Random::new(!seed);
+        if random.draw_chance(50) {
+            plan.enable_protection(&mut random);
+        }
+    };
+    run_simulation(seed, adjust_plan, run_schedule)
 }
 
 /// Runs `script` on the plan of `seed`, after `adjust_plan` has changed it.

@@ -47,7 +47,7 @@ impl Simulation {
     /// Creates the cluster's disks. The nodes start when time first advances.
     pub fn new(plan: Plan, random: &mut Random) -> Self {
         let create_member = |index| {
-            let workload = Workload::new(plan.instruments.clone(), random.fork());
+            let workload = Workload::new(&plan, random.fork());
             let options = plan.create_session_options(index, random);
             Member::new(plan.get_member_host(index), options, plan.traffic, workload, random.fork())
         };

@@ -95,6 +95,10 @@ impl Node {
         self.journal.close()
     }
 
+    pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
+        self.dispatcher.partitions.values().cloned().collect()
+    }
+
     /// Returns the state of the node, for operators.
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {

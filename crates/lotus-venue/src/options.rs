@@ -119,6 +119,8 @@ pub enum PlantedBug {
     CancelOvertakesTarget,
     /// A new leader does not resend the reports that a gateway missed.
     SkipMissedReports,
+    /// The orders that a mass cancel overtakes are still sequenced.
+    MassCancelMissesQueuedOrders,
 }
 
 impl VenueOptions {

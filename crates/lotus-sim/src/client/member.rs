@@ -103,6 +103,13 @@ impl Member {
         context.network.wake_host(self.driver.host, context.now);
     }
 
+    /// Drops the connection until the next [`reconnect`](Self::reconnect).
+    #[cfg(test)]
+    pub fn disconnect(&mut self, context: &mut ClientContext<'_>) {
+        self.driver.machine.disconnect();
+        context.network.wake_host(self.driver.host, context.now);
+    }
+
     pub fn send_burst(&mut self, request_count: u64, context: &mut ClientContext<'_>) {
         for _ in 0..request_count {
             let (symbol, action) = self.workload.generate_request();

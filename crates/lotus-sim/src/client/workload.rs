@@ -3,9 +3,12 @@
 //! The generator ignores outcomes, so it cancels and replaces orders that were filled, refused or
 //! are still in flight. Prices lie within a few ticks, so orders cross and queue priority matters.
 
+use crate::plan::Plan;
+use crate::protection::generate_mass_action;
 use crate::random::Random;
 use lotus_types::{
-    Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce,
+    Action, Instrument, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Side, Symbol,
+    TimeInForce,
 };
 
 const MAX_TARGET_COUNT: usize = 30;
@@ -26,14 +29,27 @@ pub(crate) struct Workload {
     last_order_id: u64,
     cancel_percent: u32,
     replace_percent: u32,
+    protection_percent: u32,
+    partition_count: u16,
 }
 
 impl Workload {
-    pub fn new(instruments: Vec<Instrument>, mut random: Random) -> Self {
+    pub fn new(plan: &Plan, mut random: Random) -> Self {
+        let Plan { protection_percent, partition_count, .. } = *plan;
+        let instruments = plan.instruments.clone();
         let (cancel_percent, replace_percent) =
             random.choose(&[(43, 14), (10, 10), (20, 70), (30, 40)]);
         let targets = Vec::new();
-        Self { random, instruments, targets, last_order_id: 0, cancel_percent, replace_percent }
+        Self {
+            random,
+            instruments,
+            targets,
+            last_order_id: 0,
+            cancel_percent,
+            replace_percent,
+            protection_percent,
+            partition_count,
+        }
     }
 
     pub fn generate_request(&mut self) -> (Symbol, Action) {
@@ -44,7 +60,9 @@ impl Workload {
         let length = self.targets.len();
         let index = if is_newest { length - 1 } else { self.random.draw_index(length) };
         let Target { instrument, order_id, side, price } = self.targets[index];
-        if self.random.draw_chance(self.cancel_percent) {
+        if self.protection_percent > 0 && self.random.draw_chance(self.protection_percent) {
+            self.generate_protection_request(instrument.symbol, order_id)
+        } else if self.random.draw_chance(self.cancel_percent) {
             if self.random.draw_chance(90) {
                 self.targets.remove(index);
             }
@@ -59,6 +77,19 @@ impl Workload {
         } else {
             self.generate_order()
         }
+    }
+
+    fn generate_protection_request(
+        &mut self,
+        symbol: Symbol,
+        order_id: OrderId,
+    ) -> (Symbol, Action) {
+        if self.random.draw_chance(40) {
+            return (symbol, Action::Protection(ProtectionAction::OrderStatus { order_id }));
+        }
+        let wildcard = Symbol::create_wildcard(symbol.get_partition(self.partition_count));
+        let action = Action::Protection(generate_mass_action(&mut self.random));
+        (self.random.choose(&[symbol, wildcard]), action)
     }
 
     fn generate_order(&mut self) -> (Symbol, Action) {

@@ -359,6 +359,11 @@ impl SimulatedNode {
         true
     }
 
+    /// Runs an operator's call, unless the node is stopped or paused.
+    pub fn access_venue<R>(&mut self, now: u64, call: impl FnOnce(&Node) -> R) -> Option<R> {
+        self.get_responsive_incarnation(now).map(|incarnation| call(&incarnation.node))
+    }
+
     /// Returns whether the command was sequenced.
     pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) -> bool {
         let incarnation = self.get_responsive_incarnation(now);

@@ -2,6 +2,7 @@
 
 mod data_loss;
 mod planted_bugs;
+mod protection;
 mod regressions;
 mod scenarios;
 mod seeds;

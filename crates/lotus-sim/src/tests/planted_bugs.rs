@@ -167,3 +167,12 @@ fn catches_a_replica_that_trusts_an_old_disk_while_the_leader_is_cut_off() {
 fn catches_a_leader_that_trusts_a_restarted_follower() {
     assert_replica_bug_caught(ReplicaBug::KeepFollowerProgress);
 }
+
+#[test]
+fn catches_a_mass_cancel_that_misses_queued_orders() {
+    let plant_bug = |plan: &mut Plan| {
+        plan.protection_percent = 12;
+        plan.venue.planted_bug = Some(VenueBug::MassCancelMissesQueuedOrders);
+    };
+    assert_caught(plant_bug, &["missed by the mass cancel"]);
+}

@@ -102,7 +102,9 @@ impl Sequencer {
         ) = cancel.command.action
         {
             // It may span instruments, so it passes through no owner's mailbox.
-            self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
+            if !options.has_bug(PlantedBug::MassCancelMissesQueuedOrders) {
+                self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
+            }
             return self.sequence(cancel, now);
         }
         let target = self.queued.find_target(&cancel);

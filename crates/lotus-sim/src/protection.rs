@@ -1,0 +1,93 @@
+//! Draws limits, protection requests and operator actions.
+
+use crate::plan::Plan;
+use crate::random::Random;
+use crate::simulation::Simulation;
+use lotus_types::{
+    CancelScope, FirmId, OperatorAction, PartitionId, ProtectionAction, RateLimits, RiskLimits,
+    SessionId, Side,
+};
+use lotus_venue::{OperatorCommand, VenueOptions};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+impl Plan {
+    /// Turns on the protection requests, and limits that the members reach but the probes do not.
+    pub fn enable_protection(&mut self, random: &mut Random) {
+        self.protection_percent = random.choose(&[1, 4, 12]);
+        self.venue.cancel_on_disconnect = true;
+        self.venue.disconnect_grace_period = Duration::from_millis(random.choose(&[20, 100, 300]));
+        self.venue.risk_limits = generate_risk_limits(random);
+        self.venue.rate_limits = RateLimits {
+            session_rate: random.choose(&[0, 600]),
+            firm_rate: random.choose(&[0, 800]),
+            mass_cancel_rate: random.choose(&[0, 10]),
+        };
+    }
+
+    /// The trading members share two firms, and the member that sends probes has its own.
+    pub fn get_firm(&self, member_index: usize) -> FirmId {
+        FirmId(if member_index == self.member_count { 2 } else { member_index as u32 % 2 })
+    }
+}
+
+/// Orders have up to 90 shares and are worth up to 10 currency units.
+fn generate_risk_limits(random: &mut Random) -> RiskLimits {
+    RiskLimits {
+        max_order_quantity: random.choose(&[0, 80]),
+        max_order_notional: random.choose(&[0, 4, 8]),
+        max_open_orders: random.choose(&[0, 5, 40]),
+        max_traded_notional: random.choose(&[0, 0, 100]),
+    }
+}
+
+/// Releases outnumber engagements, so that a firm trades most of the time.
+pub(crate) fn generate_mass_action(random: &mut Random) -> ProtectionAction {
+    if random.draw_chance(50) {
+        return ProtectionAction::KillSwitch { is_engaged: random.draw_chance(15) };
+    }
+    ProtectionAction::MassCancel {
+        scope: random.choose(&[CancelScope::Session, CancelScope::Firm]),
+        side: random.choose(&[None, None, Some(Side::Buy), Some(Side::Sell)]),
+    }
+}
+
+pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> OperatorCommand {
+    let firm = plan.get_firm(random.draw_index(plan.member_count));
+    let session = SessionId(random.draw_index(plan.member_count) as u32);
+    let action = match random.draw_chance(40) {
+        true => OperatorAction::KillSwitch { firm, is_engaged: random.draw_chance(40) },
+        false => OperatorAction::MassCancel {
+            firm: random.draw_chance(50).then_some(firm),
+            session: random.draw_chance(30).then_some(session),
+            symbol: random.draw_chance(50).then(|| random.choose(&plan.instruments).symbol),
+        },
+    };
+    OperatorCommand { command_id: random.generate_seed(), action }
+}
+
+impl Simulation {
+    /// Passes `command` to every running node, and returns the partitions that have completed it.
+    pub fn poll_operator_command(
+        &mut self,
+        command: OperatorCommand,
+    ) -> BTreeMap<PartitionId, u64> {
+        let (now, mut counts) = (self.now, BTreeMap::new());
+        for (host, node) in self.nodes.iter_mut().enumerate() {
+            counts.extend(
+                node.access_venue(now, |node| node.poll_operator_command(command))
+                    .unwrap_or_default(),
+            );
+            self.network.wake_host(host, now);
+        }
+        counts
+    }
+
+    /// Returns the least log time from an attach to its cancel on disconnect. A step of a wall
+    /// clock can shorten log time arbitrarily, and drift shortens it slightly.
+    pub fn get_min_grace_period(&self) -> Duration {
+        let VenueOptions { disconnect_grace_period, .. } = self.plan.venue;
+        let has_stepped = self.applied_faults.iter().any(|label| label.starts_with("StepClock"));
+        if has_stepped { Duration::ZERO } else { disconnect_grace_period * 9 / 10 }
+    }
+}

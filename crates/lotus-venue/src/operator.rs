@@ -1,0 +1,49 @@
+//! The operator's kill switch and mass cancel.
+//!
+//! They go to each partition's leader directly, so they work while the control group does not.
+
+use crate::ledger::{Command, FirmRisk, ProtectionCommand};
+use crate::node::Node;
+use lotus_types::{FirmId, OperatorAction, PartitionId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// An operator's action, which can be repeated without taking effect twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorCommand {
+    /// A random number that identifies the command.
+    pub command_id: u64,
+    /// What to do.
+    pub action: OperatorAction,
+}
+
+impl Node {
+    /// Proposes `command` in the partitions that this node leads. Returns those that have already
+    /// completed it, each with the number of canceled orders. Repeat it on every node until all
+    /// partitions have.
+    pub fn poll_operator_command(&self, command: OperatorCommand) -> BTreeMap<PartitionId, u64> {
+        let (OperatorCommand { command_id, action }, mut counts) = (command, BTreeMap::new());
+        for partition in self.list_partitions() {
+            partition.propose_commands(|_, ledger| {
+                let count = ledger.protection.find_operator_result(command_id);
+                counts.extend(count.map(|count| (partition.id, count)));
+                let command = ProtectionCommand::Operator { command_id, action };
+                count.is_none().then_some(Command::Protection(command))
+            });
+        }
+        counts
+    }
+
+    /// Returns, for each partition that this node leads, the firms whose state is not the default.
+    pub fn list_firm_risks(&self) -> BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>> {
+        let mut risks = BTreeMap::new();
+        for partition in self.list_partitions() {
+            partition.propose_commands(|_, ledger| {
+                risks.insert(partition.id, ledger.protection.risk.get_firms().clone());
+                None
+            });
+        }
+        risks
+    }
+}
