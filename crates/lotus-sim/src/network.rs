@@ -19,6 +19,7 @@ pub(crate) enum Service {
     Peer = 1,
     Order,
     Feed,
+    Fix,
 }
 
 /// Returns the virtual address of a listener. Nothing binds it.

@@ -168,6 +168,7 @@ impl Plan {
             replica: self.replica,
             venue: self.venue,
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
+            fix_address: Some(get_address(node, Service::Fix)),
             feed_addresses: list_addresses(Service::Feed),
             instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
             logins: (0..=self.member_count as u32).map(create_login).collect(),

@@ -56,7 +56,7 @@ pub struct RequestLabel {
     pub side: Option<Side>,
     /// The name of the request, and of the order that it creates.
     pub client_order_id: ClientOrderId,
-    /// The order that a cancel or replace names. Empty in other requests.
+    /// The order that a cancel or replace names, or the optional id of a status request.
     pub original_client_order_id: ClientOrderId,
 }
 
@@ -69,6 +69,8 @@ pub struct OrderLabel {
     pub entry_sequence: Sequence,
     /// Limit price, or `None` for a market order.
     pub price: Option<Price>,
+    /// Whether any of the order has traded.
+    pub has_executed: bool,
 }
 
 /// The labels that belong to one report.

@@ -58,9 +58,9 @@ impl Process for Acceptor {
 
 /// Why a connection ends, as the client is told.
 pub(crate) struct Logout {
-    reason: LogoutReason,
+    pub reason: LogoutReason,
     value: u64,
-    text: String,
+    pub text: String,
 }
 
 impl Logout {

@@ -32,6 +32,7 @@ impl Node {
             replica,
             venue,
             order_address,
+            fix_address,
             feed_addresses,
             instruments,
             logins,
@@ -64,8 +65,9 @@ impl Node {
         .collect();
 
         let logins = Rc::new(logins);
-        let gateway = order_address
-            .map(|address| Gateway::start(root, address, peers.clone(), venue, logins.clone()));
+        let gateway = order_address.map(|address| {
+            Gateway::start(root, address, fix_address, peers.clone(), venue, logins.clone())
+        });
         let addresses = feed_addresses;
         FeedServer {
             peers: peers.clone(),

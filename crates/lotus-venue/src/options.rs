@@ -18,6 +18,8 @@ pub struct NodeOptions {
     pub venue: VenueOptions,
     /// Where members log in, or `None` if the node is not a gateway.
     pub order_address: Option<SocketAddr>,
+    /// Where a gateway accepts FIX sessions, if it does.
+    pub fix_address: Option<SocketAddr>,
     /// The feed address of each node, indexed by node id. The node listens on its own.
     pub feed_addresses: Vec<SocketAddr>,
     /// The instruments of all partitions. A new leader lists those that its log lacks.

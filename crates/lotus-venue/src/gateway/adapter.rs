@@ -13,8 +13,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub(super) enum MemberEvent {
     Report(LabeledReport),
-    Declined { symbol: Symbol, label: RequestLabel, reason: DeclineReason, retry_after_us: u32 },
-    ReplayComplete(PartitionId),
+    Declined {
+        symbol: Symbol,
+        label: RequestLabel,
+        reason: DeclineReason,
+        retry_after_us: u32,
+    },
+    /// Holds the number of the last report.
+    ReplayComplete(PartitionId, u64),
     Checkpoint(PartitionId, CheckpointReply),
 }
 
@@ -40,8 +46,10 @@ impl Adapter {
             ServerMessage::Invalid { request_id, reason } => {
                 (request_id, DeclineReason::Invalid(reason), 0)
             }
-            ServerMessage::ReplayComplete { partition, .. } => {
-                return self.events.push_back(MemberEvent::ReplayComplete(partition));
+            ServerMessage::ReplayComplete { partition, last_report_number, .. } => {
+                return self
+                    .events
+                    .push_back(MemberEvent::ReplayComplete(partition, last_report_number));
             }
             _ => return,
         };

@@ -98,6 +98,9 @@ impl Member {
 
     /// Starts every attach that is outstanding, and returns their number.
     pub fn attach_everywhere(&mut self) -> usize {
+        if !self.has_started {
+            return 0;
+        }
         let mut attach_count = 0;
         for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
             let generation = self.get_route(partition).generation;
@@ -107,6 +110,17 @@ impl Member {
             }
         }
         attach_count
+    }
+
+    /// Delivers the reports after `report_numbers`, which are indexed by partition, again.
+    pub fn rewind_reports(&mut self, report_numbers: &[u64]) {
+        for (partition, &number) in (0..).map(PartitionId).zip(report_numbers) {
+            let attachment = self.get_attachment(partition);
+            if number < attachment.delivered {
+                attachment.delivered = number;
+                self.advance(partition);
+            }
+        }
     }
 
     /// Takes the next step in a partition: attach, fill a gap, or settle the requests in flight.
@@ -196,9 +210,15 @@ impl Member {
         attached: Attached,
     ) -> Result<(), Logout> {
         let (generation, token) = (self.get_route(partition).generation, self.login.token);
+        let has_adapter = self.adapter.is_some();
         let attachment = self.get_attachment(partition);
         if attached.token != token || !matches!(attachment.state, State::Attaching(_)) {
             return Ok(());
+        }
+        if has_adapter && attachment.session_epoch == 0 {
+            // After a forced recovery, the position that the venue saved can be beyond the log. The
+            // member cannot choose another, so it must not be locked out.
+            attachment.set_delivered(attachment.delivered.min(attached.last_report_number));
         }
         if attachment.delivered > attached.last_report_number {
             let text = format_args!(

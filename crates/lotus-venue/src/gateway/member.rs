@@ -30,6 +30,8 @@ pub(super) struct Member {
     /// A front end may clear it before [`start`](Self::start).
     pub cancel_on_disconnect: bool,
     pub throttle: Option<Box<Throttle>>,
+    /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
+    pub has_started: bool,
     /// Indexed by partition.
     pub attachments: Box<[Attachment]>,
     pub windows: FirmWindows,
@@ -66,6 +68,7 @@ impl Member {
             gateway,
             connection,
             adapter: None,
+            has_started: false,
             session,
             firm,
             login,
@@ -83,6 +86,7 @@ impl Member {
 
     /// Attaches at once where the client has unanswered requests, and elsewhere in the background.
     pub fn start(&mut self, positions: &[PartitionPosition]) {
+        self.has_started = true;
         for position in positions {
             self.get_attachment(position.partition).set_delivered(position.last_report_number);
         }

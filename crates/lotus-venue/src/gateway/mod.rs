@@ -1,17 +1,17 @@
-//! The order port: one process per member connection, and a router that connects them to the
-//! partition leaders. A gateway keeps no durable state.
+//! The order and FIX ports: one process per member connection, and a router that connects them to
+//! the partition leaders. A gateway keeps no durable state.
 //!
 //! ```text
 //! gateway          rest_for_one
 //! ├─ router        one stream to each partition's leader
 //! ├─ forwarder     one frame to each leader per turn
 //! ├─ sessions      session × n, temporary
-//! └─ listener
+//! └─ listeners
 //! ```
 
-#[expect(dead_code, reason = "the FIX front end is not connected yet")]
 mod adapter;
 mod attachment;
+mod fix;
 mod forwarder;
 mod member;
 mod native;
@@ -65,6 +65,7 @@ pub(crate) struct Gateway {
     ended_sessions: RefCell<BTreeSet<SessionId>>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
+    fix_context: RefCell<lotus_fix::AcceptorContext>,
 }
 
 #[derive(Default)]
@@ -89,6 +90,7 @@ impl Gateway {
     pub fn start(
         parent: &Supervisor,
         address: SocketAddr,
+        fix_address: Option<SocketAddr>,
         peers: Peers,
         options: VenueOptions,
         logins: Rc<Logins>,
@@ -113,6 +115,7 @@ impl Gateway {
             firm_buckets: RefCell::default(),
             ended_sessions: RefCell::default(),
             spare_queues: RefCell::default(),
+            fix_context: RefCell::default(),
             peers,
             options,
             logins,
@@ -127,16 +130,22 @@ impl Gateway {
             Forwarder::new(shared.peers.clone(), shared.get_partition_count())
         });
         let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
-        let shared = gateway.clone();
-        let start_session = Rc::new(move |socket| {
-            let address = shared.system.create_address("session", ProcessOptions::default());
-            sessions.start_temporary_child(&address, Session::new(shared.clone(), socket));
-        });
-        let listener =
-            system.create_address("order-listener", ProcessOptions::with_class(Class::Background));
-        supervisor.start_child(&listener, Restart::Permanent, move || {
-            Acceptor::new(address, start_session.clone())
-        });
+        for (name, address, is_fix) in
+            [("order-listener", Some(address), false), ("fix-listener", fix_address, true)]
+        {
+            let Some(address) = address else { continue };
+            let (shared, sessions) = (gateway.clone(), sessions.clone());
+            let start_session = Rc::new(move |socket| {
+                let address = shared.system.create_address("session", ProcessOptions::default());
+                let fix = is_fix.then_some(fix::FixState::AwaitingLogon);
+                sessions.start_temporary_child(&address, Session::new(shared.clone(), socket, fix));
+            });
+            let listener =
+                system.create_address(name, ProcessOptions::with_class(Class::Background));
+            supervisor.start_child(&listener, Restart::Permanent, move || {
+                Acceptor::new(address, start_session.clone())
+            });
+        }
         gateway
     }
 

@@ -2,6 +2,7 @@
 //! everything after the login to a [`Member`], which holds the session logic of every protocol.
 
 use super::Gateway;
+use super::fix::FixState;
 use super::member::Member;
 use crate::connection::{Connection, Logout};
 use crate::ledger::Login;
@@ -18,13 +19,15 @@ pub(super) struct Session {
     pub gateway: Rc<Gateway>,
     pub connection: Rc<Connection>,
     pub member: Option<Member>,
+    /// `None` if the protocol is the native one.
+    pub fix: Option<FixState>,
 }
 
 impl Session {
-    pub fn new(gateway: Rc<Gateway>, socket: Socket) -> Self {
+    pub fn new(gateway: Rc<Gateway>, socket: Socket, fix: Option<FixState>) -> Self {
         let interval = gateway.options.session_heartbeat_interval;
         let connection = Rc::new(Connection::new(socket, gateway.system.get_time(), interval));
-        Self { gateway, connection, member: None }
+        Self { gateway, connection, member: None, fix }
     }
 
     /// Runs `function` on behalf of another process, and ends the session if it fails.
@@ -46,11 +49,16 @@ impl Session {
         result: Result<(), Logout>,
         context: &mut Context<Self>,
     ) -> Outcome {
+        let is_fix = self.fix.is_some();
+        let result = result.and_then(|()| if is_fix { self.poll_fix(context) } else { Ok(()) });
         if let Some(deadline) = self.member.as_mut().and_then(Member::take_timer_request) {
             context.set_timer(deadline);
         }
         let result = result.and_then(|()| self.connection.check_limits());
-        result.map_err(|logout| self.connection.log_out(logout))
+        result.map_err(|logout| match is_fix {
+            true => self.close_fix(Some(logout)),
+            false => self.connection.log_out(logout),
+        })
     }
 
     /// Makes this the session's connection at this gateway, unless one with a higher epoch is.
@@ -97,10 +105,13 @@ impl Process for Session {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        let result = self.read_native_messages(context);
+        let result = match self.fix {
+            None => self.read_native_messages(context),
+            Some(_) => self.read_fix_messages(context),
+        };
         match result {
             Ok(true) => context.wake(),
-            Ok(false) if self.connection.socket.is_closed() => return Err(ExitReason::Normal),
+            Ok(false) if self.connection.socket.is_closed() => return Err(self.close_fix(None)),
             _ => {}
         }
         self.finish_activation(result.map(drop), context)
@@ -109,6 +120,10 @@ impl Process for Session {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         if let Some(member) = &mut self.member {
             member.handle_timer();
+        }
+        // A FIX session has its own heartbeat rules.
+        if self.fix.as_ref().is_some_and(FixState::is_logged_on) {
+            return self.finish_activation(Ok(()), context);
         }
         let idle_deadline = self.connection.check_idle(context.get_time());
         let result = idle_deadline.map(|deadline| context.set_timer(deadline));

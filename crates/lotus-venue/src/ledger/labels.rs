@@ -65,14 +65,26 @@ impl LabelTable {
         request: Option<&RequestLabel>,
     ) -> Option<OrderLabel> {
         let get_key = |order_id| (session, order_id, report.symbol);
-        let (order_id, entry_sequence, price) = match report.kind {
-            ReportKind::Accepted { order_id, sequence, price, .. } => (order_id, sequence, price),
-            ReportKind::Replaced { order_id, new_order_id, sequence, price, .. } => {
+        let (order_id, entry_sequence, price, has_executed) = match report.kind {
+            ReportKind::Accepted { order_id, sequence, price, .. } => {
+                (order_id, sequence, price, false)
+            }
+            ReportKind::Replaced {
+                order_id,
+                new_order_id,
+                sequence,
+                price,
+                executed_quantity,
+                ..
+            } => {
                 let previous = self.orders.remove(&get_key(order_id));
-                (new_order_id, previous.map_or(sequence, |order| order.entry_sequence), Some(price))
+                let entry_sequence = previous.map_or(sequence, |order| order.entry_sequence);
+                (new_order_id, entry_sequence, Some(price), executed_quantity.0 > 0)
             }
             ReportKind::Executed { order_id, open_quantity, .. } if open_quantity.0 > 0 => {
-                return self.orders.get(&get_key(order_id)).copied();
+                let order = self.orders.get_mut(&get_key(order_id))?;
+                order.has_executed = true;
+                return Some(*order);
             }
             ReportKind::Executed { order_id, .. } | ReportKind::Canceled { order_id, .. } => {
                 return self.orders.remove(&get_key(order_id));
@@ -83,7 +95,7 @@ impl LabelTable {
             }
         };
         let client_order_id = request?.client_order_id;
-        let order = OrderLabel { client_order_id, entry_sequence, price };
+        let order = OrderLabel { client_order_id, entry_sequence, price, has_executed };
         self.orders.insert(get_key(order_id), order);
         Some(order)
     }

@@ -15,7 +15,7 @@ mod protection;
 mod session_map;
 mod sessions;
 
-pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest};
+pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
 pub use command::CommandPosition;
 pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};

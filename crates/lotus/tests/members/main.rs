@@ -4,4 +4,5 @@ mod commands;
 mod feed;
 mod operations;
 mod orders;
+mod quickfix;
 mod venue;

@@ -53,6 +53,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             ..VenueOptions::default()
         },
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),
+        fix_address: node.fix_address,
         feed_addresses: config.list_feed_addresses(),
         logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),
         instruments: reference_data.instruments,

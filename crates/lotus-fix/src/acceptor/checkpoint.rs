@@ -1,0 +1,116 @@
+//! What a session keeps between connections, and how it advances. `journal/fix-recovery.md` has the
+//! reasons.
+
+use crate::{MILLISECOND, SECOND};
+use serde::{Deserialize, Serialize};
+
+/// A checkpoint reserves this many outbound numbers, so they jump by at most this after a failure.
+pub(super) const RESERVED_NUMBER_COUNT: u32 = 100_000;
+/// A confirmation starts this long after the first message that it will cover.
+const CONFIRMATION_DELAY: u64 = SECOND;
+/// Spaces a gateway's timed confirmations, each of which costs three journaled commands.
+const CONFIRMATION_SPACING: u64 = 10 * MILLISECOND;
+/// This many requests and reports start a confirmation at once.
+const MAX_UNCONFIRMED_COUNT: u32 = 4096;
+/// An unanswered `TestRequest` is repeated after this long.
+const TEST_REQUEST_INTERVAL: u64 = 5 * SECOND;
+
+/// A point from which a session can resume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Position {
+    /// The member has the response to every request below this number. No request from this number
+    /// on has a report within `report_numbers`.
+    pub inbound_number: u32,
+    /// The member has processed every message below this number.
+    pub outbound_number: u32,
+    /// The member has processed the reports up to these, indexed by partition.
+    pub report_numbers: Vec<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Checkpoint {
+    /// No connection has sent a message with this number or a higher one.
+    pub next_outbound: u32,
+    /// The UTC day, counted from 1970, on which the numbers started at 1.
+    pub start_day: u64,
+    /// The report numbers at that time.
+    pub start_report_numbers: Vec<u64>,
+    pub confirmed: Position,
+}
+
+impl Checkpoint {
+    /// Starts both directions at 1, with the reports after `report_numbers` still to be sent.
+    pub fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
+        Self {
+            next_outbound: 1,
+            start_day,
+            start_report_numbers: report_numbers.clone(),
+            confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },
+        }
+    }
+}
+
+/// The progress towards the next confirmed position: note the current one, wait until every earlier
+/// request is answered, send a `TestRequest`, and wait for its `Heartbeat`.
+#[derive(Debug, Default)]
+pub(super) struct Confirmation {
+    /// Requests and reports since the position was last noted.
+    unconfirmed_count: u32,
+    start_time: Option<u64>,
+    /// Its `outbound_number` is that of its first `TestRequest`, or 0 before there is one.
+    pub candidate: Option<Position>,
+    test_request_time: u64,
+}
+
+impl Confirmation {
+    pub fn count_message(&mut self) {
+        self.unconfirmed_count = self.unconfirmed_count.saturating_add(1);
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unconfirmed_count == 0 && self.candidate.is_none()
+    }
+
+    /// Returns when to note a position. `next_slot` is shared by the sessions of a gateway.
+    pub fn get_start_time(&mut self, now: u64, next_slot: &mut u64) -> Option<u64> {
+        match self.unconfirmed_count {
+            _ if self.candidate.is_some() => None,
+            0 => None,
+            MAX_UNCONFIRMED_COUNT.. => Some(now),
+            _ => Some(*self.start_time.get_or_insert_with(|| {
+                *next_slot = (*next_slot + CONFIRMATION_SPACING).max(now + CONFIRMATION_DELAY);
+                *next_slot
+            })),
+        }
+    }
+
+    pub fn start(&mut self, now: u64, inbound_number: u32, report_numbers: Vec<u64>) {
+        self.candidate = Some(Position { inbound_number, outbound_number: 0, report_numbers });
+        // An unused slot is kept, so that a session never holds two.
+        self.start_time.take_if(|start_time| *start_time <= now);
+        (self.unconfirmed_count, self.test_request_time) = (0, 0);
+    }
+
+    /// Calls `send` if a `TestRequest`, which would be message `next_outbound`, is due. Returns when
+    /// the next one is.
+    pub fn poll_test_request(
+        &mut self,
+        now: u64,
+        next_outbound: u32,
+        send: impl FnOnce(u32),
+    ) -> u64 {
+        if let Some(candidate) = self.candidate.as_mut().filter(|_| now >= self.test_request_time) {
+            if candidate.outbound_number == 0 {
+                candidate.outbound_number = next_outbound;
+            }
+            send(candidate.outbound_number);
+            self.test_request_time = now + TEST_REQUEST_INTERVAL;
+        }
+        self.test_request_time
+    }
+
+    /// Makes the `TestRequest` due again, because a gap fill may have covered it.
+    pub fn repeat_test_request(&mut self) {
+        self.test_request_time = 0;
+    }
+}

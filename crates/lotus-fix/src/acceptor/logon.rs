@@ -1,0 +1,93 @@
+//! The first message of a connection.
+
+use crate::{
+    CompId, Disconnect, FieldError, FieldProblem, Link, Message, Output, ParseValue, SECOND,
+    message_type, tag,
+};
+use lotus_types::{Secret, SessionId, Timestamp};
+use std::fmt::Display;
+
+/// The venue's `SenderCompID`.
+pub const VENUE_COMP_ID: &str = "LOTUS";
+const MAX_HEARTBEAT_SECONDS: u32 = 300;
+
+/// A well-formed `Logon`, whose credentials have not been checked.
+#[derive(Clone, Copy, Debug)]
+pub struct Logon {
+    /// `SenderCompID`.
+    pub session: SessionId,
+    /// `Password`.
+    pub secret: Secret,
+    /// The login epoch: `SendingTime` in microseconds.
+    pub epoch: u64,
+    pub(super) comp_id: CompId,
+    pub(super) number: u32,
+    pub(super) arrival_time: u64,
+    pub(super) heartbeat_seconds: u32,
+    pub(super) is_reset: bool,
+    pub(super) next_expected: Option<u32>,
+}
+
+pub(super) fn get_comp_ids(member_id: CompId) -> [CompId; 2] {
+    [CompId::from(VENUE_COMP_ID).expect("the name is short"), member_id]
+}
+
+impl Logon {
+    /// Reads the first message of a connection.
+    pub fn decode(
+        message: &Message,
+        arrival_time: u64,
+        wall_time: Timestamp,
+    ) -> Result<Self, Disconnect> {
+        let fail = |text: &str| Disconnect::Violation(text.to_owned());
+        if message.get_type() != message_type::LOGON {
+            return Err(fail("the first message must be Logon"));
+        }
+        let number = message.get_number()?;
+        let comp_id: CompId = message.get(tag::SENDER_COMP_ID)?;
+        Link::new(get_comp_ids(comp_id), 1, 1, 0, 0).check_header(message, wall_time)?;
+        let session = u64::parse_value(comp_id.as_bytes()).ok().and_then(|id| id.try_into().ok());
+        let session = session.ok_or_else(|| fail("SenderCompID must be the session's number"))?;
+        let secret = (message.get::<&str>(tag::PASSWORD).ok().and_then(|text| text.parse().ok()))
+            .ok_or_else(|| {
+            fail("Password (554) must be the session's 64 hexadecimal digits")
+        })?;
+        let heartbeat_seconds = message.get(tag::HEART_BT_INT)?;
+        let is_reset = message.get_flag(tag::RESET_SEQ_NUM_FLAG)?;
+        for (tag, is_valid) in [
+            (tag::ENCRYPT_METHOD, message.get::<u32>(tag::ENCRYPT_METHOD)? == 0),
+            (tag::HEART_BT_INT, (1..=MAX_HEARTBEAT_SECONDS).contains(&heartbeat_seconds)),
+            (tag::MSG_SEQ_NUM, number == 1 || !is_reset),
+        ] {
+            if !is_valid {
+                return Err(FieldError { tag, problem: FieldProblem::OutOfRange }.into());
+            }
+        }
+        let Timestamp(mut sending_time) = message.get(tag::SENDING_TIME)?;
+        if !message.get::<&str>(tag::SENDING_TIME)?.contains('.') {
+            // Two logons within one second must still be ordered.
+            sending_time = wall_time.0.clamp(sending_time, sending_time + SECOND - 1);
+        }
+        Ok(Self {
+            session: SessionId(session),
+            secret,
+            epoch: sending_time / 1000,
+            comp_id,
+            number,
+            arrival_time,
+            heartbeat_seconds,
+            is_reset,
+            next_expected: message.find(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,
+        })
+    }
+
+    /// Answers a `Logon` that is refused before the session's numbers are known, with a `Logout`
+    /// numbered 1. Any other `message` gets no answer.
+    pub fn refuse(output: &mut Output, message: &Message, explanation: impl Display) {
+        if let (message_type::LOGON, Ok(id)) =
+            (message.get_type(), message.get(tag::SENDER_COMP_ID))
+        {
+            Link::new(get_comp_ids(id), 1, 1, 0, 0).send_logout(output, explanation);
+        }
+    }
+}

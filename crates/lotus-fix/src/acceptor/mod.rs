@@ -1,0 +1,259 @@
+//! The venue's side of one FIX connection.
+
+mod application;
+mod checkpoint;
+mod in_doubt;
+mod logon;
+mod outcomes;
+mod requests;
+mod resend;
+mod responses;
+mod store;
+
+pub use logon::{Logon, VENUE_COMP_ID};
+pub use outcomes::Decline;
+
+use crate::{Disconnect, Link, Message, Output, SECOND, message_type, tag};
+use application::Application;
+use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
+use in_doubt::InDoubt;
+use lotus_types::{Action, PartitionId, RequestId, RequestLabel, Symbol};
+
+use std::collections::VecDeque;
+use store::MessageStore;
+
+/// A `TestRequest` with this id is answered once the member has every report from before its logon.
+pub const REPLAY_COMPLETE_ID: &str = "ReplayComplete";
+/// How long the reply to a `Logout` waits for outcomes and for the member to confirm them.
+const LOGOUT_TIMEOUT: u64 = SECOND / 2;
+const DAY: u64 = 24 * 60 * 60 * SECOND;
+
+/// What the acceptors of one gateway share. The caller empties it after each call to one of them.
+#[derive(Default)]
+pub struct AcceptorContext {
+    /// The time, and the bytes for the connection.
+    pub output: Output,
+    /// Work for the venue, in order.
+    pub effects: VecDeque<Effect>,
+    store: MessageStore,
+    next_confirmation_time: u64,
+}
+
+/// A request that gets a report or a call of [`Acceptor::handle_decline`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LabeledRequest {
+    /// The instrument.
+    pub symbol: Symbol,
+    /// The operation.
+    pub action: Action,
+    /// To be returned with the outcome.
+    pub label: RequestLabel,
+    /// The request takes the first unused id from this one.
+    pub min_request_id: RequestId,
+    /// The time from which its deadline counts.
+    pub arrival_time: u64,
+}
+
+/// Work for the venue.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Execute a request.
+    Submit(LabeledRequest),
+    /// Replay this partition at once, because a response depends on it.
+    Attach(PartitionId),
+    /// Deliver the reports after these numbers, which are indexed by partition, again.
+    Rewind(Vec<u64>),
+}
+
+/// One connection of a session. It sends nothing until its first checkpoint is stored.
+#[derive(Debug)]
+pub struct Acceptor {
+    link: Link,
+    application: Application,
+    is_logged_on: bool,
+    is_storing: bool,
+}
+
+impl Acceptor {
+    /// Resumes from the session's latest checkpoint, which is empty before its first connection.
+    pub fn new(
+        logon: Logon,
+        checkpoint: &[u8],
+        partition_count: u16,
+        output: &Output,
+    ) -> postcard::Result<Self> {
+        let today = output.wall_time.0 / DAY;
+        let mut checkpoint = match checkpoint {
+            [] => Checkpoint::new(today, vec![0; partition_count.into()]),
+            bytes => postcard::from_bytes(bytes)?,
+        };
+        // Engines start each day at 1 without saying so.
+        if logon.is_reset || (logon.number == 1 && checkpoint.start_day < today) {
+            checkpoint = Checkpoint::new(today, checkpoint.confirmed.report_numbers);
+        }
+        let mut link = Link::new(
+            logon::get_comp_ids(logon.comp_id),
+            checkpoint.confirmed.inbound_number,
+            checkpoint.next_outbound,
+            logon.heartbeat_seconds,
+            output.now,
+        );
+        link.set_outbound_limit(0);
+        let application = Application::new(logon, checkpoint);
+        Ok(Self { link, application, is_logged_on: false, is_storing: false })
+    }
+
+    /// Returns the number of the last report that the member has, indexed by partition.
+    pub fn get_report_numbers(&self) -> &[u64] {
+        &self.application.report_numbers
+    }
+
+    /// Returns whether the `Logon` has been answered.
+    pub fn is_logged_on(&self) -> bool {
+        self.is_logged_on
+    }
+
+    /// Returns whether [`handle_message`](Self::handle_message) may be called.
+    pub fn can_read(&self) -> bool {
+        self.is_logged_on && !self.application.in_doubt.is_full()
+    }
+
+    /// Returns a checkpoint to store, if one is due and the previous one is stored.
+    pub fn take_checkpoint(&mut self) -> Option<Vec<u8>> {
+        let Application { checkpoint, has_new_position, .. } = &mut self.application;
+        let limit = self.link.get_next_outbound().saturating_add(RESERVED_NUMBER_COUNT);
+        let needs_numbers = limit - checkpoint.next_outbound >= RESERVED_NUMBER_COUNT / 2;
+        if self.is_storing || !(needs_numbers || *has_new_position) {
+            return None;
+        }
+        (self.is_storing, *has_new_position, checkpoint.next_outbound) = (true, false, limit);
+        postcard::to_stdvec(checkpoint).ok()
+    }
+
+    /// Reports that every later connection will find the last checkpoint, or a newer one. The first
+    /// call answers the `Logon`.
+    pub fn handle_checkpoint_stored(
+        &mut self,
+        context: &mut AcceptorContext,
+    ) -> Result<(), Disconnect> {
+        self.is_storing = false;
+        self.link.set_outbound_limit(self.application.checkpoint.next_outbound);
+        if std::mem::replace(&mut self.is_logged_on, true) {
+            return Ok(());
+        }
+        let (logon, number) = (self.application.logon, self.link.get_next_outbound());
+        if let Some(expected) = logon.next_expected.filter(|&expected| expected > number) {
+            let text = format!("NextExpectedMsgSeqNum {expected} is above the next one, {number}");
+            return Err(Disconnect::Violation(text));
+        }
+        self.link.handle_logon(logon.number, logon.arrival_time)?;
+        let next_inbound = logon.next_expected.map(|_| self.link.get_next_inbound());
+        self.link.send(&mut context.output, message_type::LOGON, |writer| {
+            writer.put(tag::ENCRYPT_METHOD, 0_u32).put(tag::HEART_BT_INT, logon.heartbeat_seconds);
+            writer.put_optional(tag::RESET_SEQ_NUM_FLAG, logon.is_reset.then_some(true));
+            writer.put_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_inbound);
+        });
+        if let Some(expected) = logon.next_expected.filter(|first| (1..number).contains(first)) {
+            self.application
+                .resend(&mut context.create_sender(&mut self.link), expected..number + 1);
+        }
+        Ok(())
+    }
+
+    /// Handles a message after the `Logon`.
+    pub fn handle_message(
+        &mut self,
+        context: &mut AcceptorContext,
+        message: &Message,
+        arrival_time: u64,
+    ) -> Result<(), Disconnect> {
+        let AcceptorContext { output, effects, store, .. } = context;
+        self.link.handle_message(output, (message, arrival_time), |link, output, received| {
+            self.application.handle_message(&mut Sender { link, output, effects, store }, received)
+        })
+    }
+
+    /// Does what is due, and returns when to call it again. Call it also after any other input, once
+    /// the effects are executed. `oldest_number` is the lowest `message_number` without an outcome.
+    pub fn poll(
+        &mut self,
+        context: &mut AcceptorContext,
+        oldest_number: Option<u32>,
+    ) -> Result<u64, Disconnect> {
+        if !self.is_logged_on {
+            return Ok(u64::MAX);
+        }
+        let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
+        let Application { logout_deadline, confirmation, .. } = &self.application;
+        let now = context.output.now;
+        if logout_deadline.is_some_and(|time| now >= time || confirmation.is_complete()) {
+            return Err(Disconnect::Requested);
+        }
+        let deadline = deadline.min(logout_deadline.unwrap_or(u64::MAX));
+        Ok(deadline.min(self.link.check_timers(&mut context.output)?))
+    }
+
+    /// Returns the time of the next step, unless that waits for input.
+    fn advance_confirmation(
+        &mut self,
+        context: &mut AcceptorContext,
+        oldest_number: Option<u32>,
+    ) -> Option<u64> {
+        let Self { link, application, .. } = self;
+        let Application { confirmation, in_doubt, report_numbers, .. } = application;
+        let (now, next_inbound) = (context.output.now, link.get_next_inbound());
+        // A request that has not been resent yet may have a report within `report_numbers`.
+        if next_inbound <= in_doubt.numbers.end {
+            return None;
+        }
+        if !in_doubt.numbers.is_empty() && in_doubt.get_oldest_number().is_none() {
+            *in_doubt = InDoubt::default();
+        }
+        match confirmation.get_start_time(now, &mut context.next_confirmation_time) {
+            Some(time) if now < time && application.logout_deadline.is_none() => return Some(time),
+            Some(_) => confirmation.start(now, next_inbound, report_numbers.clone()),
+            None => {}
+        }
+        let inbound_number = confirmation.candidate.as_ref()?.inbound_number;
+        let mut unanswered = oldest_number.into_iter().chain(in_doubt.get_oldest_number());
+        unanswered.all(|number| number >= inbound_number).then(|| {
+            confirmation.poll_test_request(now, link.get_next_outbound(), |id| {
+                link.send(&mut context.output, message_type::TEST_REQUEST, |writer| {
+                    writer.put(tag::TEST_REQ_ID, id);
+                });
+            })
+        })
+    }
+
+    /// Ends the connection, with a `Logout` if there is an `explanation`. Returns a last checkpoint,
+    /// which spares the next connection a jump in the numbers and need not be stored.
+    pub fn close(mut self, output: &mut Output, explanation: Option<&str>) -> Option<Vec<u8>> {
+        if !self.is_logged_on {
+            return None;
+        }
+        if let Some(explanation) = explanation {
+            self.link.send_logout(output, explanation);
+        }
+        let Application { mut checkpoint, confirmation, .. } = self.application;
+        checkpoint.next_outbound = self.link.get_next_outbound();
+        if confirmation.is_complete() {
+            checkpoint.confirmed.inbound_number = self.link.get_next_inbound();
+        }
+        postcard::to_stdvec(&checkpoint).ok()
+    }
+}
+
+/// Everything through which the application layer of one connection acts.
+struct Sender<'a> {
+    link: &'a mut Link,
+    output: &'a mut Output,
+    effects: &'a mut VecDeque<Effect>,
+    store: &'a mut MessageStore,
+}
+
+impl AcceptorContext {
+    fn create_sender<'a>(&'a mut self, link: &'a mut Link) -> Sender<'a> {
+        let Self { output, effects, store, .. } = self;
+        Sender { link, output, effects, store }
+    }
+}

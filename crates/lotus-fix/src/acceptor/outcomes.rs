@@ -1,0 +1,223 @@
+//! Passes the venue's reports and refusals to the member.
+
+use super::application::{Application, Delivery, PartitionProgress, is_replayed};
+use super::in_doubt::get_request_key;
+use super::responses::{Response, ResponseId, get_rejection_type, write_business_reject};
+use super::{Acceptor, AcceptorContext, REPLAY_COMPLETE_ID, Sender};
+use crate::ReportId;
+use crate::message_type::{BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, ORDER_MASS_CANCEL_REPORT};
+use lotus_types::{
+    LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels, RequestKind,
+    RequestLabel, Symbol,
+};
+
+/// Why a request was not journaled.
+#[derive(Clone, Copy, Debug)]
+pub enum Decline {
+    /// It can be retried, after this many microseconds.
+    Refused(RefuseReason, u32),
+    /// It is invalid.
+    Invalid(RejectReason),
+}
+
+/// The partitions' outcomes of one mass cancel in all instruments.
+#[derive(Debug, Default)]
+pub(super) struct MassCancel {
+    outcome_count: usize,
+    canceled_count: u64,
+    refusal: Option<(RefuseReason, u32)>,
+}
+
+impl Acceptor {
+    /// Sends the next report of a partition.
+    pub fn handle_report(&mut self, context: &mut AcceptorContext, report: &LabeledReport) {
+        self.application.send_report(&mut context.create_sender(&mut self.link), report);
+    }
+
+    /// Sends the outcome of a submitted request that has no report.
+    pub fn handle_decline(
+        &mut self,
+        context: &mut AcceptorContext,
+        (symbol, label): (Symbol, &RequestLabel),
+        decline: Decline,
+    ) {
+        let (application, sender) =
+            (&mut self.application, &mut context.create_sender(&mut self.link));
+        let refusal = match decline {
+            Decline::Refused(reason, retry_after_us) => (reason, retry_after_us),
+            // The gateway chose the id before it knew the partition's highest. A retry gets a new one.
+            Decline::Invalid(reason)
+                if reason == RejectReason::DuplicateRequestId
+                    || label.kind == RequestKind::CancelAll =>
+            {
+                (RefuseReason::Unavailable, 0)
+            }
+            Decline::Invalid(reason) => {
+                let labels = &ReportLabels { request: Some(*label), order: None };
+                let id = ResponseId::Request(application.logon.epoch, label.message_number);
+                let response = Response { id, symbol, time: sender.output.wall_time, labels };
+                let header = (get_rejection_type(label.kind), Delivery::default());
+                return application.send(sender, header, |writer| {
+                    response.write_rejection(writer, label, reason)
+                });
+            }
+        };
+        match label.kind {
+            RequestKind::CancelAll => {
+                application.collect_mass_cancel(sender, (symbol, label), Err(refusal), false);
+            }
+            _ => application.refuse(sender, label, refusal, false),
+        }
+    }
+
+    /// Reports that `partition` has attached this connection, and delivered every earlier report.
+    pub fn handle_replay_complete(
+        &mut self,
+        context: &mut AcceptorContext,
+        partition: PartitionId,
+        last_report_number: u64,
+    ) {
+        let (application, sender) =
+            (&mut self.application, &mut context.create_sender(&mut self.link));
+        let Application { partitions, in_doubt, report_numbers, .. } = application;
+        let index = usize::from(partition.0);
+        partitions[index] =
+            PartitionProgress { highest_number: last_report_number, is_replayed: true };
+        report_numbers[index] = last_report_number;
+        for label in in_doubt.take_waiting(|partition| is_replayed(partitions, partition)) {
+            application.resolve_in_doubt(sender, &label);
+        }
+        if application.is_replay_awaited && application.is_replayed(None) {
+            sender.send_heartbeat(REPLAY_COMPLETE_ID);
+        }
+    }
+}
+
+impl Application {
+    fn send_report(
+        &mut self,
+        sender: &mut Sender,
+        LabeledReport { report, labels }: &LabeledReport,
+    ) {
+        let (symbol, number) = (report.symbol, report.number);
+        let partition = symbol.get_partition(self.partitions.len() as u16);
+        let progress = &mut self.partitions[usize::from(partition.0)];
+        let is_rewound = number <= progress.highest_number;
+        let is_resend = is_rewound || !progress.is_replayed;
+        progress.highest_number = progress.highest_number.max(number);
+        self.report_numbers[usize::from(partition.0)] = number;
+        self.confirmation.count_message();
+
+        let labels = labels.as_deref().unwrap_or(&ReportLabels { request: None, order: None });
+        let id = ResponseId::Report(ReportId { partition, number });
+        let response = Response { id, symbol, time: report.timestamp, labels };
+        let delivery = Delivery { is_report: true, is_resend };
+        match (&labels.request, report.kind) {
+            (Some(request), kind) if request.kind == RequestKind::CancelAll => {
+                let outcome = match kind {
+                    _ if is_rewound => return,
+                    ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
+                    _ => Err((RefuseReason::Unavailable, 0)),
+                };
+                return self.collect_mass_cancel(sender, (symbol, request), outcome, is_resend);
+            }
+            (Some(request), ReportKind::MassCanceled { canceled_count, .. }) => {
+                self.send(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
+                    response.write_mass_cancel_report(writer, request, canceled_count, true);
+                });
+            }
+            (Some(request), ReportKind::Rejected { reason, .. }) => {
+                self.send(sender, (get_rejection_type(request.kind), delivery), |writer| {
+                    response.write_rejection(writer, request, reason);
+                });
+            }
+            // These answer a request in the native protocol, and change no order.
+            (None, ReportKind::MassCanceled { .. } | ReportKind::Rejected { .. }) => {}
+            (_, kind) => self.send(sender, (EXECUTION_REPORT, delivery), |writer| {
+                response.write_execution_report(writer, &kind);
+            }),
+        }
+        if let Some(request) = labels.request.as_ref().filter(|_| is_resend) {
+            self.in_doubt.record_outcome(request);
+        }
+    }
+
+    /// Adds one partition's outcome, and answers the request after the last.
+    fn collect_mass_cancel(
+        &mut self,
+        sender: &mut Sender,
+        (symbol, request): (Symbol, &RequestLabel),
+        outcome: Result<u64, (RefuseReason, u32)>,
+        is_resend: bool,
+    ) {
+        let key = (get_request_key(request), is_resend);
+        let progress = self.mass_cancels.entry(key).or_default();
+        progress.outcome_count += 1;
+        progress.canceled_count += outcome.unwrap_or(0);
+        progress.refusal = progress.refusal.or(outcome.err());
+        let MassCancel { outcome_count, canceled_count, refusal } = *progress;
+        if outcome_count < self.partitions.len() {
+            return;
+        }
+        self.mass_cancels.remove(&key);
+        self.in_doubt.record_outcome(request);
+        if let (Some(refusal), 0) = (refusal, canceled_count) {
+            return self.refuse(sender, request, refusal, is_resend);
+        }
+        let id = ResponseId::Request(self.logon.epoch, request.message_number);
+        let labels = &ReportLabels::default();
+        let response = Response { id, symbol, time: sender.output.wall_time, labels };
+        let delivery = Delivery { is_report: false, is_resend };
+        self.send(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
+            response.write_mass_cancel_report(writer, request, canceled_count, refusal.is_none());
+            if let Some((reason, _)) = refusal {
+                writer
+                    .put_explanation(format_args!("{reason:?}: orders may remain; send it again"));
+            }
+        });
+    }
+
+    pub fn refuse(
+        &mut self,
+        sender: &mut Sender,
+        request: &RequestLabel,
+        (reason, retry_after_us): (RefuseReason, u32),
+        is_resend: bool,
+    ) {
+        let header = (BUSINESS_MESSAGE_REJECT, Delivery { is_report: false, is_resend });
+        self.send(sender, header, |writer| {
+            let text = format_args!("{reason:?}: {reason}; retry_after_us={retry_after_us}");
+            write_business_reject(writer, request, 4, text);
+        });
+    }
+
+    /// Drops a request without the claim of a refusal, that no copy of it has had an effect.
+    pub fn reject_without_outcome(
+        &mut self,
+        sender: &mut Sender,
+        request: &RequestLabel,
+        text: &str,
+    ) {
+        self.send(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
+            write_business_reject(
+                writer,
+                request,
+                0,
+                format_args!("{text}; the reports show any earlier copy"),
+            );
+        });
+    }
+
+    /// Answers a resent request from before the `Logon`, once its partitions are replayed.
+    pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
+        match (self.in_doubt.has_outcome(request), self.in_doubt.has_overflowed) {
+            (true, _) => {}
+            (false, false) => {
+                self.refuse(sender, request, (RefuseReason::DeadlineExpired, 0), true)
+            }
+            (false, true) => {
+                self.reject_without_outcome(sender, request, "too many requests are unconfirmed");
+            }
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Translates reports and refusals into application messages. Every field and value is in the stock
+//! FIX 4.4 dictionary, because a validating engine drops a message with any other.
+
+use super::requests::get_message_type;
+use crate::{FormatValue, ReportId, ValueBuffer, Writer, message_type, tag};
+use lotus_types::{
+    AveragePrice, CancelReason, Liquidity, OrderId, OrderLabel, Quantity, RejectReason, ReportKind,
+    ReportLabels, RequestKind, RequestLabel, Sequence, Side, Symbol, Timestamp,
+};
+use std::fmt::Display;
+
+/// `OrderID` where there is no order.
+const NO_ORDER_ID: &str = "NONE";
+/// `ExecType` and `OrdStatus`.
+const REJECTED: &str = "8";
+
+/// `ExecID`, or `SecondaryOrderID` in a message without that field.
+#[derive(Clone, Copy)]
+pub(super) enum ResponseId {
+    Report(ReportId),
+    /// The login epoch and the number of the request, for a response that is no single report.
+    Request(u64, u32),
+}
+
+impl FormatValue for ResponseId {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        match *self {
+            Self::Report(id) => id.format_value(buffer),
+            Self::Request(epoch, number) => {
+                buffer.push(b'R');
+                (epoch, number).format_value(buffer);
+            }
+        }
+    }
+}
+
+/// What the responses about one order have in common.
+pub(super) struct Response<'a> {
+    pub id: ResponseId,
+    pub symbol: Symbol,
+    pub time: Timestamp,
+    pub labels: &'a ReportLabels,
+}
+
+/// The state of an order after a report.
+struct OrderState {
+    order_id: OrderId,
+    side: Side,
+    open_quantity: Quantity,
+    executed_quantity: Quantity,
+    average_price: AveragePrice,
+}
+
+impl OrderState {
+    fn get_status(&self) -> &'static str {
+        match (self.open_quantity.0, self.executed_quantity.0) {
+            (_, 0) => "0",
+            (0, _) => "2",
+            _ => "1",
+        }
+    }
+}
+
+impl Response<'_> {
+    /// Writes the body of the `ExecutionReport` for a report about an order.
+    pub fn write_execution_report(&self, writer: &mut Writer, kind: &ReportKind) {
+        let mut price = self.labels.order.and_then(|order| order.price);
+        let (mut removed_quantity, mut final_status) = (0, None);
+        let (execution_type, sequence): (_, Option<Sequence>) = match *kind {
+            ReportKind::Accepted { sequence, price: limit, time_in_force, options, .. } => {
+                price = limit;
+                let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
+                writer.put(tag::TIME_IN_FORCE, time_in_force);
+                writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
+                writer.put_optional(tag::MAX_FLOOR, display_quantity);
+                ("0", Some(sequence))
+            }
+            ReportKind::Replaced { sequence, order_id, price: limit, .. } => {
+                price = Some(limit);
+                let name =
+                    self.labels.request.as_ref().map(|label| &label.original_client_order_id);
+                put_name(writer, tag::ORIG_CL_ORD_ID, name.map(|name| name.as_str()), order_id);
+                ("5", Some(sequence))
+            }
+            ReportKind::Canceled { sequence, order_id, canceled_quantity, reason, .. } => {
+                if self.labels.request.is_some() {
+                    put_name(writer, tag::ORIG_CL_ORD_ID, self.get_order_name(), order_id);
+                }
+                if reason != CancelReason::Requested {
+                    writer.put_explanation(format_args!("{reason:?}"));
+                }
+                removed_quantity = canceled_quantity.0;
+                let status = if reason == CancelReason::Expired { "C" } else { "4" };
+                (*final_status.insert(status), Some(sequence))
+            }
+            ReportKind::Executed { sequence, price, quantity, liquidity, .. } => {
+                let indicator = match liquidity {
+                    Liquidity::Maker => Some(1_u32),
+                    Liquidity::Taker => Some(2),
+                    // The value for an auction was added after FIX 4.4.
+                    Liquidity::Auction => None,
+                };
+                writer.put(tag::LAST_PX, price).put(tag::LAST_QTY, quantity);
+                writer.put_optional(tag::LAST_LIQUIDITY_IND, indicator);
+                ("F", Some(sequence))
+            }
+            ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
+                price = Some(limit);
+                writer.put(tag::TIME_IN_FORCE, time_in_force);
+                ("I", None)
+            }
+            ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
+                unreachable!("{kind:?} is not about an order")
+            }
+        };
+        let order = get_order_state(kind);
+        let request_name = self.labels.request.as_ref().map(|label| label.client_order_id.as_str());
+        put_name(writer, tag::CL_ORD_ID, request_name.or(self.get_order_name()), order.order_id);
+        let quantity = order.open_quantity.0 + order.executed_quantity.0 + removed_quantity;
+        writer.put(tag::ORDER_QTY, quantity).put_optional(tag::PRICE, price);
+        writer.put_optional(tag::SECONDARY_EXEC_ID, sequence.map(|sequence| sequence.0));
+        self.write_state(
+            writer,
+            [execution_type, final_status.unwrap_or(order.get_status())],
+            order,
+        );
+    }
+
+    fn get_order_name(&self) -> Option<&str> {
+        self.labels.order.as_ref().map(|order| order.client_order_id.as_str())
+    }
+
+    fn write_order_id(&self, writer: &mut Writer) {
+        match self.labels.order {
+            Some(OrderLabel { entry_sequence, .. }) => {
+                writer.put(tag::ORDER_ID, (self.symbol, entry_sequence.0))
+            }
+            None => writer.put_text(tag::ORDER_ID, NO_ORDER_ID),
+        };
+    }
+
+    /// Writes the required fields of an `ExecutionReport`.
+    fn write_state(&self, writer: &mut Writer, [kind, status]: [&str; 2], order: OrderState) {
+        self.write_order_id(writer);
+        writer.put(tag::EXEC_ID, self.id).put_text(tag::EXEC_TYPE, kind);
+        writer.put_text(tag::ORD_STATUS, status).put(tag::SYMBOL, self.symbol);
+        writer.put(tag::SIDE, order.side).put(tag::LEAVES_QTY, order.open_quantity);
+        writer.put(tag::CUM_QTY, order.executed_quantity).put(tag::AVG_PX, order.average_price);
+        writer.put_time(tag::TRANSACT_TIME, self.time);
+        if let Some(RequestLabel { kind: RequestKind::Status, original_client_order_id, .. }) =
+            &self.labels.request
+            && !original_client_order_id.is_empty()
+        {
+            writer.put_text(tag::ORD_STATUS_REQ_ID, original_client_order_id.as_str());
+        }
+    }
+
+    /// Writes the body of the message, of type [`get_rejection_type`], that rejects `request`.
+    pub fn write_rejection(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        reason: RejectReason,
+    ) {
+        match request.kind {
+            RequestKind::New(_) | RequestKind::Status => {
+                self.write_order_rejection(writer, request, reason);
+            }
+            RequestKind::Cancel | RequestKind::Replace => {
+                self.write_cancel_rejection(writer, request, reason);
+            }
+            RequestKind::CancelInstrument | RequestKind::CancelAll => {
+                // The dictionary declares this field as one character, so "99" would not validate.
+                let code = (reason == RejectReason::UnknownSymbol).then_some(1_u32);
+                writer.put_optional(tag::MASS_CANCEL_REJECT_REASON, code);
+                self.write_mass_cancel_report(writer, request, 0, false);
+            }
+        }
+        writer.put_explanation(format_args!("{reason:?}: {reason}"));
+    }
+
+    fn write_order_rejection(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        reason: RejectReason,
+    ) {
+        use RejectReason::*;
+        let code: u32 = match reason {
+            UnknownSymbol => 1,
+            Halted | Closed => 2,
+            QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
+            UnknownOrder => 5,
+            DuplicateOrderId => 6,
+            InvalidOptions => 11,
+            InvalidQuantity => 13,
+            _ => 99,
+        };
+        writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
+        writer.put(tag::ORD_REJ_REASON, code);
+        let mut execution_type = "I";
+        if let RequestKind::New(quantity) = request.kind {
+            execution_type = REJECTED;
+            writer.put(tag::ORDER_QTY, quantity);
+        }
+        let side = request.side.unwrap_or(Side::Buy);
+        // The label of an order, after a duplicate id, is that of the earlier order.
+        let labels = &ReportLabels { order: None, ..*self.labels };
+        let order = create_unfilled_state(OrderId(0), side, Quantity(0));
+        Response { labels, ..*self }.write_state(writer, [execution_type, REJECTED], order);
+    }
+
+    fn write_cancel_rejection(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        reason: RejectReason,
+    ) {
+        let code: u32 = match reason {
+            RejectReason::UnknownOrder | RejectReason::UnknownSymbol => 1,
+            RejectReason::DuplicateOrderId => 6,
+            _ => 99,
+        };
+        let status = match self.labels.order {
+            Some(OrderLabel { has_executed: false, .. }) => "0",
+            Some(_) => "1",
+            None => REJECTED,
+        };
+        let request_code = if request.kind == RequestKind::Cancel { "1" } else { "2" };
+        self.write_order_id(writer);
+        writer.put(tag::SECONDARY_ORDER_ID, self.id).put_text(tag::ORD_STATUS, status);
+        writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
+        writer.put_text(tag::ORIG_CL_ORD_ID, request.original_client_order_id.as_str());
+        writer.put_text(tag::CXL_REJ_RESPONSE_TO, request_code).put(tag::CXL_REJ_REASON, code);
+        writer.put_time(tag::TRANSACT_TIME, self.time);
+    }
+
+    /// Writes the body of an `OrderMassCancelReport`.
+    pub fn write_mass_cancel_report(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        canceled_count: u64,
+        is_complete: bool,
+    ) {
+        let symbol = Some(self.symbol).filter(|_| request.kind == RequestKind::CancelInstrument);
+        let scope = if symbol.is_some() { "1" } else { "7" };
+        writer.put(tag::ORDER_ID, self.id).put_optional(tag::SYMBOL, symbol);
+        writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
+        writer.put_text(tag::MASS_CANCEL_REQUEST_TYPE, scope).put_optional(tag::SIDE, request.side);
+        writer.put_text(tag::MASS_CANCEL_RESPONSE, if is_complete { scope } else { "0" });
+        writer.put(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
+        writer.put_time(tag::TRANSACT_TIME, self.time);
+    }
+}
+
+/// Writes the name of an order or, for one that the native protocol entered, its number.
+fn put_name(writer: &mut Writer, tag: u32, name: Option<&str>, order_id: OrderId) {
+    match name {
+        Some(name) => writer.put_text(tag, name),
+        None => writer.put(tag, order_id.0),
+    };
+}
+
+fn create_unfilled_state(order_id: OrderId, side: Side, open_quantity: Quantity) -> OrderState {
+    let (executed_quantity, average_price) = Default::default();
+    OrderState { order_id, side, open_quantity, executed_quantity, average_price }
+}
+
+fn get_order_state(kind: &ReportKind) -> OrderState {
+    use ReportKind::*;
+    let (order_id, side, open_quantity) = match *kind {
+        Accepted { order_id, side, quantity: open_quantity, .. }
+        | Replaced { new_order_id: order_id, side, open_quantity, .. }
+        | Executed { order_id, side, open_quantity, .. }
+        | OrderStatus { order_id, side, open_quantity, .. } => (order_id, side, open_quantity),
+        Canceled { order_id, side, .. } => (order_id, side, Quantity(0)),
+        Rejected { .. } | MassCanceled { .. } => unreachable!("{kind:?} is not about an order"),
+    };
+    match *kind {
+        Replaced { executed_quantity, average_price, .. }
+        | Executed { executed_quantity, average_price, .. }
+        | Canceled { executed_quantity, average_price, .. }
+        | OrderStatus { executed_quantity, average_price, .. } => {
+            OrderState { order_id, side, open_quantity, executed_quantity, average_price }
+        }
+        _ => create_unfilled_state(order_id, side, open_quantity),
+    }
+}
+
+/// Returns the `MsgType` that rejects a request.
+pub(super) fn get_rejection_type(kind: RequestKind) -> &'static str {
+    match kind {
+        RequestKind::New(_) | RequestKind::Status => message_type::EXECUTION_REPORT,
+        RequestKind::Cancel | RequestKind::Replace => message_type::ORDER_CANCEL_REJECT,
+        RequestKind::CancelInstrument | RequestKind::CancelAll => {
+            message_type::ORDER_MASS_CANCEL_REPORT
+        }
+    }
+}
+
+/// Writes the body of a `BusinessMessageReject`.
+pub(super) fn write_business_reject(
+    writer: &mut Writer,
+    request: &RequestLabel,
+    reason_code: u32,
+    explanation: impl Display,
+) {
+    writer.put(tag::REF_SEQ_NUM, request.message_number);
+    writer.put_text(tag::REF_MSG_TYPE, get_message_type(request.kind));
+    writer.put_text(tag::BUSINESS_REJECT_REF_ID, request.client_order_id.as_str());
+    writer.put(tag::BUSINESS_REJECT_REASON, reason_code).put_explanation(explanation);
+}

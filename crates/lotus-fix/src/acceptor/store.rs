@@ -1,0 +1,100 @@
+//! The recent messages of all sessions of a gateway, for answering `ResendRequest`.
+
+/// Overflow overwrites the oldest messages. Their reports can be fetched from the partitions.
+const CAPACITY: u64 = 16 << 20;
+/// The previous position, the number, the frame's length and whether it is a report.
+const HEADER_LENGTH: usize = 8 + 4 + 2 + 1;
+/// Bounds the time that one resend takes on the scheduler.
+const MAX_RESEND_COUNT: usize = 1024;
+
+/// One connection's newest message in the store. Each message links to the one before it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct StoreLink {
+    position: u64,
+    /// The number of the message, or 0 if there is none.
+    number: u32,
+}
+
+pub(super) struct StoredMessage<'a> {
+    pub number: u32,
+    pub is_report: bool,
+    pub frame: &'a [u8],
+}
+
+/// A ring of bytes, which is allocated when the first message is stored.
+#[derive(Default)]
+pub(super) struct MessageStore {
+    bytes: Vec<u8>,
+    /// Counts all bytes ever written, and those skipped to keep a message contiguous.
+    end_position: u64,
+}
+
+impl MessageStore {
+    pub fn insert(&mut self, newest: &mut StoreLink, message: StoredMessage) {
+        let StoredMessage { number, is_report, frame } = message;
+        let length = HEADER_LENGTH + frame.len();
+        if self.end_position % CAPACITY + length as u64 > CAPACITY {
+            self.end_position = self.end_position.next_multiple_of(CAPACITY);
+        }
+        let start = (self.end_position % CAPACITY) as usize;
+        if self.bytes.len() < start + length {
+            self.bytes.reserve_exact(CAPACITY as usize - self.bytes.len());
+            self.bytes.resize(start + length, 0);
+        }
+        let record = &mut self.bytes[start..start + length];
+        record[..8].copy_from_slice(&newest.position.to_le_bytes());
+        record[8..12].copy_from_slice(&newest.number.to_le_bytes());
+        let frame_length = u16::try_from(frame.len()).expect("responses have under 1 KiB");
+        record[12..14].copy_from_slice(&frame_length.to_le_bytes());
+        record[14] = is_report.into();
+        record[HEADER_LENGTH..].copy_from_slice(frame);
+        *newest = StoreLink { position: self.end_position, number };
+        self.end_position += length as u64;
+    }
+
+    /// Returns a connection's messages from `first_number` on, newest first, and the number of the
+    /// newest one among them that is missing.
+    pub fn find_messages(
+        &self,
+        mut link: StoreLink,
+        first_number: u32,
+    ) -> (Vec<StoredMessage<'_>>, Option<u32>) {
+        let mut messages = Vec::new();
+        while link.number >= first_number.max(1) {
+            if link.position + CAPACITY < self.end_position || messages.len() == MAX_RESEND_COUNT {
+                return (messages, Some(link.number));
+            }
+            let record = &self.bytes[(link.position % CAPACITY) as usize..];
+            let frame_length = u16::from_le_bytes(get_array(record, 12));
+            let frame = &record[HEADER_LENGTH..][..frame_length.into()];
+            messages.push(StoredMessage { number: link.number, is_report: record[14] != 0, frame });
+            link.position = u64::from_le_bytes(get_array(record, 0));
+            link.number = u32::from_le_bytes(get_array(record, 8));
+        }
+        (messages, None)
+    }
+}
+
+fn get_array<const LENGTH: usize>(record: &[u8], offset: usize) -> [u8; LENGTH] {
+    *record[offset..].first_chunk().expect("a record starts with its header")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_the_newest_message_that_another_session_has_overwritten() {
+        let (mut store, mut links) = (MessageStore::default(), [StoreLink::default(); 2]);
+        for number in 1..=600 {
+            for (link, frame) in links.iter_mut().zip([&[number as u8; 9][..], &[0; 60_000]]) {
+                store.insert(link, StoredMessage { number, is_report: true, frame });
+            }
+        }
+        let (messages, missing_number) = store.find_messages(links[0], 1);
+
+        assert_eq!((messages.len(), missing_number), (279, Some(321)));
+        assert!(messages.iter().all(|message| message.frame == [message.number as u8; 9]));
+        assert_eq!(store.find_messages(links[0], 322).1, None);
+    }
+}

@@ -1,0 +1,29 @@
+//! FIX 4.4 order entry, without I/O or clocks. `docs/fix.md` is the specification.
+//!
+//! | Layer | Types |
+//! |---|---|
+//! | tag-value encoding | [`split_frame`], [`Message`], [`Writer`] |
+//! | session layer, for either side | [`Link`] |
+//! | orders, reports and recovery on the venue's side | [`Acceptor`] |
+//!
+//! A time of type `u64` is in nanoseconds on the caller's monotonic clock.
+
+mod acceptor;
+mod link;
+mod message;
+pub mod message_type;
+pub mod tag;
+mod value;
+mod writer;
+
+pub use acceptor::{
+    Acceptor, AcceptorContext, Decline, Effect, LabeledRequest, Logon, REPLAY_COMPLETE_ID,
+    VENUE_COMP_ID,
+};
+pub use link::{CompId, Disconnect, Link, Output, Received};
+pub use message::{FieldError, FieldProblem, Frame, MAX_BODY_LENGTH, Message, split_frame};
+pub use value::{FormatValue, ParseValue, ReportId, ValueBuffer};
+pub use writer::Writer;
+
+const MILLISECOND: u64 = 1_000_000;
+const SECOND: u64 = 1000 * MILLISECOND;

@@ -1,0 +1,236 @@
+//! Passes each received number on at most once, and in order.
+
+use super::{Disconnect, Link, Output, RESEND_INTERVAL};
+use crate::message_type::{LOGON, LOGOUT, RESEND_REQUEST, SEQUENCE_RESET};
+use crate::{FieldError, FieldProblem, Frame, Message, SECOND, split_frame, tag};
+use lotus_types::Timestamp;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const MAX_CLOCK_DIFFERENCE: u64 = 120 * SECOND;
+/// Limits the messages kept beyond a gap. Overflow drops them, and the peer resends them.
+const MAX_QUEUED_BYTES: usize = 64 << 10;
+
+/// A message for the layer above a [`Link`].
+pub struct Received<'a, 'b> {
+    /// Any message but a `SequenceReset`.
+    pub message: &'a Message<'b>,
+    /// Its `MsgSeqNum`.
+    pub number: u32,
+    /// The earliest time at which its first transmission can have arrived, or 0 if that is unknown.
+    pub arrival_time: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Gap {
+    /// When to send the next `ResendRequest`, and how many have had no effect.
+    pub request_time: u64,
+    pub attempt_count: u32,
+    highest_number: u32,
+    /// Frames with their arrival times. A frame is empty if its message was handled at once.
+    queue: BTreeMap<u32, (Box<[u8]>, u64)>,
+    queued_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Inbound {
+    pub next_number: u32,
+    pub gap: Option<Gap>,
+    /// The arrival of the last message passed on, which every higher number was sent after.
+    last_arrival_time: u64,
+}
+
+impl Inbound {
+    pub fn new(next_number: u32) -> Self {
+        Self { next_number, gap: None, last_arrival_time: 0 }
+    }
+
+    fn queue_message(&mut self, number: u32, frame: &[u8], arrival_time: u64) {
+        let gap = self.gap.get_or_insert_default();
+        gap.highest_number = gap.highest_number.max(number);
+        if gap.queued_bytes < MAX_QUEUED_BYTES {
+            gap.queue.entry(number).or_insert_with(|| {
+                gap.queued_bytes += frame.len() + size_of::<(Box<[u8]>, u64)>();
+                (frame.into(), arrival_time)
+            });
+        }
+    }
+}
+
+impl Link {
+    /// Validates the standard header, and returns `PossDupFlag`.
+    pub(crate) fn check_header(
+        &self,
+        message: &Message,
+        now: Timestamp,
+    ) -> Result<bool, FieldError> {
+        let require = |is_valid: bool, tag, problem| {
+            is_valid.then_some(()).ok_or(FieldError { tag, problem })
+        };
+        for (tag, expected) in
+            [(tag::SENDER_COMP_ID, &self.remote_id), (tag::TARGET_COMP_ID, &self.local_id)]
+        {
+            let is_equal = message.get::<&str>(tag)? == expected.as_str();
+            require(is_equal, tag, FieldProblem::WrongCompId)?;
+        }
+        let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
+        let sending_time: Timestamp = message.get(tag::SENDING_TIME)?;
+        let is_plausible = sending_time.0.abs_diff(now.0) <= MAX_CLOCK_DIFFERENCE
+            && (!is_duplicate || sending_time >= message.get(tag::ORIG_SENDING_TIME)?);
+        require(is_plausible, tag::SENDING_TIME, FieldProblem::WrongTime)?;
+        (message.iterate_fields())
+            .try_for_each(|(tag, value)| require(!value.is_empty(), tag, FieldProblem::Empty))?;
+        Ok(is_duplicate)
+    }
+
+    fn describe_low_number(&self, number: u32) -> Disconnect {
+        let expected = self.inbound.next_number;
+        Disconnect::Violation(format!(
+            "MsgSeqNum too low, expecting {expected} but received {number}"
+        ))
+    }
+
+    /// Accounts for the number of the peer's `Logon`, which the caller has handled.
+    pub fn handle_logon(&mut self, number: u32, arrival_time: u64) -> Result<(), Disconnect> {
+        if number < self.inbound.next_number {
+            return Err(self.describe_low_number(number));
+        }
+        self.inbound.last_arrival_time = arrival_time;
+        match number == self.inbound.next_number {
+            true => self.inbound.next_number += 1,
+            false => self.inbound.queue_message(number, &[], arrival_time),
+        }
+        Ok(())
+    }
+
+    /// Returns the numbers that a `ResendRequest` asks for and that have been sent.
+    pub fn get_resend_range(&self, request: &Message) -> Result<Range<u32>, FieldError> {
+        let (first, last): (u32, u32) =
+            (request.get(tag::BEGIN_SEQ_NO)?, request.get(tag::END_SEQ_NO)?);
+        match (first, last) {
+            (1.., 0) => Ok(first..self.next_outbound),
+            (1.., _) if first <= last => Ok(first..self.next_outbound.min(last + 1)),
+            _ => Err(FieldError { tag: tag::BEGIN_SEQ_NO, problem: FieldProblem::OutOfRange }),
+        }
+    }
+
+    /// Passes `message` to `handle` if it is next, and then the queued messages that follow it. A
+    /// `ResendRequest` or `Logout` never waits for a gap, because the peer may have one too. If
+    /// `handle` fails, the peer gets a `Reject`.
+    pub fn handle_message(
+        &mut self,
+        output: &mut Output,
+        (message, arrival_time): (&Message, u64),
+        mut handle: impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
+    ) -> Result<(), Disconnect> {
+        (self.last_receive_time, self.probe_time) = (output.now, None);
+        let (number, expected) = (message.get_number()?, self.inbound.next_number);
+        let header = self.check_header(message, output.wall_time);
+        if let Err(error) = header {
+            self.send_reject(output, (message, number), error);
+            if matches!(error.problem, FieldProblem::WrongCompId | FieldProblem::WrongTime) {
+                return Err(error.into());
+            }
+        }
+        let is_duplicate = header == Ok(true);
+        let is_handled = match message.get_type() {
+            _ if header.is_err() => true,
+            SEQUENCE_RESET if message.get_flag(tag::GAP_FILL_FLAG) == Ok(false) => {
+                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+                self.drain_queue(output, &mut handle);
+                return Ok(());
+            }
+            LOGON if !is_duplicate => {
+                return Err(Disconnect::Violation("the session is already logged on".to_owned()));
+            }
+            _ if number < expected && is_duplicate => true,
+            kind if number < expected && kind != LOGOUT => {
+                return Err(self.describe_low_number(number));
+            }
+            LOGOUT | RESEND_REQUEST if number != expected => {
+                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+                true
+            }
+            _ => false,
+        };
+        // A message that fills a gap is as old as its predecessor can prove, whatever its flags.
+        let arrival_time = match &self.inbound.gap {
+            Some(gap) if number <= gap.highest_number => self.inbound.last_arrival_time,
+            _ if is_duplicate => 0,
+            _ => arrival_time,
+        };
+        if number > expected {
+            let frame = if is_handled { &[] } else { message.get_bytes() };
+            self.inbound.queue_message(number, frame, arrival_time);
+        } else if number == expected {
+            self.inbound.next_number += 1;
+            self.inbound.last_arrival_time = arrival_time;
+            if !is_handled {
+                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+            }
+            self.drain_queue(output, &mut handle);
+        }
+        Ok(())
+    }
+
+    /// Passes on the queued messages up to the next number. That includes those that a gap fill has
+    /// skipped: the peer sent them, so it expects their responses.
+    fn drain_queue(
+        &mut self,
+        output: &mut Output,
+        handle: &mut impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
+    ) {
+        while let Inbound { gap: Some(gap), next_number, last_arrival_time } = &mut self.inbound {
+            if gap.attempt_count > 0 {
+                (gap.request_time, gap.attempt_count) = (output.now + RESEND_INTERVAL, 1);
+            }
+            let Some(entry) = gap.queue.first_entry().filter(|entry| entry.key() <= next_number)
+            else {
+                if *next_number > gap.highest_number {
+                    self.inbound.gap = None;
+                }
+                return;
+            };
+            let (number, (frame, arrival_time)) = entry.remove_entry();
+            (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
+            if let Frame::Message(message) = &split_frame(&frame) {
+                self.dispatch(output, Received { message, number, arrival_time }, handle);
+            }
+        }
+    }
+
+    fn dispatch(
+        &mut self,
+        output: &mut Output,
+        received: Received,
+        handle: &mut impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
+    ) {
+        let Received { message, number, .. } = received;
+        let result = match message.get_type() {
+            SEQUENCE_RESET => self.apply_sequence_reset(message),
+            _ => handle(self, output, received),
+        };
+        if let Err(error) = result {
+            self.send_reject(output, (message, number), error);
+        }
+    }
+
+    fn apply_sequence_reset(&mut self, message: &Message) -> Result<(), FieldError> {
+        let next_number = message.get(tag::NEW_SEQ_NO)?;
+        if next_number < self.inbound.next_number {
+            return Err(FieldError { tag: tag::NEW_SEQ_NO, problem: FieldProblem::OutOfRange });
+        }
+        self.inbound.next_number = next_number;
+        Ok(())
+    }
+}
+
+impl Message<'_> {
+    /// Returns `MsgSeqNum`, if the message is of FIX 4.4.
+    pub fn get_number(&self) -> Result<u32, Disconnect> {
+        match self.get(tag::BEGIN_STRING) {
+            Ok("FIX.4.4") => Ok(self.get(tag::MSG_SEQ_NUM)?),
+            _ => Err(Disconnect::Violation("BeginString must be FIX.4.4".to_owned())),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The session layer of one connection after its `Logon`: numbering, gaps and heartbeats. It is the
+//! same for both sides. `inbound.rs` holds the rules for received messages.
+
+mod inbound;
+
+pub use inbound::Received;
+
+use crate::{FieldError, Message, SECOND, Writer, message_type, tag};
+use arrayvec::ArrayString;
+use inbound::Inbound;
+use lotus_types::Timestamp;
+use std::fmt::Display;
+use std::ops::Range;
+
+/// A `ResendRequest` is repeated after this long without progress. The peer may have dropped it,
+/// together with the other messages that a gap fill covered.
+const RESEND_INTERVAL: u64 = SECOND;
+const MAX_RESEND_ATTEMPT_COUNT: u32 = 10;
+
+/// The name of one side of a session.
+pub type CompId = ArrayString<32>;
+
+/// The time and the destination of sent messages. Any number of links can share one.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// The current time, which the caller sets before each call.
+    pub now: u64,
+    /// The Unix time at `now`.
+    pub wall_time: Timestamp,
+    /// Bytes for the connection, which the caller takes after each call.
+    pub bytes: Vec<u8>,
+    writer: Writer,
+}
+
+/// Why the connection must close.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Disconnect {
+    /// The peer has logged out.
+    Requested,
+    /// The peer broke a rule. The text belongs in a `Logout`.
+    Violation(String),
+    /// The peer has not answered a request. The text belongs in a `Logout`.
+    Timeout(&'static str),
+    /// A message was dropped because its number was not reserved.
+    NumbersExhausted,
+}
+
+impl From<FieldError> for Disconnect {
+    fn from(error: FieldError) -> Self {
+        Self::Violation(error.to_string())
+    }
+}
+
+/// The sequence numbers and timers of one connection.
+#[derive(Debug)]
+pub struct Link {
+    local_id: CompId,
+    remote_id: CompId,
+    inbound: Inbound,
+    next_outbound: u32,
+    /// No message is sent with this number or a higher one.
+    outbound_limit: u32,
+    is_exhausted: bool,
+    heartbeat_interval: u64,
+    last_send_time: u64,
+    last_receive_time: u64,
+    /// When silence caused a `TestRequest`, unless a message has arrived since.
+    probe_time: Option<u64>,
+}
+
+impl Link {
+    /// Creates a link whose next messages have the given numbers.
+    pub fn new(
+        [local_id, remote_id]: [CompId; 2],
+        next_inbound: u32,
+        next_outbound: u32,
+        heartbeat_seconds: u32,
+        now: u64,
+    ) -> Self {
+        Self {
+            local_id,
+            remote_id,
+            inbound: Inbound::new(next_inbound),
+            next_outbound,
+            outbound_limit: u32::MAX,
+            is_exhausted: false,
+            heartbeat_interval: u64::from(heartbeat_seconds) * SECOND,
+            last_send_time: now,
+            last_receive_time: now,
+            probe_time: None,
+        }
+    }
+
+    /// Returns the number of the first message that has not been processed.
+    pub fn get_next_inbound(&self) -> u32 {
+        self.inbound.next_number
+    }
+
+    /// Returns the number of the next message to be sent.
+    pub fn get_next_outbound(&self) -> u32 {
+        self.next_outbound
+    }
+
+    pub(crate) fn set_outbound_limit(&mut self, outbound_limit: u32) {
+        self.outbound_limit = outbound_limit;
+    }
+
+    fn write_message<'a>(
+        &mut self,
+        output: &'a mut Output,
+        (message_type, number): (&str, u32),
+        write_fields: impl FnOnce(&mut Writer),
+    ) -> &'a [u8] {
+        self.last_send_time = output.now;
+        let writer = output.writer.start_message(message_type);
+        writer.put_text(tag::SENDER_COMP_ID, self.local_id.as_str());
+        writer.put_text(tag::TARGET_COMP_ID, self.remote_id.as_str());
+        writer.put(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, output.wall_time);
+        write_fields(writer);
+        let frame = writer.finish_message();
+        output.bytes.extend_from_slice(frame);
+        frame
+    }
+
+    /// Sends a message with the next number, and returns its frame. If no number is left, it
+    /// returns `None` and [`check_timers`](Self::check_timers) fails from then on.
+    pub fn send<'a>(
+        &mut self,
+        output: &'a mut Output,
+        message_type: &str,
+        write_fields: impl FnOnce(&mut Writer),
+    ) -> Option<&'a [u8]> {
+        self.is_exhausted |= self.next_outbound >= self.outbound_limit;
+        if self.is_exhausted {
+            return None;
+        }
+        self.next_outbound += 1;
+        Some(self.write_message(output, (message_type, self.next_outbound - 1), write_fields))
+    }
+
+    /// Sends a message again under its type and number, as a possible duplicate.
+    pub fn resend(
+        &mut self,
+        output: &mut Output,
+        type_and_number: (&str, u32),
+        original_time: Timestamp,
+        write_fields: impl FnOnce(&mut Writer),
+    ) {
+        // The receiver logs out if the original is later, as it is after a step of the clock.
+        let original_time = original_time.min(output.wall_time);
+        self.write_message(output, type_and_number, |writer| {
+            writer.put(tag::POSS_DUP_FLAG, true).put_time(tag::ORIG_SENDING_TIME, original_time);
+            write_fields(writer);
+        });
+    }
+
+    /// Tells the peer that the messages in `numbers`, if there are any, are not sent again.
+    pub fn send_gap_fill(&mut self, output: &mut Output, numbers: Range<u32>) {
+        if !numbers.is_empty() {
+            let header = (message_type::SEQUENCE_RESET, numbers.start);
+            self.resend(output, header, output.wall_time, |writer| {
+                writer.put(tag::GAP_FILL_FLAG, true).put(tag::NEW_SEQ_NO, numbers.end);
+            });
+        }
+    }
+
+    /// Sends `Logout`.
+    pub fn send_logout(&mut self, output: &mut Output, explanation: impl Display) {
+        self.send(output, message_type::LOGOUT, |writer| _ = writer.put_explanation(explanation));
+    }
+
+    /// Sends a session-level `Reject` of `message`, whose number is `number`.
+    fn send_reject(
+        &mut self,
+        output: &mut Output,
+        (message, number): (&Message, u32),
+        error: FieldError,
+    ) {
+        self.send(output, message_type::REJECT, |writer| {
+            writer.put(tag::REF_SEQ_NUM, number).put(tag::REF_TAG_ID, error.tag);
+            writer.put_text(tag::REF_MSG_TYPE, message.get_type());
+            writer.put(tag::SESSION_REJECT_REASON, error.problem.get_code()).put_explanation(error);
+        });
+    }
+
+    /// Sends the heartbeats and requests that are due, and returns when to call it again. Call it
+    /// also after receiving messages.
+    pub fn check_timers(&mut self, output: &mut Output) -> Result<u64, Disconnect> {
+        let (now, timeout) = (output.now, self.heartbeat_interval * 6 / 5);
+        let gap_deadline = self.request_missing_messages(output)?;
+        // The second timeout starts at the probe, so a pause of this process cannot exhaust both.
+        if now >= self.probe_time.unwrap_or(self.last_receive_time) + timeout {
+            if self.probe_time.replace(now).is_some() {
+                return Err(Disconnect::Timeout("no reply to a TestRequest"));
+            }
+            self.send(output, message_type::TEST_REQUEST, |writer| {
+                writer.put_text(tag::TEST_REQ_ID, "Idle");
+            });
+        }
+        if now >= self.last_send_time + self.heartbeat_interval {
+            self.send(output, message_type::HEARTBEAT, |_| {});
+        }
+        if self.is_exhausted {
+            return Err(Disconnect::NumbersExhausted);
+        }
+        let idle_deadline = self.probe_time.unwrap_or(self.last_receive_time) + timeout;
+        Ok(gap_deadline.min(idle_deadline).min(self.last_send_time + self.heartbeat_interval))
+    }
+
+    /// Sends a `ResendRequest` if one is due, and returns when the next one is.
+    fn request_missing_messages(&mut self, output: &mut Output) -> Result<u64, Disconnect> {
+        let first_missing = self.inbound.next_number;
+        let Some(gap) = &mut self.inbound.gap else { return Ok(u64::MAX) };
+        if output.now < gap.request_time {
+            return Ok(gap.request_time);
+        }
+        if gap.attempt_count == MAX_RESEND_ATTEMPT_COUNT {
+            return Err(Disconnect::Timeout("no reply to a ResendRequest"));
+        }
+        gap.attempt_count += 1;
+        gap.request_time = output.now + RESEND_INTERVAL;
+        self.send(output, message_type::RESEND_REQUEST, |writer| {
+            writer.put(tag::BEGIN_SEQ_NO, first_missing).put(tag::END_SEQ_NO, 0_u32);
+        });
+        Ok(output.now + RESEND_INTERVAL)
+    }
+}

@@ -1,0 +1,296 @@
+//! The text form of field values. Nothing here allocates or rounds a price.
+
+use crate::{FieldProblem, MILLISECOND, SECOND};
+use arrayvec::{ArrayString, ArrayVec};
+use chrono::{DateTime, Datelike, NaiveDate, Timelike};
+use lotus_types::{
+    AveragePrice, PartitionId, Price, Quantity, Side, Symbol, TimeInForce, Timestamp,
+};
+
+/// Holds one formatted value.
+pub type ValueBuffer = ArrayVec<u8, 48>;
+
+/// A type that can be read from a field.
+pub trait ParseValue<'a>: Sized {
+    /// Parses a value that is not empty.
+    fn parse_value(bytes: &'a [u8]) -> Result<Self, FieldProblem>;
+}
+
+/// A type whose text fits a [`ValueBuffer`].
+pub trait FormatValue {
+    /// Appends the text to `buffer`.
+    fn format_value(&self, buffer: &mut ValueBuffer);
+}
+
+fn append_bytes(buffer: &mut ValueBuffer, bytes: &[u8]) {
+    buffer.try_extend_from_slice(bytes).expect("every formatted value fits the buffer");
+}
+
+/// Appends the last `width` digits of `number`, with leading zeros.
+fn append_digits(buffer: &mut ValueBuffer, mut number: u64, width: usize) {
+    let mut digits = [0; 8];
+    for digit in digits[..width].iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+    append_bytes(buffer, &digits[..width]);
+}
+
+impl ParseValue<'_> for u64 {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        bytes.iter().try_fold(0_u64, |number, &byte| {
+            let digit = char::from(byte).to_digit(10).ok_or(FieldProblem::Malformed)?;
+            let number = number.checked_mul(10).and_then(|tens| tens.checked_add(digit.into()));
+            number.ok_or(FieldProblem::OutOfRange)
+        })
+    }
+}
+
+impl FormatValue for u64 {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        append_bytes(buffer, itoa::Buffer::new().format(*self).as_bytes());
+    }
+}
+
+/// At most 2^31 - 1, like the integers of common FIX engines, so that adding 1 cannot overflow.
+impl ParseValue<'_> for u32 {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        let number = i32::try_from(u64::parse_value(bytes)?);
+        number.map(i32::unsigned_abs).map_err(|_| FieldProblem::OutOfRange)
+    }
+}
+
+impl FormatValue for u32 {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        u64::from(*self).format_value(buffer);
+    }
+}
+
+/// Printable ASCII only.
+impl<'a> ParseValue<'a> for &'a str {
+    fn parse_value(bytes: &'a [u8]) -> Result<Self, FieldProblem> {
+        let is_printable = bytes.iter().all(|byte| (b' '..=b'~').contains(byte));
+        str::from_utf8(bytes).ok().filter(|_| is_printable).ok_or(FieldProblem::Malformed)
+    }
+}
+
+impl<const CAPACITY: usize> ParseValue<'_> for ArrayString<CAPACITY> {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        Self::from(ParseValue::parse_value(bytes)?).map_err(|_| FieldProblem::TooLong(CAPACITY))
+    }
+}
+
+impl ParseValue<'_> for Symbol {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        <&str>::parse_value(bytes)?.parse().map_err(|_| FieldProblem::OutOfRange)
+    }
+}
+
+impl FormatValue for Symbol {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        buffer.extend(self.0.into_iter().take_while(|&byte| byte != 0));
+    }
+}
+
+/// Two values joined by a hyphen.
+impl<A: FormatValue, B: FormatValue> FormatValue for (A, B) {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        self.0.format_value(buffer);
+        buffer.push(b'-');
+        self.1.format_value(buffer);
+    }
+}
+
+fn split_at_byte(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
+    let index = bytes.iter().position(|&byte| byte == separator)?;
+    Some((&bytes[..index], &bytes[index + 1..]))
+}
+
+/// Names one report of a session, as `partition-number`. Every gateway gives it the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportId {
+    /// The partition of the report.
+    pub partition: PartitionId,
+    /// Its position among the session's reports from that partition.
+    pub number: u64,
+}
+
+impl ParseValue<'_> for ReportId {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        let (partition, number) = split_at_byte(bytes, b'-').ok_or(FieldProblem::Malformed)?;
+        let partition =
+            u64::parse_value(partition)?.try_into().or(Err(FieldProblem::OutOfRange))?;
+        Ok(Self { partition: PartitionId(partition), number: u64::parse_value(number)? })
+    }
+}
+
+impl FormatValue for ReportId {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        (u32::from(self.partition.0), self.number).format_value(buffer);
+    }
+}
+
+fn parse_fixed_point(bytes: &[u8], scale: u64) -> Result<u64, FieldProblem> {
+    let (whole, fraction) = split_at_byte(bytes, b'.').unwrap_or((bytes, b""));
+    let digit_count = scale.ilog10() as usize;
+    let (fraction, excess) = fraction.split_at(fraction.len().min(digit_count));
+    if bytes.starts_with(b"-") {
+        return Err(FieldProblem::OutOfRange);
+    } else if bytes == b"." || !excess.iter().all(u8::is_ascii_digit) {
+        return Err(FieldProblem::Malformed);
+    } else if excess.iter().any(|&digit| digit != b'0') {
+        return Err(FieldProblem::TooPrecise(digit_count));
+    }
+    let units = u64::parse_value(fraction)? * 10_u64.pow((digit_count - fraction.len()) as u32);
+    let whole_units = u64::parse_value(whole)?.checked_mul(scale);
+    whole_units.and_then(|whole| whole.checked_add(units)).ok_or(FieldProblem::OutOfRange)
+}
+
+macro_rules! define_fixed_point {
+    ($($name:ident: $scale:expr;)*) => {$(
+        impl ParseValue<'_> for $name {
+            fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+                parse_fixed_point(bytes, $scale).map(Self)
+            }
+        }
+
+        impl FormatValue for $name {
+            fn format_value(&self, buffer: &mut ValueBuffer) {
+                let scale: u64 = $scale;
+                (self.0 / scale).format_value(buffer);
+                if !self.0.is_multiple_of(scale) {
+                    buffer.push(b'.');
+                    append_digits(buffer, self.0, scale.ilog10() as usize);
+                    while buffer.last() == Some(&b'0') {
+                        buffer.pop();
+                    }
+                }
+            }
+        }
+    )*};
+}
+
+define_fixed_point! {
+    Quantity: 1;
+    Price: Price::SCALE;
+    AveragePrice: AveragePrice::SCALE;
+}
+
+macro_rules! define_codes {
+    ($($name:ty { $($code:literal => [$($variant:tt)*],)* })*) => {$(
+        impl ParseValue<'_> for $name {
+            fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+                match bytes {
+                    $([$code] => Ok($($variant)*),)*
+                    _ => Err(FieldProblem::OutOfRange),
+                }
+            }
+        }
+
+        impl FormatValue for $name {
+            fn format_value(&self, buffer: &mut ValueBuffer) {
+                buffer.push(match self { $($($variant)* => $code,)* });
+            }
+        }
+    )*};
+}
+
+define_codes! {
+    bool { b'N' => [false], b'Y' => [true], }
+    Side { b'1' => [Self::Buy], b'2' => [Self::Sell], }
+    TimeInForce {
+        b'0' => [Self::Day],
+        b'1' => [Self::GoodTillCancel],
+        b'3' => [Self::ImmediateOrCancel],
+        b'4' => [Self::FillOrKill],
+    }
+}
+
+/// `YYYYMMDD-HH:MM:SS` in UTC, with up to nine decimal places.
+impl ParseValue<'_> for Timestamp {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        let parse_timestamp = || {
+            let (text, fraction) = bytes.split_first_chunk::<17>()?;
+            let get = |start, length| u32::parse_value(&text[start..start + length]).ok();
+            let nanoseconds = match ([text[8], text[11], text[14]], fraction) {
+                ([b'-', b':', b':'], [] | [b'.', ..]) => {
+                    parse_fixed_point(fraction, SECOND).ok()?
+                }
+                _ => return None,
+            };
+            let date = NaiveDate::from_ymd_opt(get(0, 4)? as i32, get(4, 2)?, get(6, 2)?)?;
+            let minute = date.and_hms_opt(get(9, 2)?, get(12, 2)?, 0)?.and_utc();
+            // FIX allows the leap second 60.
+            let second = u64::from(get(15, 2).filter(|&second| second <= 60)?);
+            Some(u64::try_from(minute.timestamp_nanos_opt()?).ok()? + second * SECOND + nanoseconds)
+        };
+        parse_timestamp().map(Self).ok_or(FieldProblem::Malformed)
+    }
+}
+
+/// In milliseconds, the highest resolution of FIX 4.4.
+impl FormatValue for Timestamp {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        let time = DateTime::from_timestamp_nanos(self.0.min(i64::MAX as u64) as i64).naive_utc();
+        let date = time.year() as u32 * 10_000 + time.month() * 100 + time.day();
+        append_digits(buffer, date.into(), 8);
+        for (separator, part) in [(b'-', time.hour()), (b':', time.minute()), (b':', time.second())]
+        {
+            buffer.push(separator);
+            append_digits(buffer, part.into(), 2);
+        }
+        buffer.push(b'.');
+        append_digits(buffer, self.0 / MILLISECOND, 3);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_text(value: impl FormatValue) -> String {
+        let mut buffer = ValueBuffer::new();
+        value.format_value(&mut buffer);
+        String::from_utf8(buffer.to_vec()).unwrap()
+    }
+
+    #[test]
+    fn converts_prices_exactly() {
+        for (text, units, formatted) in [
+            ("101.25", 1_012_500, "101.25"),
+            (".0001", 1, "0.0001"),
+            ("070.", 700_000, "70"),
+            ("0.010000000", 100, "0.01"),
+        ] {
+            assert_eq!(Price::parse_value(text.as_bytes()), Ok(Price(units)));
+            assert_eq!(format_text(Price(units)), formatted);
+        }
+        assert_eq!(Quantity::parse_value(b"100.00"), Ok(Quantity(100)));
+        assert_eq!(format_text(AveragePrice(u64::MAX)), "184467440737.09551615");
+    }
+
+    #[test]
+    fn names_the_problem_of_an_invalid_price() {
+        for (text, expected) in [
+            (".", FieldProblem::Malformed),
+            ("1e3", FieldProblem::Malformed),
+            ("1.2.3", FieldProblem::Malformed),
+            ("-1", FieldProblem::OutOfRange),
+            ("18446744073709551615", FieldProblem::OutOfRange),
+            ("1.00001", FieldProblem::TooPrecise(4)),
+        ] {
+            assert_eq!(Price::parse_value(text.as_bytes()), Err(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn converts_timestamps() {
+        let parse = |text: &str| Timestamp::parse_value(text.as_bytes()).map(|time| time.0).ok();
+
+        assert_eq!(parse("20270115-08:00:00"), Some(1_800_000_000 * SECOND));
+        assert_eq!(parse("20270115-08:00:01.000002"), Some(1_800_000_001_000_002_000));
+        assert_eq!(format_text(Timestamp(1_800_000_061_050_999_999)), "20270115-08:01:01.050");
+        for text in ["20270229-08:00:00", "20270115 08:00:00", "20270115-08:00:001", "20270115"] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Stock QuickFIX, which validates every message against its stock dictionary.
+
+use crate::venue::*;
+use lotus_testing::{Tool, get_repository_path, run_tool};
+use lotus_types::{ReportKind, Side, Symbol};
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+use std::sync::Once;
+use std::time::Duration;
+
+type Fields = BTreeMap<u32, String>;
+
+fn parse_fields(text: &str) -> Fields {
+    let fields = text.split('|').filter_map(|field| field.split_once('='));
+    fields.map(|(tag, value)| (tag.parse().unwrap(), value.to_owned())).collect()
+}
+
+/// The example client with the example settings, as session 0. It starts at node 0.
+struct QuickFix(Tool);
+
+impl QuickFix {
+    fn log_on(venue: &Venue) -> Self {
+        static BUILD: Once = Once::new();
+        let script = get_repository_path("scripts/build-quickfix-client");
+        BUILD.call_once(|| _ = run_tool(&mut Command::new(script)));
+        let [store, path] = ["store", "client.cfg"].map(|name| venue.directory.path().join(name));
+        let example = std::fs::read_to_string(get_repository_path("examples/quickfix/client.cfg"));
+        let mut settings =
+            example.unwrap().replace("target/quickfix/store", store.to_str().unwrap());
+        for (node, address) in venue.cluster.get_config().list_fix_addresses().iter().enumerate() {
+            settings =
+                settings.replace(&format!("=7{node}04\n"), &format!("={}\n", address.port()));
+        }
+        std::fs::write(&path, settings).unwrap();
+        let mut command = Command::new(get_repository_path("target/quickfix/client"));
+        command.arg(path).current_dir(get_repository_path(""));
+        let secret = venue.get_credentials(0).secret.expose_hex();
+        let mut client = Self(Tool::start(command.env("LOTUS_SECRET", secret)));
+        while client.0.read_line() != "logon" {}
+        client
+    }
+
+    /// Returns the next application message or `Reject`.
+    fn receive_message(&mut self) -> Fields {
+        loop {
+            let line = self.0.read_line();
+            assert!(!line.starts_with("sent"), "QuickFIX rejected a message: {line}");
+            assert!(!line.contains("ProtocolError"), "{line}");
+            if let Some(message) = line.strip_prefix("received ") {
+                return parse_fields(message);
+            }
+        }
+    }
+
+    #[track_caller]
+    fn expect_message(&mut self, expected: &str) -> Fields {
+        let actual = self.receive_message();
+        let is_match =
+            parse_fields(expected).iter().all(|(tag, value)| actual.get(tag) == Some(value));
+        assert!(is_match, "expected {expected}, got {actual:?}");
+        actual
+    }
+
+    #[track_caller]
+    fn exchange_messages(&mut self, request: &str, expected: &str) -> Fields {
+        self.0.write_line(request);
+        self.expect_message(expected)
+    }
+}
+
+#[test]
+fn trades_with_every_request_type() {
+    let symbols = ["AAPL", "MSFT", "IBM"].map(|text| text.parse::<Symbol>().unwrap());
+    let venue = Venue::start_with(&symbols, |_| {});
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));
+
+    fix.exchange_messages(
+        "35=D|11=first order|55=AAPL|54=1|38=100|40=2|44=101.25",
+        "35=8|150=0|39=0|11=first order|37=AAPL-1|527=1|38=100|44=101.25|151=100|14=0|6=0",
+    );
+    submit_action(&mut seller, create_order(1, Side::Sell, 30, "101"));
+    fix.expect_message("150=F|39=1|11=first order|527=3|31=101.25|32=30|151=70|14=30|851=1");
+    fix.exchange_messages(
+        "35=G|41=first order|11=second|55=AAPL|54=1|38=80|40=2|44=102.25",
+        "150=5|39=1|11=second|41=first order|37=AAPL-1|38=80|151=50|14=30|6=101.25",
+    );
+    submit_action(&mut seller, create_order(2, Side::Sell, 10, "101"));
+    fix.expect_message("150=F|11=second|44=102.25|31=102.25|32=10|151=40|14=40|6=101.5");
+    for (request, expected) in [
+        ("35=H|11=second|55=AAPL|54=1|790=s", "150=I|39=1|37=AAPL-1|151=40|14=40|6=101.5|790=s"),
+        ("35=G|41=second|11=x|55=AAPL|54=1|38=9|40=2|44=1.001", "35=9|39=1|434=2|102=99|11=x"),
+        ("35=D|11=second|55=AAPL|54=1|38=1|40=2|44=100", "150=8|39=8|103=6|37=NONE"),
+        ("35=F|41=second|11=c|55=AAPL|54=1|38=80", "150=4|39=4|11=c|41=second|38=80|151=0|14=40"),
+        ("35=F|41=second|11=d|55=AAPL|54=1|38=80", "35=9|11=d|41=second|39=8|434=1|102=1"),
+        ("35=H|11=second|55=AAPL|54=1", "150=I|39=8|103=5"),
+        ("35=D|11=e|55=NOPE|54=1|38=1|40=2|44=1", "150=8|103=1|11=e|55=NOPE"),
+        ("35=q|11=f|530=1|55=NOPE", "35=r|531=0|532=1"),
+        ("35=D|11=g|55=AAPL|54=1|38=1|40=3|99=5", "35=3|371=99|372=D|373=2"),
+        ("35=AF|584=h|585=7", "35=j|372=AF|380=3"),
+        ("35=D|11=7|55=AAPL|54=1|38=50|40=2|44=100|59=1|111=5", "150=0|11=7|59=1|111=5"),
+        ("35=D|11=i|55=AAPL|54=2|38=1|40=2|44=100|18=6", "150=8|103=99"),
+        ("35=D|11=j|55=MSFT|54=2|38=1|40=2|44=100|18=6", "150=0|18=6"),
+        ("35=D|11=k|55=IBM|54=2|38=1|40=2|44=100", "150=0"),
+        ("35=q|11=l|530=1|55=IBM", "150=4|11=k|58=MassCancel"),
+    ] {
+        fix.exchange_messages(request, expected);
+    }
+    fix.expect_message("35=r|11=l|530=1|531=1|533=1|55=IBM");
+    fix.exchange_messages("35=q|11=m|530=7", "150=4|58=MassCancel");
+    fix.expect_message("150=4|58=MassCancel");
+    fix.expect_message("35=r|11=m|530=7|531=7|533=2");
+    fix.exchange_messages("35=D|11=n|55=AAPL|54=1|38=5|40=1|59=3", "150=0|59=3");
+    fix.expect_message("150=4|11=n|38=5|58=Unfilled");
+}
+
+#[test]
+fn resumes_after_a_logout_without_duplicates_and_refuses_the_orders_sent_meanwhile() {
+    let venue = Venue::start();
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));
+    fix.exchange_messages("35=D|11=resting|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
+    fix.0.write_line("logout");
+    while fix.0.read_line() != "logout" {}
+
+    submit_action(&mut seller, create_order(1, Side::Sell, 4, "100"));
+    // QuickFIX numbers and stores this order, and resends it after the next logon.
+    fix.0.write_line("35=D|11=stale|55=AAPL|54=1|38=1|40=2|44=100");
+    fix.0.write_line("logon");
+
+    fix.expect_message("150=F|11=resting|14=4|151=5|97=Y");
+    fix.expect_message("35=j|379=stale|372=D|380=4");
+    fix.exchange_messages("35=H|11=stale|55=AAPL|54=1", "150=I|39=8");
+}
+
+/// What a trading application knows once it has dropped the duplicates.
+#[derive(Default)]
+struct Account {
+    reports: BTreeMap<String, Fields>,
+    filled_ids: BTreeSet<String>,
+    refused_ids: BTreeSet<String>,
+}
+
+impl Account {
+    fn receive_until(&mut self, fix: &mut QuickFix, outcome_count: usize) {
+        while self.filled_ids.len() + self.refused_ids.len() < outcome_count {
+            let mut message = fix.receive_message();
+            if message[&35] == "j" {
+                assert_eq!(message[&380], "4");
+                self.refused_ids.insert(message[&379].clone());
+                continue;
+            }
+            let is_resend = message.contains_key(&97);
+            message.retain(|tag, _| ![9, 10, 34, 43, 52, 97, 122].contains(tag));
+            match self.reports.insert(message[&17].clone(), message.clone()) {
+                Some(first) => assert!(is_resend && first == message, "{first:?}, {message:?}"),
+                None if message[&150] == "F" => {
+                    assert!(self.filled_ids.insert(message[&11].clone()), "twice: {message:?}");
+                }
+                None => assert_eq!(message[&150], "0", "{message:?}"),
+            }
+        }
+    }
+}
+
+/// Every order trades at once, so the venue keeps no id that could reveal a second copy. `fail`
+/// stops node 0 while orders are in flight, and `recover` runs after the session has moved.
+fn trade_through_failure(fail: impl FnOnce(&Venue), recover: impl FnOnce(&Venue)) {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.cancel_on_disconnect = false);
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 2));
+    submit_action(&mut seller, create_order(1, Side::Sell, 1000, "100"));
+    let mut account = Account::default();
+    let send_orders = |fix: &mut QuickFix, ids: std::ops::Range<u32>| {
+        ids.for_each(|id| {
+            fix.0.write_line(&format!("35=D|11=o{id}|55=AAPL|54=1|38=1|40=2|44=100"))
+        });
+    };
+    fix.0.write_line("35=D|11=resting|55=AAPL|54=1|38=1|40=2|44=99");
+    send_orders(&mut fix, 0..200);
+    account.receive_until(&mut fix, 20);
+
+    fail(&venue);
+    send_orders(&mut fix, 200..250);
+    submit_action(&mut seller, create_order(2, Side::Sell, 1, "99"));
+    account.receive_until(&mut fix, 251);
+    recover(&venue);
+    send_orders(&mut fix, 250..260);
+    account.receive_until(&mut fix, 261);
+
+    let Account { filled_ids, refused_ids, .. } = &account;
+    assert!(filled_ids.is_disjoint(refused_ids));
+    assert!(filled_ids.contains("resting") && filled_ids.contains("o259"), "{refused_ids:?}");
+    assert!(refused_ids.contains("o200"));
+    let cancel =
+        lotus_types::Action::Cancel { order_id: lotus_types::OrderId(1), side: Side::Sell };
+    let ReportKind::Canceled { executed_quantity, .. } = submit_action(&mut seller, cancel).kind
+    else {
+        panic!("the seller's order is not live");
+    };
+    assert_eq!(executed_quantity.0 + 1, filled_ids.len() as u64);
+}
+
+#[test]
+fn sees_every_fill_and_enters_no_order_twice_when_its_gateway_is_killed() {
+    trade_through_failure(|venue| venue.cluster.kill_nodes(&[0]).unwrap(), |_| {});
+}
+
+/// The originals wait in the paused gateway's socket while their resends are refused elsewhere.
+#[test]
+fn voids_the_originals_that_a_resend_has_overtaken() {
+    let resume = |venue: &Venue| {
+        venue.cluster.resume_nodes(&[0]).unwrap();
+        venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+    };
+    trade_through_failure(|venue| venue.cluster.pause_nodes(&[0]).unwrap(), resume);
+}

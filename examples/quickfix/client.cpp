@@ -1,0 +1,112 @@
+// A member on stock QuickFIX. It sends each line of standard input, such as
+//
+//     35=D|11=first|55=AAPL|54=1|38=100|40=2|44=101.25
+//
+// and prints each application message and session-level Reject. The line "logout" ends the
+// connection and "logon" starts another. The session's secret is in LOTUS_SECRET.
+
+#include <quickfix/Application.h>
+#include <quickfix/FileStore.h>
+#include <quickfix/Session.h>
+#include <quickfix/SessionSettings.h>
+#include <quickfix/SocketInitiator.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <iostream>
+#include <sstream>
+#include <string>
+#include <utility>
+
+namespace {
+
+void printMessage(const std::string& direction, const FIX::Message& message) {
+    std::string text = message.toString();
+    std::replace(text.begin(), text.end(), '\x01', '|');
+    std::cout << direction + " " + text + "\n" << std::flush;
+}
+
+bool hasType(const FIX::Message& message, const char* type) {
+    return message.getHeader().getField(FIX::FIELD::MsgType) == type;
+}
+
+class Member : public FIX::NullApplication {
+   public:
+    explicit Member(std::string secret) : secret_(std::move(secret)) {}
+
+   private:
+    void onLogon(const FIX::SessionID&) override { std::cout << "logon\n" << std::flush; }
+    void onLogout(const FIX::SessionID&) override { std::cout << "logout\n" << std::flush; }
+
+    void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
+        if (hasType(message, FIX::MsgType_Logon)) message.setField(FIX::Password(secret_));
+        // QuickFIX rejects a message that its dictionary does not allow.
+        if (hasType(message, FIX::MsgType_Reject)) printMessage("sent", message);
+    }
+
+    void fromAdmin(const FIX::Message& message, const FIX::SessionID&) noexcept override {
+        if (hasType(message, FIX::MsgType_Reject)) printMessage("received", message);
+        if (hasType(message, FIX::MsgType_Logout)) printMessage("logout", message);
+    }
+
+    // A trading application must skip a report whose ExecID it has already processed.
+    void fromApp(const FIX::Message& message, const FIX::SessionID&) noexcept override {
+        printMessage("received", message);
+    }
+
+    const std::string secret_;
+};
+
+FIX::Message parseRequest(const std::string& line) {
+    FIX::Message message;
+    std::istringstream fields(line);
+    for (std::string field; std::getline(fields, field, '|');) {
+        const int tag = std::stoi(field);
+        FIX::FieldMap& header = message.getHeader();
+        FIX::FieldMap& section = FIX::Message::isHeaderField(tag) ? header : message;
+        section.setField(tag, field.substr(field.find('=') + 1));
+    }
+    if (!hasType(message, FIX::MsgType_OrderStatusRequest)) message.setField(FIX::TransactTime());
+    return message;
+}
+
+void runSession(const std::string& settingsPath, const std::string& secret) {
+    const FIX::SessionSettings settings(settingsPath);
+    Member member(secret);
+    FIX::FileStoreFactory store(settings);
+    FIX::SocketInitiator initiator(member, store, settings);
+    FIX::Session& session = *FIX::Session::lookupSession(*settings.getSessions().begin());
+    initiator.start();
+    for (std::string line; std::getline(std::cin, line);) {
+        try {
+            if (line == "logon") {
+                session.logon();
+            } else if (line == "logout") {
+                session.logout();
+            } else {
+                FIX::Message request = parseRequest(line);
+                session.send(request);
+            }
+        } catch (const std::exception&) {
+            std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon or logout: " << line << "\n";
+        }
+    }
+    initiator.stop();
+}
+
+}  // namespace
+
+int main(int argumentCount, char** arguments) {
+    const char* secret = std::getenv("LOTUS_SECRET");
+    if (argumentCount != 2 || secret == nullptr) {
+        std::cerr << "usage: LOTUS_SECRET=... client SETTINGS_FILE\n";
+        return 2;
+    }
+    try {
+        runSession(arguments[1], secret);
+        return 0;
+    } catch (const std::exception& error) {
+        std::cerr << "error: " << error.what() << "\n";
+        return 1;
+    }
+}
