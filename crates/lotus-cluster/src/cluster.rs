@@ -2,13 +2,11 @@
 
 use crate::membership::MembershipProcess;
 use crate::transport::{
-    BulkProcess, LinkProcess, ListenerProcess, LoopbackProcess, MonitorProcess, RelayProcess,
-    Wakers,
+    BulkProcess, ListenerProcess, LoopbackProcess, MonitorProcess, RelayProcess, Wakers,
 };
 use crate::{ClusterId, DetectorOptions, NodeId, Peers, Placement};
 use lotus_runtime::{Address, Class, Process, ProcessOptions, Restart, Supervisor, System};
 use std::net::SocketAddr;
-use std::rc::Rc;
 
 /// What a node needs to join its cluster. It has no `Debug`, because it holds secrets.
 #[derive(Clone)]
@@ -24,7 +22,8 @@ pub struct ClusterOptions {
     pub random_seed: [u8; 32],
     /// The peer address of each node, indexed by node id. The local node listens on its own.
     pub addresses: Vec<SocketAddr>,
-    /// The placement. Nodes with another placement are refused.
+    /// The placement at the creation of the cluster, and any nodes that are known to have joined.
+    /// Nodes that started from other voters are refused.
     pub placement: Placement,
     /// The timing of failure detection.
     pub detector: DetectorOptions,
@@ -53,35 +52,23 @@ impl Cluster {
         let monitor = system.create_address("peer-monitor", control);
         let bulk =
             system.create_address("peer-bulk", ProcessOptions::with_class(Class::Background));
-        let links: Rc<[Option<Address<LinkProcess>>]> = (options.placement.iterate_nodes())
-            .map(|node| {
-                (node != local_node)
-                    .then(|| system.create_address(format!("peer-link-{node}"), control))
-            })
-            .collect();
-        let link_wakers = (links.iter())
-            .map(|link| link.as_ref().map_or_else(|| loopback.get_waker(), Address::get_waker));
         let wakers = Wakers {
-            links: link_wakers.collect(),
+            loopback: loopback.get_waker(),
             bulk: bulk.get_waker(),
             relay: relay.get_waker(),
             monitor: monitor.get_waker(),
         };
 
-        let peers = Peers::new(system, options, wakers);
+        let peers = Peers::new(supervisor, options, wakers);
         let owner = StateOwner(peers.clone());
         supervisor.start_child(&membership, Restart::Permanent, move || owner.create_membership());
         start_process(supervisor, &loopback, &peers, LoopbackProcess::new);
         start_process(supervisor, &monitor, &peers, MonitorProcess::new);
         start_process(supervisor, &relay, &peers, RelayProcess::new);
         start_process(supervisor, &bulk, &peers, BulkProcess::new);
-        for (node, link) in peers.get_placement().iterate_nodes().zip(links.iter()) {
-            if let Some(link) = link {
-                start_process(supervisor, link, &peers, move |peers| LinkProcess::new(peers, node));
-            }
-        }
+        peers.start_link_processes();
         start_process(supervisor, &listener, &peers, move |peers| {
-            ListenerProcess::new(peers, links.clone(), relay.clone())
+            ListenerProcess::new(peers, relay.clone())
         });
         peers
     }

@@ -4,6 +4,7 @@
 //! [`Peers`], through which other processes send frames and observe failures and leadership.
 
 mod cluster;
+mod control;
 mod membership;
 mod node;
 mod placement;
@@ -11,10 +12,16 @@ pub mod replica;
 mod transport;
 
 pub use cluster::{Cluster, ClusterOptions};
+pub use control::{
+    Change, ChangeError, Control, ControlOptions, ControlStatus, JoinedNode, Layout, LayoutChange,
+    MAX_CHANGE_LENGTH, Record, RecordWrite, Submission,
+};
 pub use lotus_journal::{ClusterId, GroupId};
 pub use membership::{DetectorOptions, LinkStatus, MembershipStatus};
 pub use node::{MAX_NODE_COUNT, NodeId, NodeSet};
-pub use placement::{Placement, PlacementError, PlacementNode, REPLICATION_FACTOR};
+pub use placement::{
+    CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,
+};
 pub use replica::{Group, GroupStatus, NotLeader, RecoveryPhase, ReplicaOptions, Replicas};
 pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, handshake, wire};
 

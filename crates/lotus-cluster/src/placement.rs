@@ -1,7 +1,7 @@
-//! Assigns the replicas of each group to nodes.
+//! Where the replicas of each group are, and their assignment in a new cluster.
 //!
-//! The result is a pure function of the node list and the group count, so every node computes the
-//! same one. It has these properties:
+//! That assignment is a pure function of the founding nodes and the group count, so every node
+//! computes the same one. It has these properties:
 //!
 //! - A group has three voters on distinct matching nodes (or all of them, if there are fewer), in
 //!   distinct zones. With fewer than three zones they are spread as widely as possible.
@@ -10,14 +10,29 @@
 //! - The groups that one node leads alternate between successors, which splits its load on failure.
 
 use crate::{GroupId, MAX_NODE_COUNT, NodeId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The number of voters in a group, given enough matching nodes.
 pub const REPLICATION_FACTOR: usize = 3;
 
+/// The id of the control group. The application's groups count from 0.
+pub const CONTROL_GROUP: GroupId = GroupId(u16::MAX);
+
+/// The stage of a node's membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It takes its share of the work.
+    Active,
+    /// Its leaderships, replicas and clients move to other nodes.
+    Draining,
+    /// It has left the cluster. Its id is never used again.
+    Removed,
+}
+
 /// What placement needs to know about a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacementNode {
     /// The node's failure domain. Only equality between zones is meaningful.
     pub zone: u16,
@@ -37,10 +52,11 @@ pub enum PlacementError {
 }
 
 /// The voters of every group, in preference order: preferred leader, designated successor, third.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    nodes: Vec<PlacementNode>,
+    nodes: Vec<(PlacementNode, NodeState)>,
     voters: Vec<Vec<NodeId>>,
+    control_voters: Vec<NodeId>,
 }
 
 impl Placement {
@@ -60,27 +76,90 @@ impl Placement {
         let mut voters = assign_replicas(&zones, nodes.len(), group_count.into());
         assign_leaders(&mut voters, nodes.len());
         assign_successors(&mut voters, nodes.len());
-        Ok(Self { nodes: nodes.to_vec(), voters })
+        let nodes = nodes.iter().map(|&node| (node, NodeState::Active)).collect();
+        let mut placement = Self { nodes, voters, control_voters: Vec::new() };
+        let mut matching_nodes = zones.concat();
+        matching_nodes.sort();
+        placement.control_voters = (placement.select_control_voters(&matching_nodes))
+            .unwrap_or_else(|| matching_nodes.into_iter().take(REPLICATION_FACTOR).collect());
+        Ok(placement)
     }
 
-    /// Returns the number of nodes, including gateway-only nodes.
+    /// Returns the first five of `candidates`, or else three, of which every zone has a minority.
+    pub(crate) fn select_control_voters(&self, candidates: &[NodeId]) -> Option<Vec<NodeId>> {
+        [5, 3].into_iter().find_map(|voter_count| {
+            let mut voters = Vec::new();
+            for &node in candidates {
+                if voters.len() < voter_count && self.count_in_zone(&voters, node) < voter_count / 2
+                {
+                    voters.push(node);
+                }
+            }
+            (voters.len() == voter_count).then_some(voters)
+        })
+    }
+
+    /// Returns how many of `nodes` are in the zone of `node`.
+    pub(crate) fn count_in_zone(&self, nodes: &[NodeId], node: NodeId) -> usize {
+        let zone = self.get_node(node).zone;
+        nodes.iter().filter(|&&other| self.get_node(other).zone == zone).count()
+    }
+
+    /// Adds an active node without replicas, with the next id.
+    pub fn add_node(&mut self, node: PlacementNode) {
+        assert!(self.nodes.len() < MAX_NODE_COUNT, "there are {MAX_NODE_COUNT} nodes already");
+        self.nodes.push((node, NodeState::Active));
+    }
+
+    /// Returns the stage of the membership of `node`.
+    pub fn get_node_state(&self, node: NodeId) -> NodeState {
+        self.nodes[node.get_index()].1
+    }
+
+    /// Returns whether `node` exists and was not removed.
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.nodes.get(node.get_index()).is_some_and(|(_, state)| *state != NodeState::Removed)
+    }
+
+    pub(crate) fn set_node_state(&mut self, node: NodeId, state: NodeState) {
+        self.nodes[node.get_index()].1 = state;
+    }
+
+    pub(crate) fn set_voters(&mut self, group: GroupId, voters: Vec<NodeId>) {
+        match group {
+            CONTROL_GROUP => self.control_voters = voters,
+            _ => self.voters[usize::from(group.0)] = voters,
+        }
+    }
+
+    /// Returns a hash of the voters, which nodes without replicas do not affect.
+    pub(crate) fn compute_digest(&self) -> [u8; 32] {
+        let mut bytes = Vec::new();
+        crate::wire::encode_value(&(&self.voters, &self.control_voters), &mut bytes);
+        blake3::hash(&bytes).into()
+    }
+
+    /// Returns the number of nodes, including gateway-only and removed nodes.
     pub fn get_node_count(&self) -> usize {
         self.nodes.len()
     }
 
-    /// Returns the number of groups.
+    /// Returns the number of the application's groups.
     pub fn get_group_count(&self) -> usize {
         self.voters.len()
     }
 
     /// Returns the zone and role of `node`.
     pub fn get_node(&self, node: NodeId) -> PlacementNode {
-        self.nodes[node.get_index()]
+        self.nodes[node.get_index()].0
     }
 
     /// Returns the voters of `group` in preference order.
     pub fn get_voters(&self, group: GroupId) -> &[NodeId] {
-        &self.voters[usize::from(group.0)]
+        match group {
+            CONTROL_GROUP => &self.control_voters,
+            _ => &self.voters[usize::from(group.0)],
+        }
     }
 
     /// Iterates over all nodes in id order.
@@ -88,14 +167,19 @@ impl Placement {
         (0..self.nodes.len() as u16).map(NodeId)
     }
 
-    /// Iterates over all groups in id order.
+    /// Iterates over the application's groups in id order.
     pub fn iterate_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
         (0..self.voters.len() as u16).map(GroupId)
     }
 
-    /// Iterates over the groups that have a replica on `node`, in id order.
+    /// Iterates over the application's groups and then the control group.
+    pub fn iterate_all_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        self.iterate_groups().chain([CONTROL_GROUP])
+    }
+
+    /// Iterates over the groups of which `node` is a voter, including the control group.
     pub fn iterate_hosted_groups(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
-        self.iterate_groups().filter(move |&group| self.get_voters(group).contains(&node))
+        self.iterate_all_groups().filter(move |&group| self.get_voters(group).contains(&node))
     }
 }
 
@@ -198,8 +282,12 @@ mod tests {
         placement.iterate_groups().filter(|&group| placement.get_voters(group)[0] == node).collect()
     }
 
+    fn collect_hosted_groups(placement: &Placement, node: NodeId) -> Vec<GroupId> {
+        placement.iterate_hosted_groups(node).filter(|&group| group != CONTROL_GROUP).collect()
+    }
+
     fn count_peers(placement: &Placement, node: NodeId) -> usize {
-        let groups = placement.iterate_hosted_groups(node);
+        let groups = collect_hosted_groups(placement, node).into_iter();
         groups.flat_map(|group| placement.get_voters(group)).collect::<BTreeSet<_>>().len() - 1
     }
 
@@ -229,7 +317,7 @@ mod tests {
             let placement = Placement::new(&nodes, group_count).unwrap();
             for node in placement.iterate_nodes() {
                 let zone_size = nodes.iter().filter(|&&n| n == placement.get_node(node)).count();
-                let replica_count = placement.iterate_hosted_groups(node).count();
+                let replica_count = collect_hosted_groups(&placement, node).len();
                 let led_groups = collect_led_groups(&placement, node);
                 let successors: BTreeSet<_> =
                     led_groups.iter().map(|&group| placement.get_voters(group)[1]).collect();

@@ -57,6 +57,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
             placement: Placement::new(&nodes, 1).unwrap(),
             detector: DetectorOptions::default(),
         },
+        control: lotus_cluster::ControlOptions::default(),
         replica: ReplicaOptions::default(),
         // Small rings send replays to the log.
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },

@@ -34,6 +34,8 @@ pub enum FileKind {
     Entries,
     /// An application snapshot.
     Snapshot,
+    /// A [`StateFile`](crate::StateFile).
+    State,
 }
 
 impl FileKind {
@@ -43,6 +45,7 @@ impl FileKind {
             Self::Segment => b"LOTUSWAL",
             Self::Entries => b"LOTUSARC",
             Self::Snapshot => b"LOTUSSNP",
+            Self::State => b"LOTUSSTA",
         }
     }
 }

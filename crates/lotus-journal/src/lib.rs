@@ -20,6 +20,7 @@ mod journal;
 mod log;
 mod options;
 mod pacing;
+mod state_file;
 mod store;
 mod types;
 
@@ -29,6 +30,7 @@ pub use error::{Error, Result};
 pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
 pub use journal::Journal;
 pub use options::StoreOptions;
+pub use state_file::StateFile;
 pub use store::{Store, StoreContents, create_store, open_store, read_store};
 pub use types::{
     ClusterId, Durability, Entry, GroupId, HardState, Identity, LogPosition, StoredGroup, Ticket,

@@ -195,6 +195,11 @@ impl StoreContents {
             .unwrap_or_else(|| self.manifest.get_absent_group())
     }
 
+    /// Returns the file for state that belongs to no group. Does not block on the disk.
+    pub fn get_state_file(&self) -> crate::StateFile {
+        crate::StateFile(self.root.clone())
+    }
+
     /// Returns the archive of `group`. Does not block on the disk.
     pub fn get_archive(&self, group: GroupId) -> Archive {
         let mut archives = self.archives.lock().unwrap_or_else(PoisonError::into_inner);

@@ -165,6 +165,7 @@ impl Plan {
                 placement: self.compute_placement(),
                 detector: self.detector,
             },
+            control: lotus_cluster::ControlOptions::default(),
             replica: self.replica,
             venue: self.venue,
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),

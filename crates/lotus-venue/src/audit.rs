@@ -83,7 +83,10 @@ impl ClusterJournals {
     pub fn new(stores: impl IntoIterator<Item = (u16, StoreContents)>) -> Self {
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for (node, store) in stores {
-            for group @ GroupId(partition) in store.list_groups() {
+            let groups = store.list_groups().into_iter();
+            for group @ GroupId(partition) in
+                groups.filter(|&group| group != lotus_cluster::CONTROL_GROUP)
+            {
                 let (stored, archive) = (store.get_group(group), store.get_archive(group));
                 let last_position = stored.get_last_position();
                 let commit_index =

@@ -8,7 +8,7 @@ use crate::partition::{Partition, PartitionOptions};
 use crate::presence::{Presence, PresenceOptions};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_cluster::replica::Replicas;
-use lotus_cluster::{Cluster, Peers, Service};
+use lotus_cluster::{CONTROL_GROUP, Cluster, Control, Peers, Service};
 use lotus_journal::{Journal, Store};
 use lotus_runtime::{ExitReason, Supervisor, SupervisorOptions};
 use lotus_types::{PartitionId, Symbol};
@@ -20,6 +20,7 @@ pub struct Node {
     root: Supervisor,
     peers: Peers,
     journal: Journal,
+    control: Control,
     dispatcher: Rc<Dispatcher>,
 }
 
@@ -29,6 +30,7 @@ impl Node {
     pub fn start(root: &Supervisor, options: NodeOptions, store: &mut Store) -> Self {
         let NodeOptions {
             cluster,
+            control,
             replica,
             venue,
             order_address,
@@ -47,6 +49,8 @@ impl Node {
             cluster,
         );
         let replicas = Replicas::new(system, peers.clone(), journal.clone(), replica);
+        let supervisor = root.start_supervisor("control-group", SupervisorOptions::default());
+        let control = Control::start(&supervisor, &peers, &replicas, store, control);
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
@@ -55,6 +59,7 @@ impl Node {
         let partitions: BTreeMap<_, _> = (peers
             .get_placement()
             .iterate_hosted_groups(peers.get_local_node()))
+        .filter(|&group| group != CONTROL_GROUP)
         .map(|group| {
             let id = PartitionId(group.0);
             let mut instruments = instruments.clone();
@@ -88,7 +93,7 @@ impl Node {
         );
         let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence });
         peers.register(Service::Application, dispatcher.clone());
-        Self { root: root.clone(), peers, journal, dispatcher }
+        Self { root: root.clone(), peers, journal, control, dispatcher }
     }
 
     /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
@@ -101,11 +106,17 @@ impl Node {
         self.dispatcher.partitions.values().cloned().collect()
     }
 
+    /// Returns the node's copy of the control state.
+    pub fn get_control(&self) -> &Control {
+        &self.control
+    }
+
     /// Returns the state of the node, for operators.
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
             node: self.peers.get_local_node(),
             membership: self.peers.get_status(),
+            control: self.control.get_status(),
             partitions: self
                 .dispatcher
                 .partitions

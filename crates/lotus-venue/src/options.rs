@@ -1,7 +1,7 @@
 //! What a node needs to know to trade.
 
-use lotus_cluster::ClusterOptions;
 use lotus_cluster::replica::ReplicaOptions;
+use lotus_cluster::{ClusterOptions, ControlOptions};
 use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, Secret, SessionId};
 use rustc_hash::FxHashMap;
 use std::net::SocketAddr;
@@ -12,6 +12,8 @@ use std::time::Duration;
 pub struct NodeOptions {
     /// The node's identity, its peers and the placement of partitions.
     pub cluster: ClusterOptions,
+    /// The settings of healing and balancing.
+    pub control: ControlOptions,
     /// The settings of its replicas.
     pub replica: ReplicaOptions,
     /// Deadlines and limits of trading.

@@ -1,7 +1,7 @@
 //! What a node reports to its operators.
 
 use lotus_cluster::replica::GroupStatus;
-use lotus_cluster::{MembershipStatus, NodeId};
+use lotus_cluster::{ControlStatus, MembershipStatus, NodeId};
 use lotus_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ pub struct NodeStatus {
     pub node: NodeId,
     /// Its links to the other nodes.
     pub membership: MembershipStatus,
+    /// Its view of the control group.
+    pub control: ControlStatus,
     /// Its replicas.
     pub partitions: Vec<PartitionStatus>,
     /// Its gateway, if it has that role.

@@ -4,7 +4,7 @@ use super::detector::PauseDetector;
 use crate::handshake::HandshakeError;
 use crate::transport::Peer;
 use crate::wire::Claims;
-use crate::{DetectorOptions, GroupId, NodeId, NodeSet, Peers};
+use crate::{CONTROL_GROUP, DetectorOptions, GroupId, NodeId, NodeSet, Peers};
 use lotus_runtime::{Time, Waker};
 use std::time::Duration;
 
@@ -63,6 +63,11 @@ impl Peers {
 
     /// Returns the unsuspected node that claims `group` with the highest term, and that term.
     pub fn get_leader(&self, group: GroupId) -> Option<(NodeId, u64)> {
+        if group == CONTROL_GROUP {
+            let nodes = self.get_placement().iterate_nodes();
+            let claims = nodes.filter_map(|node| Some((node, self.get_claimed_term(node, group)?)));
+            return claims.max_by_key(|&(_, term)| term);
+        }
         self.state.view.borrow().leaders[usize::from(group.0)]
     }
 
@@ -133,6 +138,10 @@ impl Peers {
         }
         self.refresh_view();
         self.wake_link_process(node);
+        self.wake_suspicion_subscribers();
+    }
+
+    pub(crate) fn wake_suspicion_subscribers(&self) {
         self.state.view.borrow().suspicion_subscribers.iter().for_each(Waker::wake);
     }
 
@@ -166,8 +175,9 @@ impl Peers {
         let is_reachable = |node: NodeId| !self.is_suspected(node);
         let has_quorum =
             |group| is_majority(placement.get_voters(group).iter().copied().map(is_reachable));
-        let matching_nodes =
-            placement.iterate_nodes().filter(|&node| placement.get_node(node).is_matching);
+        let matching_nodes = placement
+            .iterate_nodes()
+            .filter(|&node| placement.get_node(node).is_matching && placement.is_member(node));
         !is_majority(matching_nodes.map(is_reachable))
             && !is_majority(placement.iterate_groups().map(has_quorum))
     }

@@ -108,7 +108,7 @@ impl Dial {
 
 /// Opens a tagged connection to the peer address of `node`.
 pub(super) fn connect(peers: &Peers, node: NodeId, waker: Waker) -> Socket {
-    let address = peers.state.addresses[node.get_index()];
+    let address = peers.get_address(node);
     let socket = peers.state.system.get_network().connect(address, waker);
     socket.set_peer_tag(node.0);
     socket

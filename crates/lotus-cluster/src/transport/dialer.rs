@@ -67,7 +67,7 @@ impl Route {
 }
 
 fn start_dial(peers: &Peers, request: DialRequest) -> Dial {
-    Dial::start(peers, request, peers.state.wakers.links[request.acceptor.get_index()].clone())
+    Dial::start(peers, request, peers.get_link_waker(request.acceptor))
 }
 
 pub(super) struct Dialer {
@@ -219,7 +219,7 @@ fn poll_stage(peers: &Peers, stage: Stage, is_relayed: bool) -> Result<(Stage, b
 fn report_failure(peers: &Peers, node: NodeId, error: LinkError) {
     let last_error = &mut peers.get_peer(node).borrow_mut().last_error;
     if last_error.as_ref() != Some(&error) {
-        let address = peers.state.addresses[node.get_index()];
+        let address = peers.get_address(node);
         tracing::warn!(peer = node.0, %address, cause = %error, "cannot connect to a peer");
         *last_error = Some(error);
     }

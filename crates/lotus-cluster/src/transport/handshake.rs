@@ -11,8 +11,22 @@ use super::wire::{self, Frame, FrameKind, WireError};
 use crate::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// The version of everything that nodes send to each other.
+/// The version of the handshake itself.
 pub const FORMAT_VERSION: u16 = 1;
+
+/// The protocol versions of this release. They cover everything that nodes send to each other after
+/// the handshake, including log entries. A node uses what a version adds only once
+/// [`Layout::protocol_version`](crate::Layout::protocol_version) has reached it.
+pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 1, max: 1 };
+
+/// An inclusive range of protocol versions. Two nodes connect if their ranges overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    /// The oldest version.
+    pub min: u16,
+    /// The newest version.
+    pub max: u16,
+}
 
 /// The largest payload that an unauthenticated connection may send.
 pub const MAX_HANDSHAKE_FRAME_LENGTH: usize = 256;
@@ -31,6 +45,8 @@ pub struct Identity {
     pub node: NodeId,
     /// A random number that differs for every start of the node.
     pub incarnation: u64,
+    /// The protocol versions that the node accepts.
+    pub versions: VersionRange,
 }
 
 /// What the dialer will use a connection for.
@@ -75,6 +91,9 @@ pub enum HandshakeError {
     /// The remote node has this other format version.
     #[error("the remote node uses format version {0}, but this node uses {FORMAT_VERSION}")]
     WrongVersion(u16),
+    /// The protocol versions of the remote and the local node, which do not overlap.
+    #[error("the remote node supports protocol versions {} to {}, but this node {} to {}", .0.min, .0.max, .1.min, .1.max)]
+    NoCommonVersion(VersionRange, VersionRange),
     /// The remote node has this other cluster id.
     #[error("the remote node belongs to another cluster, with id {:032x}", u128::from_be_bytes(.0.0))]
     WrongCluster(ClusterId),
@@ -137,6 +156,7 @@ impl Authenticator {
                 configuration_digest,
                 node,
                 incarnation: 0,
+                versions: SUPPORTED_VERSIONS,
             },
             key: blake3::derive_key("lotus-cluster peer handshake proof v1", secret),
             random: blake3::Hasher::new_keyed(random_seed).finalize_xof(),
@@ -148,6 +168,11 @@ impl Authenticator {
     /// Returns what this node says about itself.
     pub fn get_identity(&self) -> Identity {
         self.identity
+    }
+
+    /// Sets the protocol versions that later handshakes offer.
+    pub fn set_versions(&mut self, versions: VersionRange) {
+        self.identity.versions = versions;
     }
 
     /// Returns an unpredictable number.
@@ -236,6 +261,10 @@ impl Handshake {
             Err(HandshakeError::WrongNode { expected: request.acceptor, actual: acceptor })
         } else if remote.configuration_digest != local.configuration_digest {
             Err(HandshakeError::WrongConfiguration(remote.node))
+        } else if local.versions.min > remote.versions.max
+            || remote.versions.min > local.versions.max
+        {
+            Err(HandshakeError::NoCommonVersion(remote.versions, local.versions))
         } else {
             Ok(())
         }

@@ -59,6 +59,11 @@ impl Process for LinkProcess {
         peers.record_activity();
         peers.read_main(node);
         peers.announce_link(node);
+        // An existing link stays, so that a removed node learns of its removal.
+        if peers.get_link(node).is_none() && !peers.get_placement().is_member(node) {
+            *self = Self::new(peers.clone(), node);
+            return Ok(());
+        }
         let is_busy = match &mut self.role {
             Role::Dialer(dialer) => dialer.poll(),
             Role::Acceptor(acceptor) => acceptor.poll(peers, node),

@@ -1,15 +1,14 @@
 //! The process that accepts peer connections and owns them until they are authenticated.
 
+use super::RelayProcess;
 use super::connection::{AuthenticatedConnection, HANDSHAKE_TIMEOUT, poll_handshake};
 use super::handshake::{Handshake, Hello, MAX_HANDSHAKE_FRAME_LENGTH, Purpose};
 use super::link::LinkError;
 use super::wire::HEADER_LENGTH;
-use super::{LinkProcess, RelayProcess};
 use crate::{MAX_NODE_COUNT, Peers};
 use lotus_runtime::{Address, Context, Lane, Listener, Outcome, Process, Socket, Time};
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::rc::Rc;
 use std::time::Duration;
 
 /// The most unauthenticated connections. A new one evicts the oldest, so idle connections cannot
@@ -28,7 +27,6 @@ struct PendingConnection {
 
 pub(crate) struct ListenerProcess {
     peers: Peers,
-    links: Rc<[Option<Address<LinkProcess>>]>,
     relay: Address<RelayProcess>,
     listener: Option<Listener>,
     /// In the order of acceptance, and so of deadlines.
@@ -37,13 +35,9 @@ pub(crate) struct ListenerProcess {
 }
 
 impl ListenerProcess {
-    pub fn new(
-        peers: Peers,
-        links: Rc<[Option<Address<LinkProcess>>]>,
-        relay: Address<RelayProcess>,
-    ) -> Self {
+    pub fn new(peers: Peers, relay: Address<RelayProcess>) -> Self {
         let pending = VecDeque::new();
-        Self { peers, links, relay, listener: None, pending, next_log_time: Time::ZERO }
+        Self { peers, relay, listener: None, pending, next_log_time: Time::ZERO }
     }
 
     /// Advances the handshake of `connection`, and queues it again unless that ends.
@@ -52,7 +46,7 @@ impl ListenerProcess {
         let set_peer_tag = |hello: &Hello| {
             let neighbor = hello.request.and_then(|request| request.relay);
             let neighbor = neighbor.unwrap_or(hello.identity.node);
-            if neighbor.get_index() < self.links.len() {
+            if neighbor.get_index() < MAX_NODE_COUNT {
                 socket.set_peer_tag(neighbor.0);
             }
         };
@@ -76,9 +70,8 @@ impl ListenerProcess {
     fn route_connection(&self, pending: PendingConnection, remote: Hello) {
         let request = remote.request.expect("the handshake requires a request from the dialer");
         let dialer = remote.identity.node;
-        let Some(Some(link)) = self.links.get(dialer.get_index()) else {
-            return tracing::warn!(peer = dialer.0, "refused a connection with an invalid node id");
-        };
+        // A node that has just joined retries until this one has learned of it.
+        let Some(link) = self.peers.find_link_process(dialer) else { return };
         let PendingConnection { socket, serial, .. } = pending;
         socket.set_authenticated(dialer.0.into());
         let connection = AuthenticatedConnection { socket, remote, request, serial };
@@ -93,7 +86,7 @@ impl Process for ListenerProcess {
     type Message = Infallible;
 
     fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
-        let address = self.peers.state.addresses[self.peers.get_local_node().get_index()];
+        let address = self.peers.get_address(self.peers.get_local_node());
         self.listener =
             Some(context.get_system().get_network().listen(address, context.get_waker()));
         Ok(())

@@ -13,6 +13,7 @@ mod attempt;
 mod bulk;
 mod connection;
 mod dialer;
+mod directory;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 pub mod handshake;

@@ -3,17 +3,18 @@
 //! The state lives outside the transport's processes, so that sending is a plain append to a socket
 //! buffer and a restart keeps the registrations. No part of it is borrowed while a handler runs.
 
+use super::directory::Directory;
 use super::handshake::Authenticator;
 use super::link::{Link, LinkError};
 use super::loopback::Loopback;
 use super::monitor::{MonitorHandler, Watches};
 use super::wire::{self, Claims, FrameKind};
 use crate::membership::{RemoteClock, View};
-use crate::{ClusterOptions, DetectorOptions, NodeId, NodeSet, Placement};
-use lotus_runtime::{System, Time, Waker};
+use crate::{ClusterOptions, DetectorOptions, MAX_NODE_COUNT, NodeId, NodeSet};
+use lotus_runtime::{Supervisor, System, Time, Waker};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,9 +30,11 @@ pub enum Service {
     Application,
     /// Links and monitors between processes. The transport registers its handler.
     Monitor,
+    /// The control state and the requests to change it.
+    Control,
 }
 
-const SERVICE_COUNT: usize = Service::Monitor as usize + 1;
+const SERVICE_COUNT: usize = Service::Control as usize + 1;
 
 /// Identifies a link within the local incarnation. A newer link has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,8 +76,7 @@ pub(crate) struct Peer {
 
 /// The wakers of the transport's processes.
 pub(crate) struct Wakers {
-    /// Indexed by node id. The local node's is that of the loopback process.
-    pub links: Vec<Waker>,
+    pub loopback: Waker,
     pub bulk: Waker,
     pub relay: Waker,
     pub monitor: Waker,
@@ -83,8 +85,7 @@ pub(crate) struct Wakers {
 pub(crate) struct State {
     pub system: System,
     pub local_node: NodeId,
-    pub addresses: Vec<SocketAddr>,
-    pub placement: Placement,
+    pub(super) directory: RefCell<Directory>,
     pub detector: DetectorOptions,
     pub wakers: Wakers,
     pub authenticator: RefCell<Authenticator>,
@@ -107,7 +108,7 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(system: &System, options: ClusterOptions, wakers: Wakers) -> Self {
+    pub(crate) fn new(supervisor: &Supervisor, options: ClusterOptions, wakers: Wakers) -> Self {
         let ClusterOptions {
             node,
             cluster_id,
@@ -117,10 +118,8 @@ impl Peers {
             placement,
             detector,
         } = options;
-        let now = system.get_time();
-        let mut configuration = Vec::new();
-        wire::encode_value(&placement, &mut configuration);
-        let digest = blake3::hash(&configuration).into();
+        let system = supervisor.get_system();
+        let (now, digest) = (system.get_time(), placement.compute_digest());
         let create_peer = |other| Peer {
             link: None,
             clock: RemoteClock::default(),
@@ -134,16 +133,24 @@ impl Peers {
         let state = Rc::new(State {
             system: system.clone(),
             local_node: node,
-            addresses,
+            directory: RefCell::new(Directory {
+                placement: Rc::new(placement),
+                addresses,
+                link_processes: BTreeMap::new(),
+                supervisor: supervisor.clone(),
+            }),
             detector,
             wakers,
             authenticator: RefCell::new(authenticator),
             view: RefCell::new(View::new(&detector, now)),
             loopback: Loopback::default(),
             watches: Watches::default(),
-            peers: placement.iterate_nodes().map(create_peer).map(RefCell::new).collect(),
-            announced_links: vec![Cell::new(None); placement.get_node_count()],
-            placement,
+            peers: (0..MAX_NODE_COUNT as u16)
+                .map(NodeId)
+                .map(create_peer)
+                .map(RefCell::new)
+                .collect(),
+            announced_links: vec![Cell::new(None); MAX_NODE_COUNT],
             handlers: RefCell::default(),
             last_serial: Cell::new(0),
         });
@@ -156,11 +163,6 @@ impl Peers {
     /// Returns the id of the local node.
     pub fn get_local_node(&self) -> NodeId {
         self.state.local_node
-    }
-
-    /// Returns the placement, on which all linked nodes agree.
-    pub fn get_placement(&self) -> &Placement {
-        &self.state.placement
     }
 
     /// Sets the handler of `service`, replacing any earlier one. It is not told of existing links.
@@ -250,7 +252,7 @@ impl Peers {
 
     pub(crate) fn iterate_remote_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         let local_node = self.state.local_node;
-        self.state.placement.iterate_nodes().filter(move |&node| node != local_node)
+        self.get_placement().iterate_nodes().filter(move |&node| node != local_node)
     }
 
     /// Returns a number greater than all that it returned before.
@@ -260,7 +262,11 @@ impl Peers {
     }
 
     pub(crate) fn wake_link_process(&self, node: NodeId) {
-        self.state.wakers.links[node.get_index()].wake();
+        if node == self.state.local_node {
+            self.state.wakers.loopback.wake();
+        } else {
+            self.get_link_waker(node).wake();
+        }
     }
 
     pub(super) fn deliver_frame(&self, from: NodeId, service: Service, frame: &[u8]) {

@@ -29,7 +29,7 @@ pub enum FrameKind {
 }
 
 /// The kinds, indexed by their byte on the wire.
-const FRAME_KINDS: [FrameKind; 8] = [
+const FRAME_KINDS: [FrameKind; 9] = [
     FrameKind::Hello,
     FrameKind::Proof,
     FrameKind::Heartbeat,
@@ -38,6 +38,7 @@ const FRAME_KINDS: [FrameKind; 8] = [
     FrameKind::Data(Service::Bulk),
     FrameKind::Data(Service::Application),
     FrameKind::Data(Service::Monitor),
+    FrameKind::Data(Service::Control),
 ];
 
 /// One frame, borrowed from a receive buffer.

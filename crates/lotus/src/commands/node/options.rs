@@ -37,6 +37,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
                 failure_timeout: settings.failure_timeout,
             },
         },
+        control: lotus_cluster::ControlOptions::default(),
         replica: ReplicaOptions {
             election_timeout: settings.election_timeout,
             leader_return_delay: settings.leader_return_delay,

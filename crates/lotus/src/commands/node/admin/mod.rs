@@ -13,6 +13,7 @@ use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use lotus_cluster::{Change, ChangeError};
 use lotus_config::ClusterConfig;
 use lotus_driver::NodeTls;
 use lotus_types::Secret;
@@ -55,6 +56,20 @@ impl Api {
         queued.map_err(|_| create_error("too many requests are waiting for the node"))?;
         let result = tokio::time::timeout(SCHEDULER_TIMEOUT, receiver).await.ok();
         result.and_then(Result::ok).ok_or_else(|| create_error("the node is starting or stalled"))
+    }
+
+    /// Commits `change` in the control group, and returns its version once this node has applied it.
+    #[allow(dead_code)]
+    async fn submit_change(&self, change: Change) -> Result<u64, ApiError> {
+        let submission = self.execute(|running| running.node.get_control().submit(change)).await?;
+        submission.await.map_err(|error| {
+            let status = match error {
+                ChangeError::Conflict { .. } => StatusCode::CONFLICT,
+                ChangeError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
+                ChangeError::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            };
+            (status, error.to_string())
+        })
     }
 }
 

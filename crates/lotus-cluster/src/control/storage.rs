@@ -1,0 +1,54 @@
+//! Keeps a node's records in its state file.
+
+use super::Record;
+use super::message::{decode_value, encode_value};
+use super::records::RecordList;
+use lotus_journal::StateFile;
+use lotus_runtime::{ExitReason, Job, JobQueue, System, Waker};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+pub(super) struct Storage {
+    file: StateFile,
+    /// The jobs' own copy of the records, so that the scheduler thread never encodes them all.
+    saved_records: Arc<Mutex<BTreeMap<String, Record>>>,
+    unsaved_records: BTreeMap<String, Record>,
+    job: Option<Job<lotus_journal::Result<()>>>,
+}
+
+impl Storage {
+    /// Reads `file`, blocking. An unreadable file counts as empty, because peers have the records.
+    pub fn load(file: StateFile) -> (Self, RecordList) {
+        let bytes = file.read().unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the control state; it must come from peers");
+            None
+        });
+        let records: RecordList = bytes.and_then(|bytes| decode_value(&bytes)).unwrap_or_default();
+        let saved_records = Arc::new(Mutex::new(records.iter().cloned().collect()));
+        (Self { file, saved_records, unsaved_records: BTreeMap::new(), job: None }, records)
+    }
+
+    pub fn add_records(&mut self, records: &RecordList) {
+        self.unsaved_records.extend(records.iter().cloned());
+    }
+
+    /// Starts a write if there are unsaved records and none is running. A failure stops the node.
+    pub fn save_records(&mut self, system: &System, waker: Waker) {
+        if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
+            self.job = None;
+            let result = result.map_err(ExitReason::from_error);
+            if let Err(reason) = result.and_then(|result| result.map_err(ExitReason::from_error)) {
+                system.stop_node(reason);
+            }
+        }
+        if self.job.is_none() && !self.unsaved_records.is_empty() {
+            let (file, saved_records) = (self.file.clone(), self.saved_records.clone());
+            let new_records = std::mem::take(&mut self.unsaved_records);
+            self.job = Some(system.spawn_job(JobQueue::Write, waker, move || {
+                let mut records = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
+                records.extend(new_records);
+                file.write(&encode_value(&Vec::from_iter(records.iter())))
+            }));
+        }
+    }
+}
