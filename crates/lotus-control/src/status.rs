@@ -4,7 +4,7 @@ use crate::AdminClient;
 use crate::create::compute_placement;
 use anyhow::{Result, bail, ensure};
 use lotus_cluster::GroupId;
-use lotus_cluster::replica::RecoveryPhase;
+use lotus_cluster::replica::{Readiness, RecoveryPhase};
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_types::PartitionId;
 use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
@@ -68,10 +68,12 @@ pub struct PartitionSummary {
 pub struct ReplicaSummary {
     /// The node that holds it.
     pub node: u16,
-    /// `leader`, `standby`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
+    /// `leader`, `standby`, `backfilling`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
     pub state: String,
     /// Committed entries that it has not stored, if it answered.
     pub lag: Option<u64>,
+    /// Older entries of the retained history that it has yet to fetch from its peers.
+    pub missing_entry_count: u64,
     /// The nodes that its recovery or election waits for.
     pub waiting_for: Vec<u16>,
     /// Whether its recovery waits for something that an operator can override.
@@ -162,7 +164,7 @@ impl ClusterStatus {
         Ok(())
     }
 
-    /// Returns whether every replica leads or could take over.
+    /// Returns whether every replica leads or could take over, and holds the whole history.
     pub fn is_replicated(&self) -> bool {
         let mut replicas = self.partitions.iter().flat_map(|partition| &partition.replicas);
         replicas.all(ReplicaSummary::is_ready)
@@ -170,9 +172,9 @@ impl ClusterStatus {
 }
 
 impl ReplicaSummary {
-    /// Returns whether the replica leads or could take over.
+    /// Returns whether the replica leads or could take over, and holds the whole history.
     pub fn is_ready(&self) -> bool {
-        ["leader", "standby"].contains(&self.state.as_str())
+        ["leader", "standby"].contains(&self.state.as_str()) && self.missing_entry_count == 0
     }
 }
 
@@ -221,17 +223,26 @@ impl PartitionSummary {
 
     /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
     pub fn describe_replicas(&self) -> String {
-        let describe_replica =
-            |ReplicaSummary { node, state, lag, waiting_for, .. }: &ReplicaSummary| {
-                let mut text = format!("node {node} {state}");
-                if let Some(lag @ 1..) = lag {
-                    text += &format!(" (lag {lag})");
-                }
-                if !waiting_for.is_empty() {
-                    text += &format!(" (waiting for nodes {waiting_for:?})");
-                }
-                text
-            };
+        let describe_replica = |ReplicaSummary {
+                                    node,
+                                    state,
+                                    lag,
+                                    missing_entry_count,
+                                    waiting_for,
+                                    ..
+                                }: &ReplicaSummary| {
+            let mut text = format!("node {node} {state}");
+            if let Some(lag @ 1..) = lag {
+                text += &format!(" (lag {lag})");
+            }
+            if *missing_entry_count > 0 {
+                text += &format!(" ({missing_entry_count} older entries missing)");
+            }
+            if !waiting_for.is_empty() {
+                text += &format!(" (waiting for nodes {waiting_for:?})");
+            }
+            text
+        };
         self.replicas.iter().map(describe_replica).collect::<Vec<_>>().join(", ")
     }
 }
@@ -253,11 +264,19 @@ fn summarize_partition(
             None => "unreachable".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
             Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
+            Some(PartitionStatus { phase: PartitionPhase::Standby, replica, .. })
+                if replica.recovery.is_none()
+                    && replica.readiness < Readiness::Ready
+                    && replica.readiness > Readiness::Ineligible =>
+            {
+                format_variant(replica.readiness)
+            }
             Some(view) => {
                 view.replica.recovery.map_or_else(|| format_variant(view.phase), format_variant)
             }
         },
         lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
+        missing_entry_count: view.map_or(0, |view| view.replica.history.missing_entry_count),
         waiting_for: view.map_or(Vec::new(), |view| {
             view.replica.waiting_for.iter().map(|node| node.0).collect()
         }),

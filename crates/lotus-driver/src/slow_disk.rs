@@ -56,6 +56,10 @@ impl FileSystem for SlowFileSystem {
         self.inner.sync_directory(path)
     }
 
+    fn read_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        self.inner.read_available_bytes(path)
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         self.inner.read_boot_id()
     }
@@ -111,6 +115,10 @@ impl File for SlowFile {
     fn sync_data(&self) -> io::Result<()> {
         self.delay.sleep();
         self.inner.sync_data()
+    }
+
+    fn evict_cache(&self, end_offset: u64) {
+        self.inner.evict_cache(end_offset);
     }
 
     fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -22,8 +22,8 @@ const FILES: [(&str, FileKind, u64, u64); 6] = [
     ("/data/log/manifest", FileKind::Manifest, 0, 0),
     ("/data/log/segment-000000000001", FileKind::Segment, 1, 0),
     ("/data/log/segment-000000000002", FileKind::Segment, 2, 0),
-    ("/data/group-5/entries-000001-000000000001", FileKind::Entries, 1, 1),
-    ("/data/group-5/entries-000002-000000000003", FileKind::Entries, 2, 3),
+    ("/data/group-5/entries-000000000001-000000000002", FileKind::Entries, 1, 1),
+    ("/data/group-5/entries-000000000003", FileKind::Entries, 3, 3),
     ("/data/group-5/snapshot-000000000002", FileKind::Snapshot, 0, 2),
 ];
 
@@ -102,8 +102,8 @@ fn check_archive(store: &StoreContents) -> bool {
     true
 }
 
-/// An offline read agrees with an open, a second open sees what the first returned, and an open
-/// repairs the damage that a read has found. Returns whether the directory is undamaged and has
+/// An offline read agrees with an open, a second open sees what the first returned, and the
+/// damage that a read has found can be repaired. Returns whether the directory is undamaged and has
 /// entries and a snapshot.
 pub fn check_store(input: &[u8]) -> bool {
     let (disk, directory) = (create_disk(input), Path::new("/data"));
@@ -126,8 +126,10 @@ pub fn check_store(input: &[u8]) -> bool {
     let store = open().expect("a store that was opened opens again");
     assert_eq!(list_groups(&store), first_groups);
     if !check_archive(&store) {
-        drop(store);
-        assert!(check_archive(&open().unwrap()), "a restart did not repair the archive");
+        let archive = store.get_archive(GROUP);
+        archive.isolate_damage().unwrap();
+        archive.fill_gap(&[create_entry(1), create_entry(2)]).unwrap();
+        assert!(check_archive(&store), "filling the gaps did not repair the archive");
     }
     is_valid
 }
@@ -138,8 +140,11 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     bytes
 }
 
+fn create_entry(index: u64) -> Entry {
+    Entry { index, term: 1, kind: 0, data: "data".into() }
+}
+
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    let create_entry = |index| Entry { index, term: 1, kind: 0, data: "data".into() };
     let create_frame = |file, position: u64, payload: &[u8]| {
         create_step(file, &[&encode(&(position, position, 0u64))[..], payload].concat())
     };

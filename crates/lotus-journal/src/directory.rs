@@ -30,6 +30,15 @@ impl Directory {
         Self { path: self.path.join(name), ..self.clone() }
     }
 
+    pub fn with_path(&self, path: &Path) -> Self {
+        Self { path: path.to_owned(), ..self.clone() }
+    }
+
+    /// Returns the same directory, for writers that copy history.
+    pub fn with_bulk_pacing(&self) -> Self {
+        Self { pacing: self.pacing.to_bulk(), ..self.clone() }
+    }
+
     /// Creates the directory and its missing ancestors, and makes its name durable.
     pub fn create(&self) -> Result<()> {
         if self.path.file_name().is_none() {
@@ -64,6 +73,10 @@ impl Directory {
 
     pub fn read_boot_id(&self) -> Result<String> {
         self.file_system.read_boot_id().add_context("read the boot id for", &self.path)
+    }
+
+    pub fn read_available_bytes(&self) -> Result<u64> {
+        self.file_system.read_available_bytes(&self.path).add_context("measure", &self.path)
     }
 
     /// Returns the sorted names. A missing directory is empty.
@@ -101,11 +114,7 @@ impl Directory {
 
     /// Reads and verifies a file that [`write_body`](Self::write_body) wrote.
     pub fn read_body(&self, name: &str, label: FileLabel) -> Result<Vec<u8>> {
-        let mut bytes = self.read_file(name)?;
-        let length = decode_file(&bytes, label, &self.path.join(name))?.len();
-        bytes.drain(..FILE_HEADER_SIZE);
-        bytes.truncate(length);
-        Ok(bytes)
+        self.open_file(name, OpenMode::Read)?.read_body(label)
     }
 
     /// Atomically and durably writes a file with a checksummed body.
@@ -123,17 +132,31 @@ impl Directory {
         let file = self.open_file(&temporary_name, OpenMode::Create)?;
         let mut offset = 0;
         for part in parts {
-            file.write_paced(part, offset)?;
+            if let Err(error) = file.write_paced(part, offset) {
+                if error.is_disk_full() {
+                    self.remove_file(&temporary_name)?;
+                }
+                return Err(error);
+            }
             offset += part.len() as u64;
         }
+        self.publish_file(&file, name)
+    }
+
+    /// Syncs a temporary file, evicts it from the page cache and durably gives it its `name`.
+    pub fn publish_file(&self, file: &OpenFile, name: &str) -> Result<()> {
         file.sync()?;
-        self.rename_file(&temporary_name, name)
+        file.file.evict_cache(file.get_length()?);
+        self.rename_path(&file.path, name)
     }
 
     /// Durably renames a file within the directory.
     pub fn rename_file(&self, from: &str, to: &str) -> Result<()> {
-        let from = self.path.join(from);
-        self.file_system.rename_file(&from, &self.path.join(to)).add_context("rename", &from)?;
+        self.rename_path(&self.path.join(from), to)
+    }
+
+    fn rename_path(&self, from: &Path, to: &str) -> Result<()> {
+        self.file_system.rename_file(from, &self.path.join(to)).add_context("rename", from)?;
         self.sync()
     }
 
@@ -198,6 +221,22 @@ impl OpenFile {
             self.file.read_at(&mut bytes, start).add_context("read", &self.path)?;
         }
         Ok(bytes)
+    }
+
+    /// Reads and verifies a file that [`Directory::write_body`] wrote.
+    pub fn read_body(&self, label: FileLabel) -> Result<Vec<u8>> {
+        let mut bytes = self.read_range(0, u64::MAX)?;
+        self.file.evict_cache(bytes.len() as u64);
+        let length = decode_file(&bytes, label, &self.path)?.len();
+        bytes.drain(..FILE_HEADER_SIZE);
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    /// Durably shortens the file to `length`.
+    pub fn truncate(&self, length: u64) -> Result<()> {
+        self.file.set_length(length).add_context("truncate", &self.path)?;
+        self.sync()
     }
 
     /// Writes `bytes` as part of a sequential write that leaves at most one piece dirty or queued.

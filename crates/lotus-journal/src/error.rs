@@ -18,6 +18,9 @@ pub enum Error {
     /// Data that was once synced is corrupt or missing.
     #[error("{} is damaged: {detail}", path.display())]
     Damaged { path: PathBuf, detail: String },
+    /// The entry is in a gap that no peer has filled yet, or is no longer retained.
+    #[error("{} lacks entry {index}", path.display())]
+    Missing { path: PathBuf, index: u64 },
     /// An intact file belongs to another node or cluster.
     #[error("{} belongs to {actual}, not to {expected}", path.display())]
     WrongIdentity { path: PathBuf, expected: Identity, actual: Identity },
@@ -48,6 +51,19 @@ impl Error {
     /// Returns whether this is [`Error::Damaged`].
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. })
+    }
+
+    /// Returns whether a read failed on data that a peer can supply, so that it may succeed later.
+    pub fn is_unavailable(&self) -> bool {
+        matches!(self, Self::Damaged { .. } | Self::Missing { .. })
+    }
+
+    /// Returns whether a change failed for lack of space, and may be repeated. A failed sync never
+    /// qualifies, because it leaves the state of the file unknown.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { operation, cause, .. }
+            if *operation != "sync" && matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
     pub(crate) fn new_damage(path: &Path, detail: impl Into<String>) -> Self {

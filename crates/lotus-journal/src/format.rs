@@ -74,8 +74,27 @@ fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
+/// Returns the incremental form of the checksum.
+pub(crate) fn create_digest() -> crc_fast::Digest {
+    crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi)
+}
+
+/// What a file header states about the file's body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BodySummary {
+    /// The length in bytes.
+    pub length: u64,
+    /// The CRC-32C.
+    pub checksum: u32,
+}
+
 /// Encodes the header of a file whose body is `body`; a file of frames has an empty body.
 pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZE] {
+    let (length, checksum) = (body.len() as u64, compute_checksum(body));
+    encode_summary_header(label, BodySummary { length, checksum })
+}
+
+pub(crate) fn encode_summary_header(label: FileLabel, body: BodySummary) -> [u8; FILE_HEADER_SIZE] {
     let mut header = [0; FILE_HEADER_SIZE];
     let mut output = &mut header[..];
     output.put_slice(label.kind.get_magic());
@@ -84,8 +103,8 @@ pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZ
     output.put_u16_le(label.identity.node_id);
     output.put_u16_le(label.group.0);
     output.put_u64_le(label.index);
-    output.put_u64_le(body.len() as u64);
-    output.put_u32_le(compute_checksum(body));
+    output.put_u64_le(body.length);
+    output.put_u32_le(body.checksum);
     let (fields, checksum) = header.split_at_mut(FILE_HEADER_SIZE - 4);
     checksum.copy_from_slice(&compute_checksum(fields).to_le_bytes());
     header
@@ -94,9 +113,25 @@ pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZ
 /// Verifies the header at the start of `bytes` against `expected`, and returns the verified body.
 /// `path` is used in errors.
 pub fn decode_file<'a>(bytes: &'a [u8], expected: FileLabel, path: &Path) -> Result<&'a [u8]> {
+    let BodySummary { length, checksum } = decode_file_header(bytes, expected, path)?;
+    let rest = &bytes[FILE_HEADER_SIZE..];
+    let body = usize::try_from(length).ok().and_then(|length| rest.get(..length));
+    body.filter(|body| compute_checksum(body) == checksum).ok_or_else(|| new_body_damage(path))
+}
+
+pub(crate) fn new_body_damage(path: &Path) -> Error {
+    Error::new_damage(path, "the file body is truncated or has a wrong checksum")
+}
+
+/// Verifies the header at the start of `bytes` against `expected`.
+pub(crate) fn decode_file_header(
+    bytes: &[u8],
+    expected: FileLabel,
+    path: &Path,
+) -> Result<BodySummary> {
     let new_damage = |detail| Error::new_damage(path, detail);
-    let (header, rest) = (bytes.split_at_checked(FILE_HEADER_SIZE))
-        .ok_or_else(|| new_damage("the file header is truncated"))?;
+    let header =
+        bytes.get(..FILE_HEADER_SIZE).ok_or_else(|| new_damage("the file header is truncated"))?;
     let (mut fields, mut checksum) = header.split_at(FILE_HEADER_SIZE - 4);
     if compute_checksum(fields) != checksum.get_u32_le() {
         return Err(new_damage("the file header has a wrong checksum"));
@@ -117,9 +152,7 @@ pub fn decode_file<'a>(bytes: &'a [u8], expected: FileLabel, path: &Path) -> Res
     if contents != (expected.kind.get_magic(), expected.group, expected.index) {
         return Err(new_damage("the file header does not match the file name"));
     }
-    let body = usize::try_from(fields.get_u64_le()).ok().and_then(|length| rest.get(..length));
-    body.filter(|body| compute_checksum(body) == fields.get_u32_le())
-        .ok_or_else(|| new_damage("the file body is truncated or has a wrong checksum"))
+    Ok(BodySummary { length: fields.get_u64_le(), checksum: fields.get_u32_le() })
 }
 
 /// The fields of a frame. Positions are stream offsets in the log and entry indexes in an archive.
@@ -191,13 +224,16 @@ impl FrameCodec {
         frame[..4].copy_from_slice(&checksum.to_le_bytes());
     }
 
-    fn decode_frame<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<Frame<'a>> {
-        let mut fields = bytes.get(..FRAME_HEADER_SIZE)?;
-        let (checksum, length) = (fields.get_u32_le(), fields.get_u32_le());
-        if fields.get_u64_le() != self.generation {
-            return None;
-        }
-        let frame = bytes.get(..FRAME_HEADER_SIZE.checked_add(length as usize)?)?;
+    /// Returns the unverified length of the frame that `bytes` start with, if it has this generation.
+    pub(crate) fn peek_frame_length(&self, bytes: &[u8]) -> Option<usize> {
+        let mut fields = bytes.get(4..FRAME_HEADER_SIZE)?;
+        let length = FRAME_HEADER_SIZE.checked_add(fields.get_u32_le() as usize);
+        length.filter(|_| fields.get_u64_le() == self.generation)
+    }
+
+    pub(crate) fn decode_frame<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<Frame<'a>> {
+        let frame = bytes.get(..self.peek_frame_length(bytes)?)?;
+        let (checksum, mut fields) = ((&frame[..4]).get_u32_le(), &frame[16..]);
         let header = FrameHeader {
             position: fields.get_u64_le(),
             synced_position: fields.get_u64_le(),

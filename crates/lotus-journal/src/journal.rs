@@ -3,7 +3,7 @@
 //! All state lives in the handle, and the process only drives it. A restart therefore loses no
 //! record, ticket, write or job, and appends made while the process is down are written later.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,12 +13,15 @@ use lotus_runtime::{
     ProcessOptions, Restart, Supervisor, System, Time, Waker,
 };
 
+use crate::disk_monitor::{DiskMonitor, DiskStatus};
 use crate::error::IoContext;
 use crate::log::segments::Segment;
 use crate::log::writer::LogWriter;
 use crate::{
     DirectoryLock, Entry, GroupId, HardState, LogDevice, LogPosition, Result, Store, Ticket,
 };
+
+const ALLOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A handle to a node's write-ahead log. Only [`close`](Self::close) blocks.
 ///
@@ -29,6 +32,7 @@ pub struct Journal {
     state: Rc<RefCell<State>>,
     address: Address<JournalProcess>,
     system: System,
+    disk_status: Rc<Cell<DiskStatus>>,
 }
 
 struct PendingAppend {
@@ -45,6 +49,8 @@ struct State {
     pending_appends: VecDeque<PendingAppend>,
     is_flush_requested: bool,
     preparation: Option<Job<Result<Vec<Segment>>>>,
+    /// When to try again to allocate a segment, after the disk was full.
+    allocation_retry_time: Time,
     sync: Option<Job<Result<()>>>,
     _lock: DirectoryLock,
 }
@@ -61,7 +67,7 @@ impl Subscribers {
 }
 
 impl Journal {
-    /// Starts the process, named `journal`, as a permanent child of `supervisor`.
+    /// Starts the processes `journal` and `disk-monitor` as permanent children of `supervisor`.
     ///
     /// # Panics
     /// If `store` has already started a journal.
@@ -83,6 +89,7 @@ impl Journal {
             pending_appends: VecDeque::with_capacity(1024),
             is_flush_requested: false,
             preparation: None,
+            allocation_retry_time: Time::ZERO,
             sync: None,
             _lock: lock,
         }));
@@ -90,7 +97,9 @@ impl Journal {
         supervisor.start_child(&address, Restart::Permanent, move || {
             JournalProcess(shared_state.clone())
         });
-        Self { state, address, system: system.clone() }
+        let (directory, options) = store.get_root();
+        let disk_status = DiskMonitor::start(supervisor, directory, options);
+        Self { state, address, system: system.clone(), disk_status }
     }
 
     /// Atomically appends a new hard state, if any, and consecutive `entries`. An entry at index
@@ -166,6 +175,11 @@ impl Journal {
         self.get_last_ticket().0 - self.get_durable_ticket().0
     }
 
+    /// Returns the free space of the disk, as measured a fraction of a second ago.
+    pub fn get_disk_status(&self) -> DiskStatus {
+        self.disk_status.get()
+    }
+
     /// Syncs the completed appends and records a clean stop, so that a later reboot does not count
     /// as data loss under `Durability::Written`. The scheduler must not run again.
     pub fn close(self) -> Result<()> {
@@ -201,6 +215,9 @@ impl State {
             self.subscribers.wake_group(append.group);
         }
         if let Some(segments) = take_job_result(&mut self.preparation)? {
+            if segments.is_empty() {
+                self.allocation_retry_time = context.get_time() + ALLOCATION_RETRY_DELAY;
+            }
             self.writer.complete_preparation(segments);
         }
         if let Some(()) = take_job_result(&mut self.sync)? {
@@ -209,12 +226,16 @@ impl State {
         Ok(())
     }
 
-    fn start_jobs(&mut self, context: &Context<JournalProcess>) -> Outcome {
+    fn start_jobs(&mut self, context: &mut Context<JournalProcess>) -> Outcome {
         let system = context.get_system();
         if let Some(task) = self.writer.start_sync() {
             self.sync = Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
         }
-        if let Some(task) = self.writer.start_preparation().map_err(ExitReason::from_error)? {
+        if context.get_time() < self.allocation_retry_time {
+            context.set_timer(self.allocation_retry_time);
+        } else if let Some(task) =
+            self.writer.start_preparation().map_err(ExitReason::from_error)?
+        {
             self.preparation =
                 Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
         }

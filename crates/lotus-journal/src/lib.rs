@@ -13,6 +13,7 @@
 mod archive;
 mod device;
 mod directory;
+mod disk_monitor;
 mod error;
 mod file_system;
 pub mod format;
@@ -20,18 +21,20 @@ mod journal;
 mod log;
 mod options;
 mod pacing;
+mod read_window;
 mod state_file;
 mod store;
 mod types;
 
-pub use archive::Archive;
+pub use archive::{Archive, ArchiveCopy, Coverage, SnapshotPart};
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
+pub use disk_monitor::{DiskLevel, DiskStatus};
 pub use error::{Error, Result};
 pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
 pub use journal::Journal;
 pub use options::StoreOptions;
 pub use state_file::StateFile;
-pub use store::{Store, StoreContents, create_store, open_store, read_store};
+pub use store::{Store, StoreContents, create_store, open_store, read_store, restore_store};
 pub use types::{
     ClusterId, Durability, Entry, GroupId, HardState, Identity, LogPosition, StoredGroup, Ticket,
 };

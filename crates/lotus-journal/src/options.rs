@@ -22,6 +22,10 @@ pub struct StoreOptions {
     /// latency and spare operations. It gained nothing on a local disk and cost 0.5 ms on a shared
     /// one (`journal/log-write-path.md`).
     pub write_depth: usize,
+    /// The available bytes below which the disk is [`Low`](crate::DiskLevel::Low).
+    pub disk_warning_size: u64,
+    /// The available bytes below which the disk is [`Critical`](crate::DiskLevel::Critical).
+    pub disk_reserve_size: u64,
 }
 
 impl Default for StoreOptions {
@@ -33,6 +37,8 @@ impl Default for StoreOptions {
             archive_file_size: 8 << 20,
             block_size: 4096,
             write_depth: 1,
+            disk_warning_size: 4 << 30,
+            disk_reserve_size: 512 << 20,
         }
     }
 }
@@ -47,6 +53,8 @@ impl StoreOptions {
             segment_size: 16 << 10,
             archive_file_size: 4 << 10,
             block_size: 512,
+            disk_warning_size: 1 << 20,
+            disk_reserve_size: 512 << 10,
             ..Self::default()
         }
     }

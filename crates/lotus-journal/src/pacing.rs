@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const MIN_PIECE_SIZE: usize = 32 << 10;
+/// Copying history at 100 MB/s then takes 800 disk operations per second.
+const MIN_BULK_PIECE_SIZE: usize = 128 << 10;
 const MAX_PIECE_SIZE: usize = 1 << 20;
 /// A piece is as large as about this many live writes.
 const WRITES_PER_PIECE: usize = 16;
@@ -17,13 +19,20 @@ const WRITES_PER_PIECE: usize = 16;
 pub(crate) struct Pacing {
     /// An exponential moving average of the live payload length, times `WRITES_PER_PIECE`.
     recent_bytes: Arc<AtomicUsize>,
+    min_piece_size: usize,
 }
 
 impl Pacing {
     /// Starts with the piece size for opening a store, which has no live writes of its own yet but
     /// may share its disk.
     pub fn new() -> Self {
-        Self { recent_bytes: Arc::new(AtomicUsize::new(4 * MIN_PIECE_SIZE)) }
+        let recent_bytes = Arc::new(AtomicUsize::new(4 * MIN_PIECE_SIZE));
+        Self { recent_bytes, min_piece_size: MIN_PIECE_SIZE }
+    }
+
+    /// Returns the pacing of writers that copy history, whose rate is far above the live rate.
+    pub fn to_bulk(&self) -> Self {
+        Self { min_piece_size: MIN_BULK_PIECE_SIZE, ..self.clone() }
     }
 
     /// Returns to the smallest piece size.
@@ -41,7 +50,7 @@ impl Pacing {
     /// Returns a power of two.
     pub fn get_piece_size(&self) -> u64 {
         let bytes = self.recent_bytes.load(Ordering::Relaxed);
-        bytes.clamp(MIN_PIECE_SIZE, MAX_PIECE_SIZE).next_power_of_two() as u64
+        bytes.clamp(self.min_piece_size, MAX_PIECE_SIZE).next_power_of_two() as u64
     }
 }
 

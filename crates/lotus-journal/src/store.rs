@@ -16,14 +16,14 @@ use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
 use crate::log::writer::LogWriter;
 use crate::{
-    Archive, DirectoryLock, Durability, Error, FileSystem, GroupId, Identity, LogDevice, Result,
-    StoreOptions, StoredGroup,
+    Archive, ArchiveCopy, DirectoryLock, Durability, Error, FileSystem, GroupId, Identity,
+    LogDevice, Result, StoreOptions, StoredGroup,
 };
 
-const LOG_DIRECTORY: &str = "log";
+pub(crate) const LOG_DIRECTORY: &str = "log";
 const GROUP_PREFIX: &str = "group-";
 
-fn get_group_directory(root: &Directory, group: GroupId) -> Directory {
+pub(crate) fn get_group_directory(root: &Directory, group: GroupId) -> Directory {
     root.get_child(&format!("{GROUP_PREFIX}{group}"))
 }
 
@@ -35,7 +35,35 @@ pub fn create_store(
     identity: Identity,
     groups: &[GroupId],
 ) -> Result<()> {
-    let root = Directory::new(file_system, directory, identity);
+    let created = StoredGroup { is_created: true, ..StoredGroup::default() };
+    initialize_store(Directory::new(file_system, directory, identity), |_| {
+        Ok(groups.iter().map(|group| (*group, created.clone())).collect())
+    })
+}
+
+/// Like [`create_store`], but each group starts with the retained history of its archive. Every
+/// replica of a group must be restored from the same archive.
+pub fn restore_store(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+    groups: &[(GroupId, Archive)],
+) -> Result<()> {
+    initialize_store(Directory::new(file_system, directory, identity), |root| {
+        let restore_group = |(group, archive): &(GroupId, Archive)| {
+            let indexes = archive.get_coverage().first_index..=archive.get_last_position().index;
+            let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, Vec::new())?;
+            while copy.copy_part()? {}
+            Ok((*group, copy.get_stored_group()))
+        };
+        groups.iter().map(restore_group).collect()
+    })
+}
+
+fn initialize_store(
+    root: Directory,
+    create_groups: impl FnOnce(&Directory) -> Result<BTreeMap<GroupId, StoredGroup>>,
+) -> Result<()> {
     root.create()?;
     let _lock = root.lock()?;
     let log = root.get_child(LOG_DIRECTORY);
@@ -44,9 +72,7 @@ pub fn create_store(
         return Err(Error::AlreadyExists { path: root.path });
     }
     log.create()?;
-    let created = StoredGroup { is_created: true, ..StoredGroup::default() };
-    let groups = groups.iter().map(|group| (*group, created.clone())).collect();
-    Manifest { groups, ..Manifest::default() }.write(&log)
+    Manifest { groups: create_groups(&root)?, ..Manifest::default() }.write(&log)
 }
 
 /// Locks and recovers a data directory, and prepares its log for writing. An empty or missing
@@ -221,6 +247,10 @@ impl Store {
     /// Returns the port that the driver must connect to a backend.
     pub fn get_log_device(&self) -> LogDevice {
         self.device.clone()
+    }
+
+    pub(crate) fn get_root(&self) -> (Directory, StoreOptions) {
+        (self.contents.root.clone(), self.contents.options.expect("an open store has options"))
     }
 
     pub(crate) fn take_log(&mut self) -> (LogWriter, DirectoryLock) {

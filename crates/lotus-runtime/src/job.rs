@@ -15,13 +15,16 @@ pub enum JobQueue {
     Write,
     /// Long computations, at low CPU priority.
     Compute,
-    /// Reads on behalf of clients and peers, at low CPU priority.
+    /// Reads on behalf of clients, at low CPU priority.
     Query,
+    /// Short steps of long copies and scans of files, at low CPU priority.
+    Bulk,
 }
 
 impl JobQueue {
     /// All queues, in the order of their discriminants.
-    pub const ALL: [JobQueue; 3] = [JobQueue::Write, JobQueue::Compute, JobQueue::Query];
+    pub const ALL: [JobQueue; 4] =
+        [JobQueue::Write, JobQueue::Compute, JobQueue::Query, JobQueue::Bulk];
 }
 
 /// The message of a panic inside a job.

@@ -265,6 +265,9 @@ fn generate_replica_options(settings: &Settings, random: &mut Random) -> Replica
         max_retained_bytes: retained_bytes * random.choose(&[1, 8, 1000]),
         max_backlog_bytes: archive_batch_bytes * random.choose(&[32, 10_000]),
         catch_up_chunk_bytes: random.draw_logarithmic(256..=64 << 10) as usize,
+        scrub_step_bytes: 16 << 10,
+        scrub_step_interval: Duration::from_millis(1),
+        scrub_pause: Duration::from_secs(2),
         ..ReplicaOptions::default()
     }
 }

@@ -46,15 +46,17 @@ impl Simulation {
     }
 
     /// Waits until every replica has recovered and is caught up, and every partition has accepted
-    /// a new order. That must hold with latent damage, which is then scrubbed, and again afterwards.
+    /// a new order. That must hold with latent damage, and again once the nodes have repaired it.
     pub fn wait_until_healthy(&mut self) -> Verdict {
         self.wait_until_trading()?;
-        let mut is_scrubbed = false;
-        for node in &mut self.nodes {
-            let result = node.scrub_disk(&self.plan, &mut self.network, self.now);
-            is_scrubbed |= result.map_err(|error| vec![error.to_string()])?;
+        let check_repairs = |Simulation { nodes, plan, .. }: &mut Simulation| {
+            nodes.iter_mut().try_for_each(|node| node.check_repair(plan))
+        };
+        if check_repairs(self).is_ok() {
+            return Ok(());
         }
-        if is_scrubbed { self.wait_until_trading() } else { Ok(()) }
+        self.wait_until(RECOVERY_TIMEOUT, check_repairs)?;
+        self.wait_until_trading()
     }
 
     fn wait_until_trading(&mut self) -> Verdict {

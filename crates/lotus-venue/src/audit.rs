@@ -2,7 +2,8 @@
 //!
 //! A stopped cluster's files need not show its commit index. The history of a partition is
 //! therefore its most up-to-date log, in full: that log holds every acknowledged request, and it is
-//! the one that Recovery commits when the cluster restarts.
+//! the one that Recovery commits when the cluster restarts. What a replica has not backfilled yet
+//! is read from the archives of the others.
 
 use crate::history::{HistoryError, LogView, Replay};
 use crate::ledger::{OutputSink, RoutedReport};
@@ -98,6 +99,9 @@ impl ClusterJournals {
         }
         for replicas in partitions.values_mut() {
             replicas.sort_by_key(|replica| std::cmp::Reverse(replica.last_position));
+            let archives: Vec<_> =
+                replicas.iter().map(|replica| replica.log.archive.clone()).collect();
+            replicas.iter_mut().for_each(|replica| replica.log.other_archives = archives.clone());
         }
         Self { partitions }
     }
@@ -106,22 +110,27 @@ impl ClusterJournals {
         self.partitions.get(&partition).map(Vec::as_slice).ok_or(AuditError::NoReplica(partition))
     }
 
-    /// Passes the partition's whole history to `visit`, in log order.
+    /// Passes the partition's retained history to `visit`, in log order.
     pub fn replay_partition(
         &self,
         partition: PartitionId,
         visit: impl FnMut(JournalRecord),
     ) -> Result<(), AuditError> {
         let replicas = self.get_replicas(partition)?;
-        replay_replica(partition, &replicas[0], &replicas[0], &mut RecordSink(visit), |_| true)
+        replay_replica(partition, &replicas[0], replicas, &mut RecordSink(visit), |_| true)
             .map(drop)
     }
 
-    /// Replays every replica from its first entry. Each one's books, sessions and counters must
+    /// Returns whether the partition's history starts with its first entry, and not with a snapshot.
+    pub fn has_whole_history(&self, partition: PartitionId) -> bool {
+        self.get_replicas(partition).is_ok_and(|replicas| find_start_index(replicas) == 0)
+    }
+
+    /// Replays every replica's retained history. Each one's books, sessions and counters must
     /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
     pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
         let replicas = self.get_replicas(partition)?;
-        let reference = &replicas[0];
+        let (reference, start_index) = (&replicas[0], find_start_index(replicas));
         let describe = |replica: &ReplicaLog, source: lotus_journal::Error| AuditError::Replay {
             partition,
             node: replica.node,
@@ -136,17 +145,16 @@ impl ClusterJournals {
             ..VerifySummary::default()
         };
         for replica in replicas {
-            for index in
-                replica.log.archive.list_snapshots().map_err(|error| describe(replica, error))?
-            {
+            let snapshots = replica.log.archive.list_snapshots().into_iter();
+            for index in snapshots.filter(|index| *index >= start_index) {
                 claims.entry(index).or_default().push((replica, None));
                 summary.snapshot_count += 1;
             }
-            if replica.node != reference.node && replica.commit_index > 0 {
+            if replica.node != reference.node && replica.commit_index > start_index {
                 let is_before_commit =
                     |replay: &Replay| replay.ledger.applied_index < replica.commit_index;
                 let replay =
-                    replay_replica(partition, replica, reference, &mut (), is_before_commit)?;
+                    replay_replica(partition, replica, replicas, &mut (), is_before_commit)?;
                 claims
                     .entry(replica.commit_index)
                     .or_default()
@@ -161,7 +169,7 @@ impl ClusterJournals {
             reference_node: reference.node,
         };
         let mut result = Ok(());
-        let replay = replay_replica(partition, reference, reference, &mut (), |replay| {
+        let replay = replay_replica(partition, reference, replicas, &mut (), |replay| {
             let index = replay.ledger.applied_index;
             if let Some(claims) = claims.remove(&index) {
                 let expected = replay.encode_snapshot();
@@ -183,24 +191,38 @@ impl ClusterJournals {
     }
 }
 
-/// Replays `replica` from its first entry, with the skips that `reference` has committed.
+/// Returns the index of the snapshot with which the retained history starts, or 0.
+fn find_start_index(replicas: &[ReplicaLog]) -> u64 {
+    let first_indexes =
+        replicas.iter().map(|replica| replica.log.archive.get_coverage().first_index);
+    first_indexes.max().filter(|index| *index > 1).unwrap_or(0)
+}
+
+/// Replays the retained history of `replica`, with the skips that the first of `replicas` has
+/// committed. `should_continue` also sees the state at the start.
 fn replay_replica(
     partition: PartitionId,
     replica: &ReplicaLog,
-    reference: &ReplicaLog,
+    replicas: &[ReplicaLog],
     sink: &mut impl OutputSink,
     mut should_continue: impl FnMut(&Replay) -> bool,
 ) -> Result<Replay, AuditError> {
-    let mut replay = Replay::new(HASH_SEED);
-    let result = reference.log.find_skips(1).and_then(|skips| {
-        replay.ledger.set_skips(&skips)?;
-        replay.run(&replica.log, sink, |replay, _| Ok(should_continue(replay)))
-    });
-    result.map(|()| replay).map_err(|source| AuditError::Replay {
-        partition,
-        node: replica.node,
-        source,
-    })
+    let mut run = || {
+        let index = find_start_index(replicas);
+        let load =
+            |replica: &ReplicaLog| Replay::load_snapshot(&replica.log.archive, index, HASH_SEED);
+        let mut replay = match index {
+            0 => Replay::new(HASH_SEED),
+            _ => replicas.iter().find_map(load).ok_or(HistoryError::MissingEntry(index))?,
+        };
+        replay.ledger.set_skips(&replicas[0].log.find_skips(index + 1)?)?;
+        replay.ledger.get_instruments().iter().for_each(|listed| sink.handle_listing(*listed));
+        if should_continue(&replay) {
+            replay.run(&replica.log, sink, |replay, _| Ok(should_continue(replay)))?;
+        }
+        Ok(replay)
+    };
+    run().map_err(|source| AuditError::Replay { partition, node: replica.node, source })
 }
 
 struct RecordSink<F>(F);

@@ -1,135 +1,241 @@
-//! The background jobs in which a replica writes and reads its archive.
+//! The background jobs in which a replica writes and reads its archive, and the pacing of transfers.
 //!
-//! The state machine has at most one batch, one incoming chunk and one read for each peer
-//! outstanding. A storage error stops the node, whose next start repairs any damage.
+//! Live archiving runs in the write queue and everything else in the bulk queue, so neither it nor
+//! the write-ahead log waits for a transfer. A job that finds the disk full is repeated, damage
+//! becomes a gap, and any other storage error stops the node.
 
-use std::error::Error;
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::fmt::Display;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lotus_journal::{Archive, Entry, LogPosition};
 use lotus_runtime::{ExitReason, Job, JobQueue, Time, Waker};
 
-use super::codec::{decode_entries, encode_entries};
-use super::consensus::{Consensus, EncodedChunk};
+use super::chunk::{
+    ArchiveQuery, ArchiveUpdate, Chunk, PIECE_BYTES, UpdateError, apply_update, read_chunk,
+};
+use super::consensus::{Consensus, Priority};
+use super::maintenance::{Maintenance, StepResult};
+use super::message::Message;
 use super::replicas::Services;
 use crate::NodeId;
 
-type JobResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+/// The delay before repeating a job that found the disk full.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time between two pieces of one group, in which the scheduler serves everything else.
+const PIECE_INTERVAL: Duration = Duration::from_micros(100);
 
-/// An append to the archive, which yields the archive's last position.
-type AppendJob = Job<JobResult<LogPosition>>;
+/// The transfer rate that the replicas of a node share.
+#[derive(Default)]
+pub(super) struct TransferPacer {
+    next_catch_up_time: Cell<Time>,
+    next_backfill_time: Cell<Time>,
+}
+
+impl TransferPacer {
+    /// Reserves `duration` of the node's transfer time, and returns when it starts.
+    fn reserve_time(&self, now: Time, duration: Duration, priority: Priority) -> Time {
+        let reserve = |next_time: &Cell<Time>| {
+            let time = now.max(next_time.get());
+            next_time.set(time + duration);
+            time
+        };
+        match priority {
+            Priority::Urgent => now,
+            Priority::CatchUp => {
+                reserve(&self.next_backfill_time);
+                reserve(&self.next_catch_up_time)
+            }
+            Priority::Backfill => reserve(&self.next_backfill_time),
+        }
+    }
+}
+
+enum BatchOutcome {
+    /// The archive ends at this position.
+    Archived(LogPosition),
+    DiskFull(Vec<Entry>),
+}
 
 struct ReadJob {
     to: NodeId,
-    previous_index: u64,
-    job: Job<JobResult<Bytes>>,
+    nonce: u64,
+    job: Job<lotus_journal::Result<Chunk>>,
 }
+
+/// Yields the archive's last position, and whether the update is complete.
+type UpdateJob = Job<Result<(LogPosition, bool), UpdateError>>;
 
 pub(super) struct Archiver {
     services: Rc<Services>,
     archive: Archive,
-    batch_job: Option<AppendJob>,
-    /// A received chunk and the time at which pacing lets it be stored.
-    waiting_chunk: Option<(Time, EncodedChunk)>,
-    chunk_job: Option<AppendJob>,
-    read_jobs: Vec<ReadJob>,
+    coverage_version: u64,
+    batch_job: Option<Job<lotus_journal::Result<BatchOutcome>>>,
+    /// A batch that found the disk full, and when to repeat it.
+    waiting_batch: Option<(Time, Vec<Entry>)>,
+    maintenance: Maintenance,
+    maintenance_job: Option<Job<lotus_journal::Result<StepResult>>>,
+    /// Updates and the times at which pacing lets them start.
+    waiting_updates: VecDeque<(Time, ArchiveUpdate)>,
+    update_jobs: VecDeque<UpdateJob>,
+    read_jobs: VecDeque<ReadJob>,
+    /// The unsent messages of at most two chunks for each peer.
+    outbox: VecDeque<(NodeId, Message)>,
+    next_piece_time: Time,
 }
 
 impl Archiver {
     pub fn new(services: Rc<Services>, archive: Archive) -> Self {
-        let read_jobs = Vec::new();
-        Self { services, archive, batch_job: None, waiting_chunk: None, chunk_job: None, read_jobs }
+        let Services { system, options, .. } = &*services;
+        Self {
+            maintenance: Maintenance::new(system.get_time(), options, system.generate_random()),
+            services,
+            archive,
+            coverage_version: 0,
+            batch_job: None,
+            waiting_batch: None,
+            maintenance_job: None,
+            waiting_updates: VecDeque::new(),
+            update_jobs: VecDeque::new(),
+            read_jobs: VecDeque::new(),
+            outbox: VecDeque::new(),
+            next_piece_time: Time::ZERO,
+        }
     }
 
-    fn spawn_append(
+    fn spawn_job<R: Send + 'static>(
         &self,
+        queue: JobQueue,
         waker: Waker,
-        get_entries: impl FnOnce() -> Vec<Entry> + Send + 'static,
-    ) -> AppendJob {
+        function: impl FnOnce(&Archive) -> R + Send + 'static,
+    ) -> Job<R> {
         let archive = self.archive.clone();
-        self.services.system.spawn_job(JobQueue::Write, waker, move || {
-            archive.append(&get_entries())?;
-            Ok(archive.get_last_position())
-        })
+        self.services.system.spawn_job(queue, waker, move || function(&archive))
     }
 
     pub fn start_batch(&mut self, entries: Vec<Entry>, waker: Waker) {
-        self.batch_job = Some(self.spawn_append(waker, || entries));
+        let append = move |archive: &Archive| match archive.append(&entries) {
+            Ok(()) => Ok(BatchOutcome::Archived(archive.get_last_position())),
+            Err(error) if error.is_disk_full() => Ok(BatchOutcome::DiskFull(entries)),
+            Err(error) => Err(error),
+        };
+        self.batch_job = Some(self.spawn_job(JobQueue::Write, waker, append));
     }
 
-    pub fn start_read(&mut self, to: NodeId, previous_index: u64, waker: Waker) {
-        let archive = self.archive.clone();
+    pub fn start_read(&mut self, to: NodeId, nonce: u64, query: ArchiveQuery, waker: Waker) {
+        // The peer no longer waits for an earlier chunk.
+        self.outbox.retain(|(node, _)| *node != to);
         let max_bytes = self.services.options.catch_up_chunk_bytes;
-        let job = self.services.system.spawn_job(JobQueue::Query, waker, move || {
-            let mut payload = Vec::new();
-            encode_entries(&archive.read(previous_index + 1, max_bytes)?, &mut payload);
-            Ok(payload.into())
-        });
-        self.read_jobs.push(ReadJob { to, previous_index, job });
+        let read = move |archive: &Archive| read_chunk(archive, query, max_bytes);
+        let job = self.spawn_job(JobQueue::Bulk, waker, read);
+        self.read_jobs.push_back(ReadJob { to, nonce, job });
     }
 
-    /// Gives `chunk` the node's next slot at the catch-up rate, or no delay if it is not paced.
-    pub fn schedule_chunk(&mut self, chunk: EncodedChunk, is_paced: bool) {
-        let Services { system, options, next_chunk_time, .. } = &*self.services;
-        let mut time = system.get_time();
-        if is_paced {
-            time = time.max(next_chunk_time.get());
-            let seconds = chunk.payload.len() as f64 / options.catch_up_bytes_per_second as f64;
-            next_chunk_time.set(time + Duration::from_secs_f64(seconds));
-        }
-        self.waiting_chunk = Some((time, chunk));
+    pub fn schedule_update(&mut self, update: ArchiveUpdate, priority: Priority) {
+        let Services { system, options, pacer, .. } = &*self.services;
+        let byte_count: usize = match &update {
+            ArchiveUpdate::Append(entries) | ArchiveUpdate::FillGap { entries, .. } => {
+                entries.pieces.iter().map(|piece| piece.len()).sum()
+            }
+            ArchiveUpdate::Snapshot(_, pieces) => pieces.iter().map(|piece| piece.len()).sum(),
+            ArchiveUpdate::SetFirstIndex(_) => 0,
+        };
+        let seconds = byte_count as f64 / options.catch_up_bytes_per_second as f64;
+        let time =
+            pacer.reserve_time(system.get_time(), Duration::from_secs_f64(seconds), priority);
+        self.waiting_updates.push_back((time, update));
     }
 
-    /// Starts storing the waiting chunk if its time has come, and otherwise returns that time.
-    pub fn start_due_chunk(&mut self, now: Time, waker: Waker) -> Option<Time> {
-        if let Some((_, chunk)) = self.waiting_chunk.take_if(|(time, _)| *time <= now) {
-            self.chunk_job = Some(self.spawn_append(waker, move || {
-                let previous = LogPosition { term: 0, index: chunk.previous_index };
-                decode_entries(&chunk.payload, previous, chunk.max_term).unwrap_or_else(|error| {
-                    tracing::error!(%error, "dropped a catch-up chunk");
-                    Vec::new()
-                })
-            }));
-        }
-        self.waiting_chunk.as_ref().map(|(time, _)| *time)
+    /// Queues a message for the bulk connection.
+    pub fn queue_message(&mut self, to: NodeId, message: Message) {
+        self.outbox.push_back((to, message));
     }
 
-    /// Reports the completed jobs to `consensus`.
-    pub fn poll_jobs(&mut self, consensus: &mut Consensus, now: Time) {
-        if let Some(last) = take_append_result(&mut self.batch_job, &self.services) {
-            consensus.handle_batch_archived(now, last);
+    /// Returns the next bulk message that may be sent now.
+    pub fn take_due_message(&mut self, now: Time) -> Option<(NodeId, Message)> {
+        if self.outbox.is_empty() || now < self.next_piece_time {
+            return None;
         }
-        if let Some(last) = take_append_result(&mut self.chunk_job, &self.services) {
-            consensus.handle_chunk_archived(now, last);
+        self.next_piece_time = now + PIECE_INTERVAL;
+        let has_room = |node| self.services.peers.get_bulk_output_length(node) < PIECE_BYTES;
+        self.outbox.remove(self.outbox.iter().position(|(node, _)| has_room(*node))?)
+    }
+
+    /// Starts the jobs whose time has come, and returns when to call this and
+    /// [`take_due_message`](Self::take_due_message) again.
+    pub fn start_due_jobs(&mut self, now: Time, get_waker: impl Fn() -> Waker) -> Time {
+        if let Some((_, entries)) = self.waiting_batch.take_if(|(time, _)| *time <= now) {
+            self.start_batch(entries, get_waker());
         }
-        self.read_jobs.retain(|ReadJob { to, previous_index, job }| {
-            let Some(result) = take_result(job) else { return true };
-            let payload = result.unwrap_or_else(|error| {
-                tracing::error!(%to, previous_index, %error, "cannot read the archive for a peer");
-                if error.is::<lotus_journal::Error>() {
-                    let reason = format!("cannot read the archive for node {to}: {error}");
-                    self.services.system.stop_node(ExitReason::Error(reason));
-                }
-                Bytes::new()
+        if self.maintenance_job.is_none()
+            && let Some(step) = self.maintenance.take_due_step(now, &self.services.options)
+        {
+            let run = move |archive: &Archive| step.run(archive);
+            self.maintenance_job = Some(self.spawn_job(JobQueue::Bulk, get_waker(), run));
+        }
+        while let Some((_, update)) = self.waiting_updates.pop_front_if(|(time, _)| *time <= now) {
+            let job = self.spawn_job(JobQueue::Bulk, get_waker(), move |archive| {
+                let is_complete = match apply_update(archive, &update) {
+                    Ok(()) => true,
+                    Err(error) if error.is_fatal() => return Err(error),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot store a peer's chunk");
+                        false
+                    }
+                };
+                Ok((archive.get_last_position(), is_complete))
             });
-            consensus.handle_chunk_read(*to, *previous_index, payload);
-            false
-        });
+            self.update_jobs.push_back(job);
+        }
+        let times = [
+            self.waiting_batch.as_ref().map(|(time, _)| *time),
+            self.maintenance_job.is_none().then(|| self.maintenance.get_deadline()),
+            self.waiting_updates.front().map(|(time, _)| *time),
+            (!self.outbox.is_empty()).then_some(self.next_piece_time),
+        ];
+        times.into_iter().flatten().fold(Time::MAX, Time::min)
     }
-}
 
-fn take_result<T>(job: &Job<JobResult<T>>) -> Option<JobResult<T>> {
-    job.try_take().map(|result| result?)
-}
+    /// Reports the completed jobs and any change of the archive's coverage to `consensus`.
+    pub fn poll_jobs(&mut self, consensus: &mut Consensus, now: Time) {
+        if let Some(outcome) = self.take_result(self.batch_job.as_ref()) {
+            self.batch_job = None;
+            match outcome {
+                BatchOutcome::Archived(last) => consensus.handle_batch_archived(now, last),
+                BatchOutcome::DiskFull(entries) => {
+                    self.waiting_batch = Some((now + RETRY_DELAY, entries));
+                }
+            }
+        }
+        while let Some((last, is_complete)) = self.take_result(self.update_jobs.front()) {
+            self.update_jobs.pop_front();
+            consensus.handle_archive_updated(now, last, is_complete);
+        }
+        while let Some(chunk) = self.take_result(self.read_jobs.front().map(|read| &read.job))
+            && let Some(ReadJob { to, nonce, .. }) = self.read_jobs.pop_front()
+        {
+            consensus.handle_chunk_read(to, nonce, chunk);
+        }
+        if let Some(result) = self.take_result(self.maintenance_job.as_ref()) {
+            self.maintenance_job = None;
+            self.maintenance.handle_result(now, result, &self.services.options);
+        }
+        if let Some(coverage) = self.archive.poll_coverage(&mut self.coverage_version) {
+            self.maintenance.handle_coverage(now, &coverage);
+            consensus.set_coverage(coverage);
+        }
+    }
 
-fn take_append_result(job: &mut Option<AppendJob>, services: &Services) -> Option<LogPosition> {
-    let result = take_result(job.as_ref()?)?;
-    *job = None;
-    let stop_node = |error| {
-        let reason = ExitReason::Error(format!("cannot append to the archive: {error}"));
-        services.system.stop_node(reason);
-    };
-    result.map_err(stop_node).ok()
+    /// Returns the value of a completed job. A failed job stops the node.
+    fn take_result<T, E: Display>(&self, job: Option<&Job<Result<T, E>>>) -> Option<T> {
+        let reason = match job?.try_take()? {
+            Ok(Ok(value)) => return Some(value),
+            Ok(Err(error)) => format!("the archive failed: {error}"),
+            Err(panic) => format!("the archive failed: {panic}"),
+        };
+        self.services.system.stop_node(ExitReason::Error(reason));
+        None
+    }
 }

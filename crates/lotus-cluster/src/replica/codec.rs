@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lotus_journal::{Entry, GroupId, LogPosition};
 use serde::Serialize;
 
+use super::chunk::{ArchiveQuery, ChunkContent};
 use super::message::{CopyChunk, Message, RaftBody, create_entry};
 
 /// The largest valid term or index. It leaves room for arithmetic.
@@ -31,7 +32,7 @@ pub(super) fn encode_frame(group: GroupId, message: &Message, output: &mut Vec<u
     match message {
         Message::Raft { body: RaftBody::Append { entries, .. }, .. }
         | Message::CopyChunk(CopyChunk { entries, .. }) => encode_entries(entries, output),
-        Message::ArchiveChunk { payload, .. } => output.extend_from_slice(payload),
+        Message::ArchivePiece { payload, .. } => output.extend_from_slice(payload),
         _ => {}
     }
 }
@@ -60,7 +61,7 @@ pub(super) fn decode_frame(frame: &[u8]) -> Result<(GroupId, Message), DecodeErr
         Message::CopyChunk(CopyChunk { source_last, previous, entries, .. }) => {
             *entries = decode_entries(&Bytes::copy_from_slice(rest), *previous, source_last.term)?;
         }
-        Message::ArchiveChunk { payload, .. } => *payload = Bytes::copy_from_slice(rest),
+        Message::ArchivePiece { payload, .. } => *payload = Bytes::copy_from_slice(rest),
         _ if !rest.is_empty() => return Err(DecodeError::TrailingBytes(rest.len())),
         _ => {}
     }
@@ -93,6 +94,7 @@ fn has_valid_counters(message: &Message) -> bool {
         position.term.max(position.index) <= MAX_COUNTER
             && (position.term == 0) == (position.index == 0)
     };
+    let is_range = |first: u64, last: u64| (1..=last.min(MAX_COUNTER)).contains(&first);
     match message {
         // Raft treats a message with term 0 as a local command.
         Message::Raft { term, body } => {
@@ -110,13 +112,28 @@ fn has_valid_counters(message: &Message) -> bool {
         Message::ProbeAnswer(answer) => answer.term <= MAX_COUNTER && is_valid(&answer.last),
         Message::CopyRequest { previous, .. } => is_valid(previous),
         Message::CopyChunk(chunk) => is_valid(&chunk.source_last) && is_valid(&chunk.previous),
-        Message::ArchiveRequest { previous_index } => *previous_index <= MAX_COUNTER,
-        Message::ArchiveChunk { term, previous_index, .. } => {
-            *term.max(previous_index) <= MAX_COUNTER
+        Message::ArchiveRequest { query, .. } => match *query {
+            ArchiveQuery::Entries { first_index, last_index, .. } => {
+                is_range(first_index, last_index)
+            }
+            ArchiveQuery::Snapshot { .. } => true,
+        },
+        Message::ArchiveChunk(header) => {
+            header.term.max(header.first_index) <= MAX_COUNTER
+                && match header.content {
+                    ChunkContent::Nothing => true,
+                    ChunkContent::Entries { first_index, last_index } => {
+                        is_range(first_index, last_index) && last_index <= MAX_COUNTER
+                    }
+                    ChunkContent::Snapshot(part) => {
+                        is_range(part.index, part.index) && part.offset <= MAX_COUNTER
+                    }
+                }
         }
         Message::Readiness(_)
         | Message::Resync
         | Message::Probe { .. }
+        | Message::ArchivePiece { .. }
         | Message::Behind { .. } => true,
     }
 }

@@ -4,9 +4,10 @@ use bytes::Bytes;
 use lotus_journal::{Entry, GroupId, LogPosition};
 
 use super::Readiness;
+use super::chunk::{ArchiveQuery, ChunkContent};
 use super::codec::{decode_entries, decode_frame, encode_entries, encode_frame};
 use super::message::{
-    CopyChunk, Message, ProbeAnswer, RaftBody, VoteKind, VoteRequest, create_entry,
+    ChunkHeader, CopyChunk, Message, ProbeAnswer, RaftBody, VoteKind, VoteRequest, create_entry,
 };
 use crate::NodeId;
 
@@ -32,8 +33,8 @@ pub fn check_replica_frame(frame: &[u8]) -> bool {
         Message::CopyChunk(CopyChunk { source_last, previous, entries, .. }) => {
             assert_entries_follow(previous, &entries, source_last.term);
         }
-        Message::ArchiveChunk { term, previous_index, payload, .. } => {
-            let previous = LogPosition { term: 1, index: previous_index };
+        Message::ArchivePiece { payload, .. } => {
+            let (previous, term) = (LogPosition { term: 1, index: 7 }, 3);
             let Ok(entries) = decode_entries(&payload, previous, term) else { return false };
             assert_entries_follow(previous, &entries, term);
         }
@@ -77,13 +78,19 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::CopyRequest { nonce: 5, floor: last, previous },
         Message::CopyChunk(CopyChunk { nonce: 5, source_last: last, previous, entries }),
         Message::Behind { base_index: 7, is_urgent: true },
-        Message::ArchiveRequest { previous_index: 7 },
-        Message::ArchiveChunk {
-            term: 3,
-            previous_index: 7,
-            archived_index: 9,
-            payload: payload.into(),
+        Message::ArchiveRequest {
+            nonce: 5,
+            query: ArchiveQuery::Entries { first_index: 8, last_index: 9, may_skip: true },
         },
+        Message::ArchivePiece { nonce: 5, payload: payload.into() },
+        Message::ArchiveChunk(ChunkHeader {
+            nonce: 5,
+            term: 3,
+            first_index: 1,
+            archived_index: 9,
+            piece_count: 1,
+            content: ChunkContent::Entries { first_index: 8, last_index: 9 },
+        }),
     ];
     let encode = |message| {
         let mut frame = Vec::new();

@@ -58,7 +58,8 @@ impl Group {
     }
 
     /// Fires `waker` whenever the commit index, the archived index, the term, the leader, the
-    /// serving term or [`is_recovering`](Self::is_recovering) has changed. A subscription lasts as
+    /// serving term, [`is_low_on_space`](Self::is_low_on_space) or
+    /// [`is_recovering`](Self::is_recovering) has changed. A subscription lasts as
     /// long as the node, so subscribe once for each address, not at each restart.
     pub fn subscribe(&self, waker: Waker) {
         self.state.subscribers.borrow_mut().push(waker);
@@ -132,6 +133,17 @@ impl Group {
     /// Returns the last index in the archive, which is at least `get_first_index() - 1`.
     pub fn get_archived_index(&self) -> u64 {
         self.get_consensus().get_log().archived_index
+    }
+
+    /// Archives the entries committed so far, without waiting for a full batch.
+    pub fn request_archiving(&self) {
+        self.call(|consensus, _| consensus.request_checkpoint());
+    }
+
+    /// Returns whether the application should propose only what is essential, because this node's
+    /// disk is nearly full or a quorum depends on one that is.
+    pub fn is_low_on_space(&self) -> bool {
+        self.get_consensus().is_low_on_space()
     }
 
     /// Says whether the application could serve at once; initially it could. An ineligible leader

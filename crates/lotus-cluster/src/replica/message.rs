@@ -6,6 +6,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::Readiness;
+use super::chunk::{ArchiveQuery, ChunkContent};
 use crate::NodeId;
 
 /// A message of one group. The codec appends the fields that serde skips without copying twice.
@@ -36,17 +37,29 @@ pub(super) enum Message {
         is_urgent: bool,
     },
     ArchiveRequest {
-        previous_index: u64,
+        nonce: u64,
+        query: ArchiveQuery,
     },
-    /// Encoded committed entries after `previous_index`; none if the archive ends there.
-    ArchiveChunk {
-        term: u64,
-        previous_index: u64,
-        /// The last index of the sender's archive.
-        archived_index: u64,
+    /// The next piece of the answer to the request with `nonce`.
+    ArchivePiece {
+        nonce: u64,
         #[serde(skip)]
         payload: Bytes,
     },
+    /// Completes an answer, after its pieces.
+    ArchiveChunk(ChunkHeader),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkHeader {
+    pub nonce: u64,
+    pub term: u64,
+    /// The first index that the sender retains.
+    pub first_index: u64,
+    /// The last index of the sender's archive.
+    pub archived_index: u64,
+    pub piece_count: usize,
+    pub content: ChunkContent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +127,7 @@ pub(super) struct CopyChunk {
 impl Message {
     /// Returns whether the message belongs on the bulk connection.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Message::ArchiveChunk { .. })
+        matches!(self, Message::ArchivePiece { .. } | Message::ArchiveChunk(_))
     }
 }
 

@@ -5,12 +5,14 @@
 //! [`simulation`] runs without the runtime. `docs/replication.md` describes the protocol.
 
 mod archiver;
+mod chunk;
 mod codec;
 mod consensus;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod group;
 mod log;
+mod maintenance;
 mod message;
 mod options;
 mod planted_bug;
@@ -24,4 +26,4 @@ pub use options::ReplicaOptions;
 #[cfg(any(test, feature = "planted-bugs"))]
 pub use planted_bug::PlantedBug;
 pub use replicas::Replicas;
-pub use status::{FollowerStatus, GroupStatus, Readiness, RecoveryPhase, Role};
+pub use status::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, RecoveryPhase, Role};

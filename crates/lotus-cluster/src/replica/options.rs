@@ -29,10 +29,16 @@ pub struct ReplicaOptions {
     pub max_retained_bytes: u64,
     /// The bytes that may await a sync or the archive before the replica takes no more entries.
     pub max_backlog_bytes: u64,
-    /// The size of one chunk of an archive catch-up.
+    /// The size of one chunk of a catch-up or backfill.
     pub catch_up_chunk_bytes: usize,
-    /// The rate of all archive catch-ups of a node together, unless a quorum depends on one.
+    /// The rate of all catch-ups and backfills of a node together, unless a quorum depends on one.
     pub catch_up_bytes_per_second: u64,
+    /// The bytes of the archive that one scrubbing step verifies.
+    pub scrub_step_bytes: usize,
+    /// The time between two scrubbing steps.
+    pub scrub_step_interval: Duration,
+    /// The time before each pass of the scrubber over the archive.
+    pub scrub_pause: Duration,
     /// A deliberate defect, for showing that a checker detects it.
     #[cfg(any(test, feature = "planted-bugs"))]
     pub planted_bug: Option<super::PlantedBug>,
@@ -52,7 +58,10 @@ impl Default for ReplicaOptions {
             max_retained_bytes: 32 << 20,
             max_backlog_bytes: 64 << 20,
             catch_up_chunk_bytes: 512 << 10,
-            catch_up_bytes_per_second: 64 << 20,
+            catch_up_bytes_per_second: 96 << 20,
+            scrub_step_bytes: 256 << 10,
+            scrub_step_interval: Duration::from_secs(1),
+            scrub_pause: Duration::from_mins(10),
             #[cfg(any(test, feature = "planted-bugs"))]
             planted_bug: None,
         }

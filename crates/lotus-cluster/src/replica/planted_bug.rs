@@ -101,4 +101,8 @@ define_planted_bugs! {
     IgnoreMajorityDataLoss,
     /// An archive chunk is installed without adopting the source's term.
     SkipArchiveTerm,
+    /// A catch-up skips to a snapshot although that discards unarchived entries.
+    SkipOwnEntries,
+    /// The gaps of an archive are never filled.
+    SkipBackfill,
 }

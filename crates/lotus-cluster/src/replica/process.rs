@@ -31,6 +31,7 @@ struct Published {
     serving_term: Option<u64>,
     claimed_term: Option<u64>,
     is_recovering: bool,
+    is_low_on_space: bool,
 }
 
 pub(super) struct ReplicaProcess {
@@ -84,6 +85,7 @@ impl ReplicaProcess {
         {
             consensus.handle_durable(now, number);
         }
+        consensus.set_disk_level(self.services.journal.get_disk_status().level);
         if self.services.journal.is_checkpoint_due(self.state.id) {
             consensus.request_checkpoint();
         }
@@ -92,12 +94,10 @@ impl ReplicaProcess {
     fn execute_effect(&mut self, effect: Effect, context: &Context<Self>) {
         let (group, journal) = (self.state.id, &self.services.journal);
         match effect {
-            Effect::Send { to, message } => {
-                let service = if message.is_bulk() { Service::Bulk } else { Service::Replication };
-                // A failed send means that the link is down, and the next link starts afresh.
-                let encode = |output: &mut Vec<u8>| encode_frame(group, &message, output);
-                let _ = self.services.peers.send(to, service, encode);
+            Effect::Send { to, message } if message.is_bulk() => {
+                self.archiver.queue_message(to, message)
             }
+            Effect::Send { to, message } => self.send_message(to, Service::Replication, &message),
             Effect::Write(Write { number, hard_state, checkpoint_base, entries }) => {
                 let ticket = match checkpoint_base {
                     Some(base) => journal.append_checkpoint(group, hard_state, base, &entries),
@@ -108,13 +108,19 @@ impl ReplicaProcess {
             Effect::ArchiveBatch(entries) => {
                 self.archiver.start_batch(entries, context.get_waker())
             }
-            Effect::ReadChunk { to, previous_index } => {
-                self.archiver.start_read(to, previous_index, context.get_waker());
+            Effect::ReadChunk { to, nonce, query } => {
+                self.archiver.start_read(to, nonce, query, context.get_waker());
             }
-            Effect::ArchiveChunk { chunk, is_paced } => {
-                self.archiver.schedule_chunk(chunk, is_paced);
+            Effect::UpdateArchive { update, priority } => {
+                self.archiver.schedule_update(update, priority);
             }
         }
+    }
+
+    fn send_message(&self, to: NodeId, service: Service, message: &Message) {
+        // A failed send means that the link is down, and the next link starts afresh.
+        let encode = |output: &mut Vec<u8>| encode_frame(self.state.id, message, output);
+        let _ = self.services.peers.send(to, service, encode);
     }
 
     fn publish_state(&mut self, current: Published) {
@@ -143,8 +149,11 @@ impl ReplicaProcess {
         effects.drain(..).for_each(|effect| self.execute_effect(effect, context));
         self.effects = effects;
 
-        let chunk_time = self.archiver.start_due_chunk(now, context.get_waker());
-        context.set_timer(consensus.get_next_deadline().min(chunk_time.unwrap_or(Time::MAX)));
+        if let Some((to, message)) = self.archiver.take_due_message(now) {
+            self.send_message(to, Service::Bulk, &message);
+        }
+        let archiver_time = self.archiver.start_due_jobs(now, || context.get_waker());
+        context.set_timer(consensus.get_next_deadline().min(archiver_time));
         self.publish_state(Published {
             commit_index: consensus.get_log().hard_state.commit,
             archived_index: consensus.get_log().archived_index,
@@ -153,6 +162,7 @@ impl ReplicaProcess {
             serving_term: consensus.get_serving_term(),
             claimed_term: consensus.get_claimed_term(),
             is_recovering: consensus.is_recovering(),
+            is_low_on_space: consensus.is_low_on_space(),
         });
         Ok(())
     }

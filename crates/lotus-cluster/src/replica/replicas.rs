@@ -1,13 +1,14 @@
 //! The replicas of one node: starts their processes and routes peer frames to them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lotus_journal::{Archive, GroupId, Journal, StoredGroup};
-use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System, Time};
+use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
 
 use super::ReplicaOptions;
+use super::archiver::TransferPacer;
 use super::codec::decode_frame;
 use super::consensus::Consensus;
 use super::group::{Group, GroupState};
@@ -20,8 +21,7 @@ pub(super) struct Services {
     pub peers: Peers,
     pub journal: Journal,
     pub options: ReplicaOptions,
-    /// When the next paced catch-up chunk of any group may be stored.
-    pub next_chunk_time: Cell<Time>,
+    pub pacer: TransferPacer,
 }
 
 #[derive(Default)]
@@ -60,9 +60,8 @@ impl Replicas {
         let router = Rc::new(Router::default());
         peers.register(Service::Replication, router.clone());
         peers.register(Service::Bulk, router.clone());
-        let next_chunk_time = Cell::new(Time::ZERO);
-        let services =
-            Services { system: system.clone(), peers, journal, options, next_chunk_time };
+        let pacer = TransferPacer::default();
+        let services = Services { system: system.clone(), peers, journal, options, pacer };
         Self { services: Rc::new(services), router }
     }
 

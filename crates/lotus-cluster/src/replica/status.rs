@@ -22,10 +22,14 @@ pub enum Role {
 pub enum Readiness {
     /// It may not vote yet, is catching up from an archive, or has not reported.
     Unavailable,
-    /// Its disk has stopped completing writes.
+    /// Its disk has stopped completing writes, or is full.
     Stalled,
     /// Its application is rebuilding.
     Ineligible,
+    /// It can lead, but its disk is [`Critical`](lotus_journal::DiskLevel::Critical).
+    LowOnSpace,
+    /// It can lead, but its archive lacks part of the history.
+    Backfilling,
     /// It can lead at once.
     Ready,
 }
@@ -57,6 +61,17 @@ pub struct FollowerStatus {
     pub is_caught_up: bool,
     /// What the standby last reported.
     pub readiness: Readiness,
+}
+
+/// How much of its group's history a replica holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The first retained index.
+    pub first_index: u64,
+    /// The retained entries that it has yet to fetch. A damaged snapshot counts as one.
+    pub missing_entry_count: u64,
+    /// The node from which it is fetching them.
+    pub backfill_source: Option<NodeId>,
 }
 
 /// The state of one replica of a group.
@@ -96,6 +111,8 @@ pub struct GroupStatus {
     pub can_force_recovery: bool,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,
+    /// What its archive holds.
+    pub history: HistoryStatus,
     /// How many leaderships this replica has seen after its first.
     pub leader_change_count: u64,
 }

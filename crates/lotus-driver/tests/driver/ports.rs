@@ -31,7 +31,7 @@ fn blocked_job_delays_its_own_queue_only() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn compute_and_query_jobs_have_lower_priority_than_the_scheduler() {
+fn all_but_write_jobs_have_lower_priority_than_the_scheduler() {
     let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
     let base = get_nice_value();
     let mut fixture = Fixture::new();
@@ -47,7 +47,7 @@ fn compute_and_query_jobs_have_lower_priority_than_the_scheduler() {
     });
 
     let lowered = (base + 10).min(19);
-    assert_eq!((get_nice_value(), actual), (base, [base, lowered, lowered]));
+    assert_eq!((get_nice_value(), actual), (base, [base, lowered, lowered, lowered]));
 }
 
 /// Writes to its socket when its timer fires and when it terminates.

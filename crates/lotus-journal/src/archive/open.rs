@@ -1,78 +1,99 @@
-//! Finds the intact prefix of an archive, and makes the files match it.
+//! Finds the end of an archive, and makes the files match it.
 //!
-//! Only the last file is read, unless a reader recorded damage or a file is missing.
+//! Only the last file is read. The names of the others say what they hold.
 
-use super::file::{FileId, FileIndex, new_unreadable_entry, scan_file};
-use super::{Contents, DAMAGE_MARKER_PREFIX};
+use std::ops::ControlFlow;
+
+use super::contents::Contents;
+use super::file::{
+    EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, verify_header, visit_frames,
+};
+use super::retention::START_MARKER_PREFIX;
+use super::snapshots::SNAPSHOT_PREFIX;
 use crate::directory::Directory;
-use crate::error::IoContext;
 use crate::{Error, GroupId, LogPosition, OpenMode, Result};
 
 pub(crate) struct ArchiveScan {
     pub(super) contents: Contents,
     damage: Option<Error>,
     is_damaged: bool,
-    /// The files after those of `contents`.
-    excluded_files: Vec<FileId>,
+    /// The present name of the last file of `contents`.
+    last_name: Option<String>,
+    /// The files after those of `contents`, last first.
+    empty_files: Vec<EntriesFile>,
+    /// Files that overlap their predecessor, or are open without being last. No crash leaves one.
+    misplaced_files: Vec<EntriesFile>,
 }
 
 /// Reads an archive's directory and changes nothing.
 pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<ArchiveScan> {
     let names = directory.list_names()?;
-    let mut all_files: Vec<FileId> =
-        names.iter().filter_map(|name| FileId::parse_name(name)).collect();
-    all_files.sort();
-
-    let is_in_sequence = |(file, number): &(&FileId, u64)| {
-        file.number == *number && (file.first_index == 1) == (*number == 1)
-    };
-    let file_count = all_files.iter().zip(1..).take_while(is_in_sequence).count();
-    let mut damage = (file_count < all_files.len()).then(|| {
-        Error::new_damage(&directory.path, format!("entries file {} is missing", file_count + 1))
-    });
-    let mut files = all_files[..file_count].to_vec();
-
-    let marked_numbers: Vec<u64> = directory.list_numbers(DAMAGE_MARKER_PREFIX)?;
-    for pair in all_files[..file_count].windows(2) {
-        if marked_numbers.contains(&pair[0].number) {
-            let next_index = scan_file(directory, group, pair[0])?.index.next_index;
-            if next_index != pair[1].first_index {
-                let path = directory.path.join(pair[0].get_name());
-                damage = Some(new_unreadable_entry(&path, next_index));
-                files.truncate(pair[0].number as usize);
-                break;
-            }
-        }
+    let mut named_files: Vec<_> =
+        names.iter().filter_map(|name| EntriesFile::parse_name(name)).collect();
+    named_files.sort();
+    let (mut contents, mut misplaced_files) = (Contents::default(), Vec::new());
+    for file in &named_files {
+        let is_placed = (file.open_length.is_none() || named_files.last() == Some(file))
+            && contents.files.last().is_none_or(|last| last.last_index < file.first_index);
+        if is_placed { contents.files.push(*file) } else { misplaced_files.push(*file) }
     }
 
-    let mut contents = Contents::default();
-    // A file is created after its predecessor was synced, so only the last may be empty or torn.
-    let mut expected_next_index = None;
-    while let Some(&id) = files.last() {
-        let mut scan = scan_file(directory, group, id)?;
-        let next_index = scan.index.next_index;
-        let is_last = id.number == file_count as u64;
-        if expected_next_index.is_some_and(|expected| expected != next_index)
-            || (is_last && marked_numbers.contains(&id.number) && has_tail(directory, &scan.index)?)
-        {
-            let path = directory.path.join(id.get_name());
-            scan.damage = Some(new_unreadable_entry(&path, next_index));
-        }
+    let (mut damage, mut last_name, mut empty_files) = (None, None, Vec::new());
+    while let Some(file) = contents.files.pop() {
+        let scan = scan_file(directory, group, file)?;
         damage = scan.damage.or(damage);
         if let Some(last_position) = scan.last_position {
-            contents = Contents { files, last_file: Some(scan.index), last_position };
+            contents.files.push(scan.intact);
+            (contents.last_position, last_name) = (last_position, Some(file.get_name()));
             break;
         }
-        expected_next_index = Some(id.first_index);
-        files.pop();
+        empty_files.push(file);
     }
-    let excluded_files = all_files.split_off(contents.files.len());
-    Ok(ArchiveScan { contents, damage, is_damaged: false, excluded_files })
+
+    contents.snapshots = directory.list_numbers(SNAPSHOT_PREFIX)?.into_iter().collect();
+    let first_index = directory.list_numbers::<u64>(START_MARKER_PREFIX)?.pop();
+    contents.expired_index = first_index.map_or(0, |index| index.clamp(1, MAX_INDEX) - 1);
+    Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
 }
 
-fn has_tail(directory: &Directory, index: &FileIndex) -> Result<bool> {
-    let file = directory.open_file(&index.id.get_name(), OpenMode::Read)?;
-    Ok(file.get_length()? > index.end_offset)
+/// The result of verifying a whole file.
+struct FileScan {
+    /// The intact prefix, which is sealed only if it is all of a sealed file.
+    intact: EntriesFile,
+    /// The last entry of the intact prefix.
+    last_position: Option<LogPosition>,
+    /// Evidence within the file or its name that synced entries follow the intact prefix.
+    damage: Option<Error>,
+}
+
+fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result<FileScan> {
+    let (mut intact, mut last_position) = (EntriesFile::new(file.first_index), None);
+    let label = file.get_label(directory, group);
+    let result = directory.open_file(&file.get_name(), OpenMode::Read).and_then(|handle| {
+        verify_header(&handle, label)?;
+        visit_frames(&handle, label, 0..u64::MAX, |frame| {
+            let next_index = intact.last_index + 1;
+            let entries = decode_entries(frame).filter(|_| frame.header.position == next_index);
+            if let Some(last) = entries.as_ref().and_then(|entries| entries.last()) {
+                (intact.last_index, intact.open_length) =
+                    (last.index, Some(frame.get_end_offset()));
+                last_position = Some(last.get_position());
+            } else if frame.header.synced_position > next_index {
+                return Err(new_unreadable_entry(&handle.path, next_index));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if intact.to_sealed() == file {
+            intact = file;
+        } else if file.open_length.is_none() {
+            return Err(new_unreadable_entry(&handle.path, intact.last_index + 1));
+        }
+        Ok(())
+    });
+    match result {
+        Err(error) if !error.is_damage() => Err(error),
+        result => Ok(FileScan { intact, last_position, damage: result.err() }),
+    }
 }
 
 impl ArchiveScan {
@@ -88,38 +109,40 @@ impl ArchiveScan {
         damage
     }
 
-    /// Syncs the intact prefix: the previous process may have ended between a write and its sync.
+    /// Syncs the last file: the previous process may have ended between a write and its sync.
     pub fn sync(&self, directory: &Directory) -> Result<()> {
-        if let Some(last_file) = &self.contents.last_file {
-            directory.open_file(&last_file.id.get_name(), OpenMode::Write)?.sync()?;
+        if let Some(name) = &self.last_name {
+            directory.open_file(name, OpenMode::Write)?.sync()?;
         }
         directory.sync()
     }
 
-    /// Drops everything after the intact prefix. What is dropped because of damage is kept aside.
+    /// Drops everything after the last intact entry. What is dropped because of damage is kept aside.
     pub fn repair(&self, directory: &Directory) -> Result<()> {
         directory.remove_temporary_files()?;
-        // From the last file on, so that an interruption leaves a prefix.
-        for id in self.excluded_files.iter().rev() {
+        for file in &self.misplaced_files {
+            directory.quarantine_file(&file.get_name())?;
+        }
+        for file in &self.empty_files {
             if self.is_damaged {
-                directory.quarantine_file(&id.get_name())?;
+                directory.quarantine_file(&file.get_name())?;
             } else {
-                directory.remove_file(&id.get_name())?;
+                directory.remove_file(&file.get_name())?;
             }
         }
-        if let Some(last_file) = &self.contents.last_file
-            && has_tail(directory, last_file)?
+        if let (Some(name), Some(file)) = (&self.last_name, self.contents.files.last())
+            && let Some(length) = file.open_length
         {
-            let name = last_file.id.get_name();
-            if self.is_damaged {
-                directory.quarantine_copy(&name)?;
+            let handle = directory.open_file(name, OpenMode::Write)?;
+            if handle.get_length()? > length {
+                if self.is_damaged {
+                    directory.quarantine_copy(name)?;
+                }
+                handle.truncate(length)?;
             }
-            let file = directory.open_file(&name, OpenMode::Write)?;
-            file.file.set_length(last_file.end_offset).add_context("truncate", &file.path)?;
-            file.sync()?;
-        }
-        for number in directory.list_numbers::<u64>(DAMAGE_MARKER_PREFIX)? {
-            directory.remove_file(&format!("{DAMAGE_MARKER_PREFIX}{number}"))?;
+            if *name != file.get_name() {
+                directory.rename_file(name, &file.get_name())?;
+            }
         }
         Ok(())
     }

@@ -304,6 +304,13 @@ impl FileSystem for MemoryFileSystem {
         disk.change_name(Node::File(inode), Some(path), None)
     }
 
+    fn read_available_bytes(&self, _path: &Path) -> io::Result<u64> {
+        let disk = self.lock_disk();
+        Ok(disk
+            .capacity
+            .map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_used_bytes())))
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         Ok(self.lock_disk().power_loss_count.to_string())
     }

@@ -50,6 +50,8 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns an identifier, valid in a file name, that changes whenever the page cache is lost.
     fn read_boot_id(&self) -> io::Result<String>;
+    /// Returns the bytes that files under `path` may still grow by.
+    fn read_available_bytes(&self, path: &Path) -> io::Result<u64>;
 }
 
 /// An open file. Every method blocks.
@@ -69,6 +71,8 @@ pub trait File: Send + Sync {
     fn sync_range(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync_data(&self) -> io::Result<()>;
+    /// Advises that the synced bytes before `end_offset` need not stay in the page cache.
+    fn evict_cache(&self, _end_offset: u64) {}
     /// Returns the descriptor if it was opened with `O_DIRECT | O_DSYNC`.
     fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None

@@ -59,6 +59,11 @@ impl FileSystem for OsFileSystem {
         fs::remove_file(path)
     }
 
+    fn read_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         let boot_id = platform::read_boot_id()?.trim().to_owned();
         if boot_id.is_empty() { Err(io::Error::other("the boot id is empty")) } else { Ok(boot_id) }
@@ -100,6 +105,12 @@ impl File for OsFile {
         self.file.sync_data()
     }
 
+    fn evict_cache(&self, end_offset: u64) {
+        if end_offset > 0 {
+            platform::evict_cache(&self.file, end_offset);
+        }
+    }
+
     fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
         self.is_direct.then(|| self.file.as_fd())
     }
@@ -128,10 +139,14 @@ mod platform {
         // file description alive, and so this lock, which protects the file's next contents.
         file.try_lock()?;
         // A direct write first evicts the cached pages of its range, on the submitting thread.
-        // The advice only saves that work, so its result is irrelevant.
-        // SAFETY: the call takes no pointer, and the descriptor is open.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        evict_cache(&file, 0);
         Ok(Some(file))
+    }
+
+    /// A `length` of 0 means the whole file. The advice only saves work, so it cannot fail.
+    pub fn evict_cache(file: &fs::File, length: u64) {
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, length as _, libc::POSIX_FADV_DONTNEED) };
     }
 
     pub fn write_back(file: &fs::File, offset: u64, length: u64) -> io::Result<()> {
@@ -159,6 +174,8 @@ mod platform {
     pub fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
         Ok(None)
     }
+
+    pub fn evict_cache(_file: &fs::File, _length: u64) {}
 
     pub fn write_back(_file: &fs::File, _offset: u64, _length: u64) -> io::Result<()> {
         Ok(())

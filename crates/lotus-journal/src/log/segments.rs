@@ -112,7 +112,7 @@ impl SegmentFactory {
     }
 }
 
-/// Background work that yields spare segments.
+/// Background work that yields spare segments, or none if the disk is full.
 pub(crate) struct PrepareTask {
     pub factory: SegmentFactory,
     pub first_generation: u64,
@@ -123,7 +123,10 @@ pub(crate) struct PrepareTask {
 impl PrepareTask {
     pub fn run(self) -> Result<Vec<Segment>> {
         if self.obsolete_segments.is_empty() {
-            return Ok(vec![self.factory.allocate_segment(self.first_generation)?]);
+            return match self.factory.allocate_segment(self.first_generation) {
+                Err(error) if error.is_disk_full() => Ok(Vec::new()),
+                result => Ok(vec![result?]),
+            };
         }
         (self.obsolete_segments.into_iter().zip(self.first_generation..))
             .map(|(segment, generation)| self.factory.recycle_segment(segment, generation))

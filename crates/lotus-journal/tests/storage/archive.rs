@@ -59,9 +59,9 @@ fn refuses_changes_after_a_failed_append_and_when_read_offline() {
     let disk = create_disk();
     let archive = open(&disk).unwrap().get_archive(GROUP);
     archive.append(&create_entries([1], 1)).unwrap();
-    disk.set_capacity(Some(0));
+    disk.fail_after(0);
     assert!(matches!(archive.append(&create_entries([2], 1)), Err(Error::Io { .. })));
-    disk.set_capacity(None);
+    disk.fail_after(u64::MAX);
 
     for archive in [archive, read(&disk).unwrap().get_archive(GROUP)] {
         assert!(matches!(archive.append(&create_entries([2], 1)), Err(Error::ReadOnly { .. })));
@@ -77,11 +77,11 @@ fn keeps_other_snapshots_readable_when_one_is_corrupt() {
     archive.write_snapshot(9, b"earlier").unwrap();
     disk.corrupt_byte(&find_files(&disk, "snapshot")[1], 66).unwrap();
 
-    assert_eq!(archive.list_snapshots().unwrap(), [9, 100]);
+    assert_eq!(archive.list_snapshots(), [9, 100]);
     assert!(archive.read_snapshot(100).unwrap_err().is_damage());
     assert_eq!(archive.read_snapshot(9).unwrap(), b"earlier");
     archive.remove_snapshot(100).unwrap();
-    assert_eq!(archive.list_snapshots().unwrap(), [9]);
+    assert_eq!(archive.list_snapshots(), [9]);
 }
 
 #[test]
@@ -95,9 +95,102 @@ fn lists_a_snapshot_only_if_all_of_it_survived_a_power_loss() {
         disk.lose_power(seed);
 
         let archive = open(&disk).unwrap().get_archive(GROUP);
-        if is_written || !archive.list_snapshots().unwrap().is_empty() {
+        if is_written || !archive.list_snapshots().is_empty() {
             assert!(archive.read_snapshot(7).unwrap() == expected, "seed {seed}");
         }
-        assert!(find_files(&disk, "snapshot").len() == archive.list_snapshots().unwrap().len());
+        assert!(find_files(&disk, "snapshot").len() == archive.list_snapshots().len());
+    }
+}
+
+#[test]
+fn repeats_an_append_that_found_the_disk_full() {
+    let entries = create_entries(1..=100, 1);
+    for free_bytes in (0..12_000).step_by(500) {
+        let disk = create_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        archive.append(&entries[..1]).unwrap();
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes / 2));
+        assert!(archive.append(&entries).unwrap_err().is_disk_full());
+        disk.set_capacity(None);
+        archive.append(&entries).unwrap();
+        disk.lose_power(free_bytes);
+        assert_eq!(read_log(&read(&disk).unwrap(), GROUP).unwrap(), entries);
+    }
+}
+
+/// Installs the snapshot at 150, backfills the entries before it, and removes those before 100.
+fn copy_history(source: &Archive, target: &Archive, entries: &[Entry]) -> Result<()> {
+    for (index, offset) in [(150, 0), (150, 600), (100, 0), (100, 600)] {
+        let (part, pieces) = source.read_snapshot_part(index, offset, 600, 256)?;
+        target.write_snapshot_part(part, &pieces)?;
+    }
+    target.append(&entries[..10])?;
+    target.append(&entries[149..])?;
+    entries[99..149]
+        .chunks(7)
+        .chain(entries.chunks(9))
+        .try_for_each(|chunk| target.fill_gap(chunk))?;
+    assert_eq!(target.get_coverage().gaps, []);
+    target.set_first_index(100)?;
+    while target.remove_expired_file()? {}
+    Ok(())
+}
+
+#[test]
+fn resumes_installation_backfill_and_removal_after_a_power_loss_at_any_step() {
+    let (entries, snapshot) = (create_entries(1..=200, 1), create_entry(1, 1, 1000).data);
+    let source = open(&create_disk()).unwrap().get_archive(GROUP);
+    [100, 150].into_iter().for_each(|index| source.write_snapshot(index, &snapshot).unwrap());
+
+    for operation_count in 0.. {
+        let disk = create_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        disk.fail_after(operation_count);
+        let is_complete = copy_history(&source, &archive, &entries).is_ok();
+        disk.lose_power(operation_count);
+
+        let store = open(&disk).unwrap();
+        assert!(!store.get_group(GROUP).is_damaged, "after {operation_count} operations");
+        let archive = store.get_archive(GROUP);
+        copy_history(&source, &archive, &entries).unwrap();
+        assert_eq!(archive.get_coverage(), Coverage { first_index: 100, ..Coverage::default() });
+        assert_eq!(archive.read(100, usize::MAX).unwrap(), entries[99..]);
+        assert_eq!(archive.read_snapshot(100).unwrap(), snapshot);
+        assert!(matches!(archive.read(1, 1), Err(Error::Missing { .. })));
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn rejects_a_received_snapshot_with_a_wrong_checksum() {
+    let [source, target] = [(); 2].map(|()| open(&create_disk()).unwrap().get_archive(GROUP));
+    source.write_snapshot(7, b"state").unwrap();
+    let (part, _) = source.read_snapshot_part(7, 0, 100, 100).unwrap();
+
+    assert!(target.write_snapshot_part(part, &["stale".into()]).unwrap_err().is_damage());
+    assert_eq!(target.list_snapshots(), []);
+}
+
+#[test]
+fn scrubbing_finds_damage_in_every_file() {
+    let original = create_disk();
+    let archive = open(&original).unwrap().get_archive(GROUP);
+    archive
+        .append(&(1..=9).map(|index| create_entry(index, 1, 20_000)).collect::<Vec<_>>())
+        .unwrap();
+    [3, 9].into_iter().for_each(|index| archive.write_snapshot(index, &[7; 1000]).unwrap());
+
+    let files = [find_files(&original, "entries"), find_files(&original, "snapshot")].concat();
+    for path in files.iter().map(Some).chain([None]) {
+        let disk = original.copy_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        path.inspect(|path| disk.corrupt_byte(path, 700).unwrap());
+        let mut index = Some(1);
+        while let Some(next_index) = index {
+            index = archive.scrub(next_index, 1000).unwrap();
+        }
+        assert_eq!(archive.get_coverage() == Coverage::default(), path.is_none(), "{path:?}");
     }
 }

@@ -272,6 +272,10 @@ enum SkippedSync {
 struct Faulty<T>(T, SkippedSync);
 
 impl FileSystem for Faulty<MemoryFileSystem> {
+    fn read_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        self.0.read_available_bytes(path)
+    }
+
     fn read_boot_id(&self) -> std::io::Result<String> {
         self.0.read_boot_id()
     }

@@ -131,38 +131,48 @@ fn reports_an_archive_that_ends_before_its_checkpoint() {
 }
 
 #[test]
-fn reports_a_missing_archive_file_and_keeps_the_later_ones_aside() {
+fn reports_a_missing_archive_file_as_a_gap_and_keeps_the_later_ones() {
     let entries = create_entries(1..=200, 1);
     let disk = create_archived_log(&entries);
     let files = find_files(&disk, "entries");
     disk.remove_file(&files[1]).unwrap();
 
-    assert_damaged_with_prefix(&disk, &entries[..get_first_index(&files[1]) - 1]);
-    assert_eq!(find_files(&disk, "damaged-1-entries").len(), files.len() - 2);
+    let store = open(&disk).unwrap();
+    let (archive, [first, next]) =
+        (store.get_archive(GROUP), [1, 2].map(|slot| get_first_index(&files[slot]) as u64));
+    assert_eq!(archive.get_coverage().gaps, [first..=next - 1]);
+    assert!(matches!(read_log(&store, GROUP), Err(Error::Missing { index, .. }) if index == first));
+    archive.fill_gap(&entries).unwrap();
+    assert_eq!(read_log(&store, GROUP).unwrap(), entries);
 }
 
 #[test]
-fn repairs_at_the_next_open_what_a_read_found_in_an_old_archive_file() {
-    let entries = create_entries(1..=200, 1);
-    let disk = create_archived_log(&entries);
-    let path = &find_files(&disk, "entries")[1];
-    let intact_count = get_first_index(path) - 1;
-    disk.corrupt_byte(path, BLOCK_SIZE + 50).unwrap();
+fn turns_only_the_damaged_frame_into_a_gap_without_a_restart() {
+    let entries = create_entries(1..=12, 1);
+    // A sealed file, and the open one.
+    for slot in [0, 1] {
+        let disk = create_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        entries[..11].chunks(1).for_each(|entry| archive.append(entry).unwrap());
+        let path = &find_files(&disk, "entries")[slot];
+        let index = get_first_index(path) as u64 + 1;
+        disk.corrupt_byte(path, 2 * BLOCK_SIZE + 50).unwrap();
 
-    let archive = open(&disk).unwrap().get_archive(GROUP);
-    assert_eq!(archive.read(1, usize::MAX).unwrap(), entries[..intact_count]);
-    assert!(archive.read(intact_count as u64 + 1, 1).unwrap_err().is_damage());
+        assert_eq!(archive.read(1, usize::MAX).unwrap(), entries[..index as usize - 1]);
+        assert!(archive.read(index, 1).unwrap_err().is_damage());
+        assert!(archive.get_coverage().has_damage);
+        archive.isolate_damage().unwrap();
+        assert_eq!(
+            archive.get_coverage(),
+            Coverage { gaps: vec![index..=index], ..Coverage::default() }
+        );
+        assert_eq!(find_files(&disk, "damaged-1-entries").len(), 1);
 
-    disk.lose_power(1);
-    assert_damaged_with_prefix(&disk, &entries[..intact_count]);
-    let mut node = Node::with_disk(&disk);
-    node.store.get_archive(GROUP).append(&entries).unwrap();
-    node.journal.append_checkpoint(GROUP, HardState::default(), entries[199].get_position(), &[]);
-    node.run_until_idle();
-    disk.lose_power(2);
-    let store = open(&disk).unwrap();
-    assert!(!store.get_group(GROUP).is_damaged);
-    assert_eq!(read_log(&store, GROUP).unwrap(), entries);
+        archive.append(&entries).unwrap();
+        archive.fill_gap(&entries).unwrap();
+        disk.lose_power(2);
+        assert_eq!(read_log(&open(&disk).unwrap(), GROUP).unwrap(), entries);
+    }
 }
 
 #[test]
@@ -170,8 +180,8 @@ fn reports_and_keeps_damage_although_power_fails_during_the_repair() {
     let entries = create_entries(1..=210, 1);
     let original = create_archived_log(&entries);
     let files = find_files(&original, "entries");
-    original.remove_file(&files[1]).unwrap();
-    original.sync_directory(files[1].parent().unwrap()).unwrap();
+    let last_file = files.last().unwrap();
+    original.corrupt_byte(last_file, 0).unwrap();
 
     for operation_count in 0.. {
         let disk = original.copy_disk();
@@ -181,8 +191,8 @@ fn reports_and_keeps_damage_although_power_fails_during_the_repair() {
 
         let store = open(&disk).unwrap();
         assert!(store.get_group(GROUP).is_damaged, "after {operation_count} operations");
-        assert_eq!(read_log(&store, GROUP).unwrap(), entries[..get_first_index(&files[1]) - 1]);
-        assert_eq!(find_files(&disk, "damaged-1-entries").len(), files.len() - 2);
+        assert_eq!(read_log(&store, GROUP).unwrap(), entries[..get_first_index(last_file) - 1]);
+        assert_eq!(find_files(&disk, "damaged-1-entries").len(), 1);
         assert!(find_files(&disk, "damaged-1-segment").len() >= 4);
         if is_complete {
             break;
@@ -199,10 +209,10 @@ fn never_returns_a_wrong_entry_or_silently_loses_more_than_the_last_frame() {
         for offset in (0..length).step_by(61) {
             let disk = original.copy_disk();
             disk.corrupt_byte(&path, offset).unwrap();
-            let mut store = open(&disk).unwrap();
+            let store = open(&disk).unwrap();
             if read_log(&store, GROUP).is_err() {
-                disk.crash_process();
-                store = open(&disk).unwrap();
+                store.get_archive(GROUP).isolate_damage().unwrap();
+                store.get_archive(GROUP).fill_gap(&entries).unwrap();
             }
             let actual = read_log(&store, GROUP).unwrap();
             assert!(entries.starts_with(&actual), "{path:?} at {offset}");
@@ -215,7 +225,7 @@ fn never_returns_a_wrong_entry_or_silently_loses_more_than_the_last_frame() {
 }
 
 fn get_first_index(path: &Path) -> usize {
-    path.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap()
+    path.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap().parse().unwrap()
 }
 
 fn write_unsynced_entries(disk: &MemoryFileSystem) -> Node {

@@ -171,15 +171,24 @@ fn grows_without_checkpoints_and_stops_the_node_at_the_limit() {
 }
 
 #[test]
-fn stops_the_node_when_a_full_disk_prevents_growth() {
+fn resumes_writing_when_a_full_disk_has_space_again() {
     let disk = create_disk();
     let mut node = Node::with_disk(&disk);
     disk.set_capacity(Some(disk.get_used_bytes()));
 
-    node.journal.append(GROUP, None, &create_entries(1..=1000, 1));
+    let entries = create_entries(1..=1000, 1);
+    let ticket = node.journal.append(GROUP, None, &entries);
     node.run_until_idle();
+    assert!(node.journal.get_durable_ticket() < ticket);
+    assert_eq!(node.journal.get_disk_status().level, DiskLevel::Full);
 
-    assert!(node.runtime.get_exit_reason().unwrap().to_string().contains("no storage space"));
+    disk.set_capacity(None);
+    node.advance_time(Duration::from_secs(1));
+    node.run_until_idle();
+    assert_eq!(node.journal.get_durable_ticket(), ticket);
+    assert_eq!(node.journal.get_disk_status().level, DiskLevel::Normal);
+    disk.lose_power(1);
+    assert_eq!(open(&disk).unwrap().get_group(GROUP).entries, entries);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use crate::plan::DATA_DIRECTORY;
 use crate::random::Random;
-use lotus_journal::{Identity, MemoryFileSystem, Store, StoreOptions, open_store};
+use lotus_journal::{Identity, MemoryFileSystem, Store, StoreOptions, open_store, read_store};
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -37,26 +38,17 @@ impl Disk {
         open_store(Arc::new(self.files.clone()), Path::new(DATA_DIRECTORY), identity, options)
     }
 
-    /// Reads every entry and snapshot of a stopped node. A failed read of entries makes the next
-    /// start repair them from peers. An unreadable snapshot is removed, as an operator would do.
-    pub fn scrub(
-        &mut self,
-        identity: Identity,
-        options: StoreOptions,
-    ) -> lotus_journal::Result<()> {
-        let store = self.open_store(identity, options)?;
+    /// Reads every retained entry and snapshot from a copy of the disk.
+    pub fn verify_archives(&self, identity: Identity) -> lotus_journal::Result<()> {
+        let store =
+            read_store(Arc::new(self.files.copy_disk()), Path::new(DATA_DIRECTORY), identity)?;
         for archive in store.list_groups().into_iter().map(|group| store.get_archive(group)) {
-            let mut next_index = 1;
-            while let Some(last) = archive.read(next_index, 1 << 20).unwrap_or_default().pop() {
-                next_index = last.index + 1;
-            }
-            for index in archive.list_snapshots()? {
-                if archive.read_snapshot(index).is_err() {
-                    archive.remove_snapshot(index)?;
-                }
+            archive
+                .visit_entries(archive.get_coverage().first_index, |_| ControlFlow::Continue(()))?;
+            for index in archive.list_snapshots() {
+                archive.verify_snapshot(index)?;
             }
         }
-        self.has_latent_damage = false;
         Ok(())
     }
 

@@ -119,8 +119,6 @@ impl SimulatedNode {
         };
         let Some(failure) = failure else { return Ok(()) };
         tracing::info!(failure, "node exits");
-        let is_planned =
-            is_planned || (self.disk.has_latent_damage && failure.contains("is damaged"));
         let is_power_loss = self.disk.files.has_failed() && plan.is_synced();
         self.is_disk_failing &= !self.disk.files.has_failed();
         self.stop(is_power_loss, network, now);
@@ -253,31 +251,26 @@ impl SimulatedNode {
         self.is_data_incomplete = true;
     }
 
-    /// Returns whether the node has lost data and has not completed Recovery since.
+    /// Returns whether the node has lost data and has not completed Recovery and backfill since.
     pub fn has_lost_data(&self) -> bool {
         let is_recovered = |status: NodeStatus| {
-            status.partitions.iter().all(|partition| partition.replica.recovery.is_none())
+            let mut replicas = status.partitions.iter().map(|partition| &partition.replica);
+            replicas.all(|replica| {
+                replica.recovery.is_none() && replica.history.missing_entry_count == 0
+            })
         };
         self.disk.has_latent_damage
             || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
     }
 
-    /// Restarts the node if its disk may have damage that it has not noticed, and exposes that.
-    /// Returns whether it did.
-    pub fn scrub_disk(
-        &mut self,
-        plan: &Plan,
-        network: &mut Network,
-        now: u64,
-    ) -> lotus_journal::Result<bool> {
-        let has_latent_damage = self.disk.has_latent_damage;
-        if has_latent_damage {
-            tracing::info!(node = self.host, "scrubbing the disk");
-            self.stop(false, network, now);
-            self.disk.scrub(plan.get_identity(self.host), plan.store)?;
-            network.wake_host(self.host, now);
+    /// Fails while the disk has damage that the node has not repaired.
+    pub fn check_repair(&mut self, plan: &Plan) -> Result<(), String> {
+        if self.disk.has_latent_damage {
+            let result = self.disk.verify_archives(plan.get_identity(self.host));
+            result.map_err(|error| format!("node {} has not repaired: {error}", self.host))?;
+            self.disk.has_latent_damage = false;
         }
-        Ok(has_latent_damage)
+        Ok(())
     }
 
     pub fn back_up_disk(&mut self) {

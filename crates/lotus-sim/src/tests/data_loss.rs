@@ -67,7 +67,7 @@ fn resumes_without_an_operator_after_two_replicas_with_unsynced_data_are_killed(
 }
 
 #[test]
-fn restarts_and_repairs_a_node_whose_read_for_a_catch_up_finds_damage() {
+fn repairs_a_running_node_whose_read_for_a_catch_up_finds_damage() {
     let adjust_plan = |plan: &mut Plan| {
         plan.store.archive_file_size = 1 << 10;
         plan.replica.archive_batch_bytes = 256;
@@ -105,7 +105,9 @@ fn restarts_and_repairs_a_node_whose_read_for_a_catch_up_finds_damage() {
 
         simulation.wait_until(5 * SECOND, |simulation| {
             let is_repaired = !list_files(simulation, source, "damaged").is_empty();
-            is_repaired.then_some(()).ok_or("no start has moved the damaged file aside".to_owned())
+            is_repaired
+                .then_some(())
+                .ok_or("the node has not moved the damaged file aside".to_owned())
         })
     });
     assert_eq!(violations, Vec::<String>::new());

@@ -251,7 +251,7 @@ fn keeps_queue_priority_in_snapshots_that_are_identical_across_replicas() {
             let has_snapshot = |node| {
                 let archive =
                     simulation.read_store(node).unwrap().get_archive(GroupId(PARTITION.0));
-                archive.list_snapshots().unwrap().iter().any(|index| *index > order_index)
+                archive.list_snapshots().iter().any(|index| *index > order_index)
             };
             REPLICAS.into_iter().all(has_snapshot).then_some(()).ok_or("no snapshot".to_owned())
         })?;

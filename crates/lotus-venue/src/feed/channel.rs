@@ -3,7 +3,7 @@
 use crate::connection::Connection;
 use crate::history::HistoryError;
 use crate::partition::Partition;
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{ServerMessage, SubscribeRejectReason};
 use lotus_runtime::{ExitReason, Job, JobQueue, Waker};
 use lotus_types::FeedMessage;
 use std::collections::VecDeque;
@@ -65,7 +65,10 @@ impl Channel {
         if let Some(job) = &self.job {
             let Some(result) = job.try_take() else { return Ok(Wait::Wakeup) };
             self.job = None;
-            self.recomputed = self.partition.unwrap_job_result(result)?.into();
+            match self.partition.unwrap_history_result(result)? {
+                Some(messages) => self.recomputed = messages.into(),
+                None => return Ok(self.reject(connection, SubscribeRejectReason::Unavailable)),
+            }
         }
         let first_number = self.next_number;
         if self.recomputed.front().is_some_and(|message| message.number != first_number) {
@@ -95,6 +98,13 @@ impl Channel {
         self.has_sent |= self.next_number > first_number;
         // While the publisher restarts, the heartbeat timer polls it.
         Ok(wait.unwrap_or(Wait::Wakeup))
+    }
+
+    /// Ends the subscription, because this replica lacks its next message.
+    fn reject(&mut self, connection: &Connection, reason: SubscribeRejectReason) -> Wait {
+        connection.send(&ServerMessage::SubscribeRejected { partition: self.partition.id, reason });
+        self.end_number = self.next_number;
+        Wait::Wakeup
     }
 
     /// Starts recomputing the next messages from the log.

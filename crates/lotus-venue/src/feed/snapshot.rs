@@ -1,7 +1,7 @@
 //! Encodes a channel's books for a subscriber, in a background job.
 
 use crate::history::{History, HistoryError};
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{ServerMessage, SubscribeRejectReason};
 use lotus_types::{PartitionId, Symbol};
 use std::collections::VecDeque;
 
@@ -26,8 +26,15 @@ pub(super) fn encode_snapshot(
     partition: PartitionId,
     symbol: Option<Symbol>,
 ) -> Result<Chunks, HistoryError> {
-    let state = history.compute_state()?;
     let mut chunks = Chunks::default();
+    let state = match history.compute_state() {
+        Err(error) if error.is_temporary() => {
+            let reason = SubscribeRejectReason::Unavailable;
+            chunks.push(&ServerMessage::SubscribeRejected { partition, reason });
+            return Ok(chunks);
+        }
+        result => result?,
+    };
     for book in &state.books.books {
         let instrument = book.get_instrument();
         if symbol.is_some_and(|symbol| symbol != instrument.symbol) {

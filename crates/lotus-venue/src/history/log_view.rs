@@ -7,12 +7,12 @@ use lotus_cluster::Group;
 use lotus_journal::{Archive, Entry};
 use std::ops::ControlFlow;
 
-const READ_BYTES: usize = 1 << 20;
-
-/// The entries from 1 to `last_index`: those in the archive, then `tail`.
+/// The entries up to `last_index`: those in the archive, which can have gaps, then `tail`.
 #[derive(Clone)]
 pub(crate) struct LogView {
     pub archive: Archive,
+    /// Offline, the archives of the other replicas, which supply what `archive` lacks.
+    pub other_archives: Vec<Archive>,
     pub archived_index: u64,
     tail: Vec<Entry>,
 }
@@ -20,7 +20,7 @@ pub(crate) struct LogView {
 impl LogView {
     /// `tail` continues from `archived_index`.
     pub fn new(archive: Archive, archived_index: u64, tail: Vec<Entry>) -> Self {
-        Self { archive, archived_index, tail }
+        Self { archive, other_archives: Vec::new(), archived_index, tail }
     }
 
     /// Captures the committed entries of `group` up to `last_index`.
@@ -43,15 +43,23 @@ impl LogView {
         mut visit: impl FnMut(&Entry) -> Result<ControlFlow<()>, HistoryError>,
     ) -> Result<(), HistoryError> {
         while next_index <= self.archived_index {
-            let entries = self.archive.read(next_index, READ_BYTES)?;
-            if entries.is_empty() {
-                return Err(HistoryError::MissingEntry(next_index));
-            }
-            for entry in entries.iter().take_while(|entry| entry.index <= self.archived_index) {
-                if visit(entry)?.is_break() {
-                    return Ok(());
+            let first_index = next_index;
+            let mut archives = std::iter::once(&self.archive).chain(&self.other_archives);
+            let archive = (archives.find(|archive| archive.contains_entry(first_index)))
+                .ok_or(HistoryError::MissingEntry(first_index))?;
+            let mut outcome = Ok(ControlFlow::Continue(()));
+            let result = archive.visit_entries(first_index, |entry| {
+                (outcome, next_index) = (visit(&entry), next_index + 1);
+                match outcome {
+                    Ok(flow) if next_index <= self.archived_index => flow,
+                    _ => ControlFlow::Break(()),
                 }
-                next_index += 1;
+            });
+            if outcome?.is_break() {
+                return Ok(());
+            }
+            if !matches!(result, Err(lotus_journal::Error::Missing { .. })) {
+                result?;
             }
         }
         for entry in self.tail.iter().skip_while(|entry| entry.index < next_index) {

@@ -16,6 +16,10 @@ pub(crate) use replay::Replay;
 pub(crate) use ring::Ring;
 
 use crate::ledger::ApplyError;
+use std::time::Duration;
+
+/// The delay before repeating a job that failed with a [temporary](HistoryError::is_temporary) error.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Why a partition's history cannot be recomputed.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +30,18 @@ pub enum HistoryError {
     /// An entry could not be applied.
     #[error(transparent)]
     Apply(#[from] ApplyError),
-    /// Neither the segment files nor memory hold this entry.
-    #[error("entry {0} is missing from the segment files")]
+    /// Neither the archive nor memory holds this entry, and no snapshot replaces it.
+    #[error("entry {0} is missing from the archive")]
     MissingEntry(u64),
+}
+
+impl HistoryError {
+    /// Returns whether the cause is a gap or damage, which the replica repairs from its peers.
+    pub(crate) fn is_temporary(&self) -> bool {
+        match self {
+            Self::Storage(error) => error.is_unavailable(),
+            Self::Apply(_) => false,
+            Self::MissingEntry(_) => true,
+        }
+    }
 }

@@ -30,13 +30,14 @@ impl History {
         &self,
         is_early_enough: impl Fn(&Ledger) -> bool,
     ) -> Result<Replay, HistoryError> {
-        let mut replay = Replay::load_latest(&self.log, self.hash_seed, is_early_enough);
+        let mut replay = Replay::load_latest(&self.log, self.hash_seed, is_early_enough)?;
         replay.ledger.set_skips(&self.skips)?;
         Ok(replay)
     }
 
     /// Recomputes the requested reports in one pass over the log. If the result is cut short, it
-    /// holds a prefix, possibly empty, of each session's reports.
+    /// holds a prefix, possibly empty, of each session's reports. It omits the sessions whose next
+    /// report lies before a gap, and fails if that leaves none.
     pub fn find_reports(
         &self,
         requests: &[ReplayRequest],
@@ -55,11 +56,19 @@ impl History {
                 }
             }
         }
-        let mut replay = self.start_replay(|ledger| {
-            requests.iter().all(|request| {
-                ledger.sessions.get_last_report_number(request.session) <= request.after_number
-            })
-        })?;
+        let precedes = |ledger: &Ledger, request: &ReplayRequest| {
+            ledger.sessions.get_last_report_number(request.session) <= request.after_number
+        };
+        let mut replay =
+            self.start_replay(|ledger| requests.iter().all(|request| precedes(ledger, request)))?;
+        let mut answerable = requests.to_vec();
+        answerable.retain(|request| precedes(&replay.ledger, request));
+        if answerable.is_empty() {
+            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+        } else if answerable.len() < requests.len() {
+            drop(replay);
+            return self.find_reports(&answerable);
+        }
         let missing_count: u64 =
             requests.iter().map(|request| request.last_number - request.after_number).sum();
         let mut collector = Collector {
@@ -92,6 +101,9 @@ impl History {
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
         let mut replay = self.start_replay(|ledger| ledger.feed_number < numbers.start)?;
+        if replay.ledger.feed_number >= numbers.start {
+            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+        }
         let mut collector = Collector(numbers.start..end, Vec::new());
         replay
             .run(&self.log, &mut collector, |replay, _| Ok(replay.ledger.feed_number + 1 < end))?;

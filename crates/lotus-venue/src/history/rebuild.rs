@@ -48,12 +48,12 @@ pub(crate) fn rebuild_partition(
     hash_seed: u64,
     login_count: usize,
 ) -> Result<Rebuilt, HistoryError> {
-    let mut replay = Replay::load_latest(log, hash_seed, |_| true);
+    let mut replay = Replay::load_latest(log, hash_seed, |_| true)?;
     let skips = log.find_skips(replay.ledger.applied_index + 1)?;
     while replay.ledger.set_skips(&skips).is_err() {
         // The snapshot contains the effect of a command that was skipped afterwards.
         log.archive.remove_snapshot(replay.ledger.applied_index)?;
-        replay = Replay::load_latest(log, hash_seed, |_| true);
+        replay = Replay::load_latest(log, hash_seed, |_| true)?;
     }
     let mut rings = (Ring::new(options.ring_capacity), Ring::new(options.ring_capacity));
     rings.0.reset(replay.ledger.sessions.get_report_count() + 1);
@@ -71,7 +71,7 @@ pub(crate) fn write_due_snapshots(
     options: &VenueOptions,
     hash_seed: u64,
 ) -> Result<SnapshotSchedule, HistoryError> {
-    let mut replay = Replay::load_latest(log, hash_seed, |_| true);
+    let mut replay = Replay::load_latest(log, hash_seed, |_| true)?;
     replay.ledger.set_skips(skips)?;
     run_with_snapshots(&mut replay, log, options, &mut ())
 }
@@ -90,7 +90,11 @@ fn run_with_snapshots<S: OutputSink>(
         if ledger.applied_bytes >= schedule.due_bytes && ledger.applied_index <= log.archived_index
         {
             let snapshot = replay.encode_snapshot();
-            log.archive.write_snapshot(ledger.applied_index, &snapshot)?;
+            match log.archive.write_snapshot(ledger.applied_index, &snapshot) {
+                // The next job starts from an earlier snapshot, and so writes this one again.
+                Err(error) if error.is_disk_full() => tracing::warn!(%error, "omitting a snapshot"),
+                result => result?,
+            }
             schedule = SnapshotSchedule::compute(ledger.applied_bytes, snapshot.len(), options);
         }
         Ok(true)

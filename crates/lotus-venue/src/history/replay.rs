@@ -4,6 +4,7 @@ use super::{HistoryError, LogView};
 use crate::encoding::append_encoded;
 use crate::ledger::{Books, InstrumentIndex, Ledger, OutputSink};
 use lotus_book::Book;
+use lotus_journal::Archive;
 use lotus_types::Instrument;
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -49,34 +50,44 @@ impl Replay {
         Self { ledger: Ledger::default(), books, snapshot_length: 0 }
     }
 
-    /// Loads the latest snapshot within `log` that `is_early_enough`, which must be monotonic.
-    /// Snapshots only save time, so one that cannot be read is passed over.
+    /// Loads the latest state that `is_early_enough`, which must be monotonic, among those from which
+    /// `log` has no gap. If none is early enough, the result is the earliest of them.
     pub fn load_latest(
         log: &LogView,
         hash_seed: u64,
         is_early_enough: impl Fn(&Ledger) -> bool,
-    ) -> Self {
-        let mut candidates = log.archive.list_snapshots().unwrap_or_default();
-        candidates.retain(|&index| index <= log.get_last_index());
-        let mut best = Self::new(hash_seed);
+    ) -> Result<Self, HistoryError> {
+        let earliest_index = log.archive.find_consecutive_start(log.archived_index) - 1;
+        let mut candidates = log.archive.list_snapshots();
+        candidates.retain(|index| (earliest_index..=log.get_last_index()).contains(index));
+        let (mut best, mut earliest) = ((earliest_index == 0).then(|| Self::new(hash_seed)), None);
         // A binary search that tries the newest snapshot first, because that usually is the answer.
         let mut probe = candidates.len().saturating_sub(1);
         while let Some(&index) = candidates.get(probe) {
-            let loaded = log.archive.read_snapshot(index).map_err(|error| error.to_string());
-            match loaded.and_then(|bytes| Self::decode_snapshot(&bytes, hash_seed)) {
-                Ok(replay) if is_early_enough(&replay.ledger) => {
-                    best = replay;
+            match Self::load_snapshot(&log.archive, index, hash_seed) {
+                Some(replay) if is_early_enough(&replay.ledger) => {
+                    best = Some(replay);
                     candidates.drain(..=probe);
                 }
-                Ok(_) => candidates.truncate(probe),
-                Err(error) => {
-                    tracing::error!(index, error, "ignoring a snapshot that cannot be read");
-                    candidates.remove(probe);
+                Some(replay) => {
+                    earliest = best.is_none().then_some(replay);
+                    candidates.truncate(probe);
                 }
+                None => _ = candidates.remove(probe),
             }
             probe = candidates.len() / 2;
         }
-        best
+        best.or(earliest).ok_or(HistoryError::MissingEntry(earliest_index))
+    }
+
+    /// Returns `None`, and logs why, if the snapshot cannot be read.
+    pub fn load_snapshot(archive: &Archive, index: u64, hash_seed: u64) -> Option<Self> {
+        let bytes = archive.read_snapshot(index).map_err(|error| error.to_string());
+        (bytes.and_then(|bytes| Self::decode_snapshot(&bytes, hash_seed)))
+            .inspect_err(|error| {
+                tracing::error!(index, error, "ignoring a snapshot that cannot be read")
+            })
+            .ok()
     }
 
     /// Applies the entries of `log` that follow this state, while `should_continue` after each.

@@ -11,7 +11,7 @@ use crate::frames::{
     DeclineReason, Downstream, ForwardedRequest, REPLAY_TIME_PER_REPORT, StreamId, Upstream,
     send_downstream,
 };
-use crate::history::{History, HistoryError, LogView, Rebuilt, rebuild_partition};
+use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::ledger::{
     ApplyError, Attach, Command, CommandPosition, Ledger, ProtectionCommand, RequestCommand,
     create_wildcard_index,
@@ -30,6 +30,8 @@ enum Phase {
     Stopped,
     /// The index is the end of the log that the job replays.
     Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
+    /// The rebuild found a gap in the history, and is repeated at this time.
+    AwaitingHistory(Time),
     AwaitingSkip(SkipWait),
     Running(Box<PartitionState>),
 }
@@ -303,6 +305,11 @@ impl Applier {
                     self.start_rebuild();
                 }
             }
+            Err(error) if error.is_temporary() => {
+                let retry_time = context.get_time() + RETRY_DELAY;
+                self.phase = Phase::AwaitingHistory(retry_time);
+                context.set_timer(retry_time);
+            }
             Err(error) => return Err(partition.stop_node(&error)),
         }
         Ok(())
@@ -316,6 +323,7 @@ impl Applier {
             Ok(progress) => {
                 state.snapshotter.poll(&state.ledger, partition)?;
                 let queries = self.replays.poll_job(state, partition)?;
+                self.replays.retry_time.inspect(|time| context.set_timer(*time));
                 if progress == Progress::Behind {
                     // A timer in the past fires in the next turn, after the sockets were served.
                     context.set_timer(context.get_time());
@@ -374,6 +382,11 @@ impl Process for Applier {
         context.set_lane_open(Lane::Normal, now >= self.next_replay_time);
         if now < self.next_replay_time {
             context.set_timer(self.next_replay_time);
+        }
+        match self.phase {
+            Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
+            Phase::AwaitingHistory(_) => self.start_rebuild(),
+            _ => {}
         }
         if let Phase::AwaitingSkip(wait) = &mut self.phase {
             match wait.poll(&self.partition) {

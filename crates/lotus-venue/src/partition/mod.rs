@@ -165,6 +165,18 @@ impl Partition {
         self.applier.call(|applier, _| applier.capture_history()).ok()?
     }
 
+    /// Like [`unwrap_job_result`](Self::unwrap_job_result), but returns `None` if the history has a
+    /// gap at present.
+    pub fn unwrap_history_result<T>(
+        &self,
+        result: Result<Result<T, HistoryError>, JobPanic>,
+    ) -> Result<Option<T>, ExitReason> {
+        match result {
+            Ok(Err(error)) if error.is_temporary() => Ok(None),
+            result => self.unwrap_job_result(result).map(Some),
+        }
+    }
+
     /// Returns the value of a job that replayed entries which this replica has already applied.
     /// Such a job fails only if the disk does, which stops the node.
     pub fn unwrap_job_result<T>(

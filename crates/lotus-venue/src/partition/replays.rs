@@ -3,10 +3,10 @@
 use super::Partition;
 use super::state::PartitionState;
 use crate::frames::REPLAY_CHUNK_LENGTH;
-use crate::history::{HistoryError, ReplayRequest, Ring};
+use crate::history::{HistoryError, RETRY_DELAY, ReplayRequest, Ring};
 use crate::ledger::RoutedReport;
 use lotus_cluster::NodeId;
-use lotus_runtime::{ExitReason, Job, JobQueue};
+use lotus_runtime::{ExitReason, Job, JobQueue, Time};
 use lotus_types::{LabeledReport, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -32,6 +32,8 @@ pub(super) struct Replays {
     cached_count: usize,
     waiting: BTreeMap<(SessionId, NodeId), ReplayQuery>,
     job: Option<Job<Result<FoundReports, HistoryError>>>,
+    /// When to poll again, after a job found a gap in the history.
+    pub retry_time: Option<Time>,
 }
 
 impl Replays {
@@ -72,10 +74,14 @@ impl Replays {
     ) -> Result<Vec<ReplayQuery>, ExitReason> {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
             self.job = None;
-            self.insert_into_cache(partition.unwrap_job_result(result)?);
-            return Ok(std::mem::take(&mut self.waiting).into_values().collect());
+            if let Some(found) = partition.unwrap_history_result(result)? {
+                self.insert_into_cache(found);
+                return Ok(std::mem::take(&mut self.waiting).into_values().collect());
+            }
+            self.retry_time = Some(partition.system.get_time() + RETRY_DELAY);
         }
-        if self.job.is_none() && !self.waiting.is_empty() {
+        self.retry_time.take_if(|time| *time <= partition.system.get_time());
+        if self.job.is_none() && !self.waiting.is_empty() && self.retry_time.is_none() {
             let mut requests: Vec<_> = (self.waiting.values())
                 .map(|query| ReplayRequest {
                     session: query.session,

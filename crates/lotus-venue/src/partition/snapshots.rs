@@ -1,14 +1,14 @@
 //! Starts the background job that writes a snapshot when one is due.
 
 use super::Partition;
-use crate::history::{HistoryError, LogView, SnapshotSchedule, write_due_snapshots};
+use crate::history::{HistoryError, LogView, RETRY_DELAY, SnapshotSchedule, write_due_snapshots};
 use crate::ledger::Ledger;
-use lotus_runtime::{Job, JobQueue, Outcome};
+use lotus_runtime::{Job, JobQueue, Outcome, Time};
 
 pub(super) enum Snapshotter {
     Idle(SnapshotSchedule),
-    /// A snapshot is due at or before this index, which the archive has not reached yet.
-    Due(u64),
+    /// A snapshot is due at or before this index. The job waits for the archive and for the time.
+    Due(u64, Time),
     Writing(Job<Result<SnapshotSchedule, HistoryError>>),
 }
 
@@ -16,9 +16,12 @@ impl Snapshotter {
     pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
         match self {
             Self::Idle(schedule) if ledger.applied_bytes >= schedule.due_bytes => {
-                *self = Self::Due(ledger.applied_index);
+                *self = Self::Due(ledger.applied_index, Time::ZERO);
             }
-            Self::Due(index) if partition.group.get_archived_index() >= *index => {
+            Self::Due(index, time)
+                if partition.group.get_archived_index() >= *index
+                    && partition.system.get_time() >= *time =>
+            {
                 let log = LogView::capture(&partition.group, *index);
                 let skips = ledger.get_skipped().to_vec();
                 let (options, hash_seed) = (partition.options, partition.hash_seed);
@@ -28,10 +31,12 @@ impl Snapshotter {
             }
             Self::Writing(job) => {
                 if let Some(result) = job.try_take() {
-                    *self = Self::Idle(partition.unwrap_job_result(result)?);
+                    let retry =
+                        Self::Due(ledger.applied_index, partition.system.get_time() + RETRY_DELAY);
+                    *self = partition.unwrap_history_result(result)?.map_or(retry, Self::Idle);
                 }
             }
-            Self::Idle(_) | Self::Due(_) => {}
+            Self::Idle(_) | Self::Due(..) => {}
         }
         Ok(())
     }

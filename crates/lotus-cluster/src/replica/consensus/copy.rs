@@ -30,7 +30,7 @@ impl Consensus {
         self.get_floor().is_some_and(|floor| self.get_log().get_last_position() < floor.position)
             && self.get_leader().is_none()
             && self.is_leader_silent()
-            && self.catch_up.is_none()
+            && !self.is_catching_up()
             && !is_planted!(self, SkipCopy)
     }
 

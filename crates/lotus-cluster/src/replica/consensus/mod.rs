@@ -7,6 +7,7 @@
 //! After every input, Raft has no unstable entries and no queued messages, and the [`Log`] equals
 //! Raft's state.
 
+mod backfill;
 mod catch_up;
 mod copy;
 mod election;
@@ -18,19 +19,22 @@ mod replication;
 mod reporting;
 #[cfg(test)]
 pub(super) mod tests;
+mod transfer;
 
-use bytes::Bytes;
 use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
 use raft::{Raft, StateRole};
 
-use self::catch_up::CatchUp;
+use self::backfill::Backfill;
 use self::election::Election;
 use self::handover::Handover;
 use self::peer::Peer;
 pub(super) use self::peer::PeerView;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
+pub(super) use self::transfer::Priority;
+use self::transfer::Transfer;
+use super::chunk::{ArchiveQuery, ArchiveUpdate};
 use super::log::Log;
 use super::message::{Message, get_raft_id};
 use super::{Readiness, ReplicaOptions};
@@ -49,9 +53,9 @@ pub(super) enum Effect {
     /// Append committed entries to the archive, then call `handle_batch_archived`.
     ArchiveBatch(Vec<Entry>),
     /// Read and encode a chunk of the archive, then call `handle_chunk_read`.
-    ReadChunk { to: NodeId, previous_index: u64 },
-    /// Decode a peer's chunk and append it to the archive, then call `handle_chunk_archived`.
-    ArchiveChunk { chunk: EncodedChunk, is_paced: bool },
+    ReadChunk { to: NodeId, nonce: u64, query: ArchiveQuery },
+    /// Store a peer's answer in the archive, then call `handle_archive_updated`, in order.
+    UpdateArchive { update: ArchiveUpdate, priority: Priority },
 }
 
 /// One append to the write-ahead log.
@@ -62,14 +66,6 @@ pub(super) struct Write {
     /// If set, the write is a checkpoint, and `entries` is the whole log after this position.
     pub checkpoint_base: Option<LogPosition>,
     pub entries: Vec<Entry>,
-}
-
-/// Committed entries from a peer's archive, left encoded so that a job can decode them.
-#[derive(Debug)]
-pub(super) struct EncodedChunk {
-    pub previous_index: u64,
-    pub max_term: u64,
-    pub payload: Bytes,
 }
 
 /// One replica of one group.
@@ -91,7 +87,12 @@ pub(super) struct Consensus {
     election: Election,
     handover: Handover,
     recovery: Option<Recovery>,
-    catch_up: Option<CatchUp>,
+    transfer: Option<Transfer>,
+    backfill: Backfill,
+    /// The `UpdateArchive` effects that have not ended.
+    pending_update_count: usize,
+    /// The peer of each `ReadChunk` effect that has not ended.
+    chunk_readers: Vec<NodeId>,
     commit_notice_deadline: Option<Time>,
     announced_readiness: Readiness,
     /// Whether the disk was empty or damaged and the log has not reached a floor since.
@@ -177,7 +178,10 @@ impl Consensus {
             election: Election::new(now),
             handover: Handover::default(),
             recovery: None,
-            catch_up: None,
+            transfer: None,
+            backfill: Backfill::default(),
+            pending_update_count: 0,
+            chunk_readers: Vec::new(),
             commit_notice_deadline: None,
             announced_readiness: Readiness::Unavailable,
             has_lost_data: false,
@@ -205,11 +209,9 @@ impl Consensus {
             Message::Behind { base_index, is_urgent } => {
                 self.handle_behind(from, base_index, is_urgent);
             }
-            Message::ArchiveRequest { previous_index } => self.serve_archive(from, previous_index),
-            Message::ArchiveChunk { term, previous_index, archived_index, payload } => {
-                let chunk = EncodedChunk { previous_index, max_term: term, payload };
-                self.handle_archive_chunk(from, chunk, archived_index);
-            }
+            Message::ArchiveRequest { nonce, query } => self.serve_archive(from, nonce, query),
+            Message::ArchivePiece { nonce, payload } => self.handle_archive_piece(nonce, payload),
+            Message::ArchiveChunk(header) => self.handle_archive_chunk(header),
         }
     }
 
@@ -222,8 +224,9 @@ impl Consensus {
             self.tick_election();
             self.tick_replication();
             self.tick_recovery();
-            self.tick_catch_up();
+            self.tick_transfer();
         }
+        self.advance_transfer();
         self.advance_recovery();
         self.announce_readiness();
         self.advance_election();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lotus_journal::DiskLevel;
 use lotus_runtime::Time;
 
 use super::{Consensus, Effect};
@@ -36,8 +37,6 @@ pub(super) struct Peer {
     pub has_failed: bool,
     /// A vote request that arrived while this replica still had a leader: arrival, term, request.
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
-    /// Whether an archive read for the peer is in progress.
-    pub is_reading_chunk: bool,
     pub standby: Standby,
 }
 
@@ -63,7 +62,6 @@ impl Peer {
             readiness: Readiness::Unavailable,
             has_failed: false,
             deferred_request: None,
-            is_reading_chunk: false,
             standby: Standby::default(),
         }
     }
@@ -175,14 +173,18 @@ impl Consensus {
 
     fn get_readiness(&self) -> Readiness {
         // A leader passed the floor when it was elected, even if a later round has raised it.
-        if !self.is_leader() && (!self.has_reached_floor() || self.catch_up.is_some()) {
+        if !self.is_leader() && (!self.has_reached_floor() || self.is_catching_up()) {
             Readiness::Unavailable
         } else if self.is_disk_stalled() {
             Readiness::Stalled
-        } else if self.is_eligible {
-            Readiness::Ready
-        } else {
+        } else if !self.is_eligible {
             Readiness::Ineligible
+        } else if self.persistence.disk_level >= DiskLevel::Critical {
+            Readiness::LowOnSpace
+        } else if !self.backfill.is_complete() {
+            Readiness::Backfilling
+        } else {
+            Readiness::Ready
         }
     }
 

@@ -6,12 +6,13 @@
 
 use std::collections::VecDeque;
 
-use lotus_journal::{HardState, LogPosition};
+use lotus_journal::{DiskLevel, HardState, LogPosition};
 use lotus_runtime::Time;
 
 use super::recovery::DATA_LOSS_VOTE;
 use super::{Consensus, Effect, Write};
 use crate::NodeId;
+use crate::replica::Readiness;
 use crate::replica::message::{Message, RaftBody, convert_from_raft_entry};
 use crate::replica::options::TICKS_PER_TIMEOUT;
 use crate::replica::planted_bug::is_planted;
@@ -38,6 +39,7 @@ struct HeldMessage {
 
 #[derive(Default)]
 pub(super) struct Persistence {
+    pub disk_level: DiskLevel,
     issued_number: u64,
     durable_number: u64,
     pending_writes: VecDeque<PendingWrite>,
@@ -142,7 +144,22 @@ impl Consensus {
         let unarchived_bytes =
             log.get_end_offset(log.hard_state.commit) - log.get_end_offset(log.archived_index);
         self.persistence.held_messages.len() >= MAX_HELD_MESSAGES
+            || self.persistence.disk_level == DiskLevel::Full
             || self.persistence.pending_bytes.max(unarchived_bytes) > self.options.max_backlog_bytes
+    }
+
+    pub fn set_disk_level(&mut self, level: DiskLevel) {
+        self.persistence.disk_level = level;
+    }
+
+    /// Returns whether this replica's disk is critical, or a quorum depends on one that is.
+    pub fn is_low_on_space(&self) -> bool {
+        let available_peers = || self.peers.iter().filter(|peer| peer.is_available());
+        let with_space = available_peers()
+            .filter(|peer| !matches!(peer.readiness, Readiness::Stalled | Readiness::LowOnSpace));
+        self.persistence.disk_level >= DiskLevel::Critical
+            || (available_peers().any(|peer| peer.readiness == Readiness::LowOnSpace)
+                && !self.has_quorum_with(with_space.count()))
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {

@@ -46,7 +46,9 @@ impl Consensus {
             recovery,
             waiting_for,
             can_force_recovery: self.can_force_recovery(),
-            catch_up_source: self.catch_up.as_ref().map(|catch_up| catch_up.source),
+            catch_up_source: (self.transfer.as_ref().map(|transfer| transfer.source))
+                .filter(|_| self.is_catching_up()),
+            history: self.get_history_status(),
             leader_change_count: self.election.history.change_count,
         }
     }

@@ -5,11 +5,14 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use super::*;
+use crate::replica::chunk::ChunkContent;
 use crate::replica::codec::encode_entries;
+use crate::replica::message::ChunkHeader;
 use crate::replica::message::{
     CopyChunk, ProbeAnswer, RaftBody, VoteKind, VoteRequest, create_entry,
 };
 use crate::replica::{PlantedBug, RecoveryPhase};
+use bytes::Bytes;
 
 const FIRST: NodeId = NodeId(0);
 const SECOND: NodeId = NodeId(1);
@@ -102,6 +105,14 @@ impl Fixture {
 
     fn find_last_sent<T>(&self, select: impl Fn(NodeId, &Message) -> Option<T>) -> Option<T> {
         self.sent.iter().rev().find_map(|(to, message)| select(*to, message))
+    }
+
+    fn find_archive_request(&self) -> (u64, ArchiveQuery) {
+        let request = self.sent.iter().rev().find_map(|(_, message)| match message {
+            Message::ArchiveRequest { nonce, query } => Some((*nonce, *query)),
+            _ => None,
+        });
+        request.expect("the replica has requested a chunk")
     }
 
     fn has_sent(&self, predicate: impl Fn(&RaftBody) -> bool) -> bool {
@@ -351,12 +362,22 @@ check_rules! {
         fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
         let mut payload = Vec::new();
         encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
-        let (previous_index, archived_index, payload) = (0, 4, payload.into());
-        fixture.receive(SECOND, Message::ArchiveChunk { term: 3, previous_index, archived_index, payload });
-        fixture.consensus.handle_chunk_archived(fixture.now, create_position(1, 4));
+        let (nonce, _) = fixture.find_archive_request();
+        fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
+        let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
+        let header = ChunkHeader { nonce, term: 3, first_index: 1, archived_index: 4, piece_count: 1, content };
+        fixture.receive(SECOND, Message::ArchiveChunk(header));
+        fixture.consensus.handle_archive_updated(fixture.now, create_position(1, 4), true);
         // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
         fixture.receive_append(2, &[2, 2], 0);
         assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));
+    }
+
+    SkipOwnEntries => fn requests_no_snapshot_while_the_log_has_unarchived_entries(bug) {
+        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
+        fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
+        let expected = ArchiveQuery::Entries { first_index: 1, last_index: u64::MAX, may_skip: false };
+        assert_eq!(fixture.find_archive_request().1, expected);
     }
 }
 

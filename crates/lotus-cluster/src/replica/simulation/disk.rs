@@ -1,12 +1,10 @@
 //! The durable state of one simulated node, and the writes and jobs that change it.
 
-use bytes::Bytes;
-use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
+use lotus_journal::{Entry, HardState, StoredGroup};
 
 use super::Failure;
-use super::parameters::ENTRY_BYTES;
+use super::archive::ArchiveModel;
 use super::world::World;
-use crate::replica::codec::{decode_entries, encode_entries};
 use crate::replica::consensus::{Effect, Write};
 
 /// The default is an empty disk.
@@ -17,8 +15,7 @@ pub(super) struct Disk {
     pub hard_state: HardState,
     /// The entries of the write-ahead log.
     pub entries: Vec<Entry>,
-    /// The archived entries, from index 1.
-    pub archive: Vec<Entry>,
+    pub archive: ArchiveModel,
 }
 
 impl Disk {
@@ -35,31 +32,17 @@ impl Disk {
         self.entries.extend(write.entries);
     }
 
-    pub fn append_to_archive(&mut self, entries: Vec<Entry>) {
-        for entry in entries {
-            let next_index = self.archive.len() as u64 + 1;
-            assert!(entry.index <= next_index, "index {} leaves a gap in the archive", entry.index);
-            if entry.index == next_index {
-                self.archive.push(entry);
-            }
-        }
-    }
-
     /// Returns the disk that the journal leaves after it finds the entry `index` corrupt.
     pub fn copy_with_damage(&self, index: u64) -> Disk {
         let mut disk = Disk { is_damaged: true, ..self.clone() };
         disk.entries.retain(|entry| entry.index < index);
-        disk.archive.retain(|entry| entry.index < index);
+        disk.archive.entries.retain(|entry_index, _| *entry_index < index);
         disk
-    }
-
-    pub fn get_archive_end(&self) -> LogPosition {
-        self.archive.last().map(Entry::get_position).unwrap_or_default()
     }
 
     /// Opens the disk as the journal does: the archive wins over the write-ahead log.
     pub fn open_group(&self) -> StoredGroup {
-        let base = self.get_archive_end();
+        let base = self.archive.get_last_position();
         let is_conflict =
             self.entries.iter().any(|entry| entry.index == base.index && entry.term != base.term);
         let tail = self.entries.iter().filter(|entry| entry.index > base.index && !is_conflict);
@@ -104,41 +87,21 @@ impl World {
             && let Some((_, job, is_awaited)) =
                 self.get_running(node).jobs.pop_front_if(|(time, ..)| *time <= now)
         {
-            let payload = self.run_job(node, &job)?;
-            let last = self.nodes[node].disk.get_archive_end();
+            let chunk = self.run_job(node, &job)?;
+            if let Effect::UpdateArchive { .. } = job {
+                self.report_coverage(node);
+            }
+            let last = self.nodes[node].disk.archive.get_last_position();
             self.apply_input(node, |consensus, now| match job {
                 _ if !is_awaited => {}
                 Effect::ArchiveBatch(_) => consensus.handle_batch_archived(now, last),
-                Effect::ArchiveChunk { .. } => consensus.handle_chunk_archived(now, last),
-                Effect::ReadChunk { to, previous_index } => {
-                    consensus.handle_chunk_read(to, previous_index, payload);
+                Effect::UpdateArchive { .. } => consensus.handle_archive_updated(now, last, true),
+                Effect::ReadChunk { to, nonce, .. } => {
+                    consensus.handle_chunk_read(to, nonce, chunk);
                 }
                 other => unreachable!("{other:?} is not a job"),
             })?;
         }
         Ok(())
-    }
-
-    /// Applies `job` to the disk and returns the bytes that it read.
-    pub fn run_job(&mut self, node: usize, job: &Effect) -> Result<Bytes, Failure> {
-        let entries = match job {
-            Effect::ArchiveBatch(entries) => entries.clone(),
-            Effect::ArchiveChunk { chunk, .. } => {
-                self.summary.archive_chunk_count += 1;
-                let previous = LogPosition { term: 0, index: chunk.previous_index };
-                decode_entries(&chunk.payload, previous, chunk.max_term).expect("a valid chunk")
-            }
-            Effect::ReadChunk { previous_index, .. } => {
-                let entries = &self.nodes[node].disk.archive[*previous_index as usize..];
-                let count = self.parameters.options.catch_up_chunk_bytes / ENTRY_BYTES as usize;
-                let mut payload = Vec::new();
-                encode_entries(&entries[..count.min(entries.len())], &mut payload);
-                return Ok(payload.into());
-            }
-            other => unreachable!("{other:?} is not a job"),
-        };
-        entries.iter().try_for_each(|entry| self.checker.check_entry(node, u64::MAX, entry))?;
-        self.nodes[node].disk.append_to_archive(entries);
-        Ok(Bytes::new())
     }
 }

@@ -24,6 +24,10 @@ pub(super) enum Fault {
     RollBack(usize),
     /// Crashes the node and corrupts one of its entries, if that is within the promise.
     Damage(usize),
+    /// The running node isolates a damaged archived entry, if that is within the promise.
+    DropArchivedEntry(usize),
+    /// Retention removes a prefix of the node's archive.
+    RemovePrefix(usize),
     SaveDisk(usize),
     Start(usize),
     /// The replica process crashes and its supervisor restarts it.
@@ -56,6 +60,12 @@ impl World {
                     self.random.random_range(0..=disk.open_group().get_last_position().index);
                 self.replace_disk(node, disk.copy_with_damage(index))?;
             }
+            Fault::DropArchivedEntry(node) => {
+                if self.record_data_loss(node) {
+                    self.drop_archived_entry(node);
+                }
+            }
+            Fault::RemovePrefix(node) => self.remove_prefix(node),
             Fault::SaveDisk(node) => self.nodes[node].old_disk = self.nodes[node].disk.clone(),
             Fault::Start(node) if self.nodes[node].running.is_none() => self.start_node(node),
             Fault::Start(_) => {}
@@ -130,14 +140,20 @@ impl World {
 
     fn replace_disk(&mut self, node: usize, disk: Disk) -> Result<(), Failure> {
         self.crash_node(node)?;
-        let other_count =
-            self.iterate_others(node).filter(|&n| self.nodes[n].has_lost_data).count();
-        if other_count + 1 < raft::majority(self.nodes.len()) {
-            self.summary.lost_disk_count += 1;
-            self.nodes[node].has_lost_data = true;
+        if self.record_data_loss(node) {
             self.nodes[node].disk = disk;
         }
         Ok(())
+    }
+
+    /// Records that `node` loses data and returns true, if that is within the promise.
+    fn record_data_loss(&mut self, node: usize) -> bool {
+        let other_count =
+            self.iterate_others(node).filter(|&n| self.nodes[n].has_lost_data).count();
+        let is_allowed = other_count + 1 < raft::majority(self.nodes.len());
+        self.summary.lost_disk_count += u64::from(is_allowed);
+        self.nodes[node].has_lost_data |= is_allowed;
+        is_allowed
     }
 
     fn restart_process(&mut self, node: usize) -> Result<(), Failure> {
@@ -149,8 +165,10 @@ impl World {
         running.writes.iter_mut().for_each(|(_, _, is_awaited)| *is_awaited = false);
         running.jobs.iter_mut().for_each(|(_, _, is_awaited)| *is_awaited = false);
         let views: Vec<PeerView> = running.views.clone();
+        let coverage = self.nodes[node].disk.archive.get_coverage();
         self.apply_input(node, |consensus, now| {
             consensus.restart(now);
+            consensus.set_coverage(coverage);
             for other in others {
                 consensus.update_peer(now, crate::NodeId(other as u16), views[other]);
             }
@@ -184,6 +202,8 @@ enum FaultKind {
     Wipe,
     RollBack,
     Damage,
+    DropArchivedEntry,
+    RemovePrefix,
     SaveDisk,
     RestartProcess,
     Pause,
@@ -204,12 +224,14 @@ enum FaultKind {
 }
 
 /// Each kind with its weight when it is enabled.
-const FAULT_WEIGHTS: [(FaultKind, u32); 22] = [
+const FAULT_WEIGHTS: [(FaultKind, u32); 24] = [
     (FaultKind::Crash, 3),
     (FaultKind::CrashAll, 1),
     (FaultKind::Wipe, 3),
     (FaultKind::RollBack, 5),
     (FaultKind::Damage, 1),
+    (FaultKind::DropArchivedEntry, 1),
+    (FaultKind::RemovePrefix, 2),
     (FaultKind::SaveDisk, 3),
     (FaultKind::RestartProcess, 1),
     (FaultKind::Pause, 2),
@@ -302,6 +324,8 @@ impl FaultPlan {
             (FaultKind::Wipe, _) => vec![stop(Fault::Wipe(node), node)],
             (FaultKind::RollBack, _) => vec![stop(Fault::RollBack(node), node)],
             (FaultKind::Damage, _) => vec![stop(Fault::Damage(node), node)],
+            (FaultKind::DropArchivedEntry, _) => vec![(Fault::DropArchivedEntry(node), None)],
+            (FaultKind::RemovePrefix, _) => vec![(Fault::RemovePrefix(node), None)],
             (FaultKind::SaveDisk, _) => vec![(Fault::SaveDisk(node), None)],
             (FaultKind::RestartProcess, _) => vec![(Fault::RestartProcess(node), None)],
             (FaultKind::Pause, _) => vec![toggle(&|is_on| Fault::SetPaused(node, is_on))],

@@ -3,8 +3,9 @@
 //! It runs the production state machine and wire encoding against modelled links and disks. Each
 //! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
 //! and then requires progress. Disks are emptied, damaged or rolled back only within the promise: never
-//! while that would leave a majority with data loss that Recovery has not yet repaired.
+//! while that would leave a majority with data loss that Recovery and backfill have not repaired.
 
+mod archive;
 mod checker;
 mod disk;
 mod faults;
@@ -49,8 +50,12 @@ pub struct Summary {
     pub leadership_count: u64,
     /// The chunks sent for Recovery's copy.
     pub copy_chunk_count: u64,
-    /// The chunks stored by archive catch-ups.
+    /// The chunks stored by catch-ups and backfills.
     pub archive_chunk_count: u64,
+    /// The snapshots stored by catch-ups and backfills.
+    pub installed_snapshot_count: u64,
+    /// The times that retention removed a prefix of an archive.
+    pub removed_prefix_count: u64,
 }
 
 /// A broken promise.
@@ -78,6 +83,8 @@ pub enum ViolationKind {
     DuplicateLeader,
     /// The group did not recover, commit and return to its preferred leader after the faults.
     NoProgress,
+    /// An archive kept a gap after the faults.
+    IncompleteHistory,
     /// An assertion failed.
     Panic,
 }

@@ -25,6 +25,8 @@ pub(super) struct Parameters {
     pub proposal_interval: Duration,
     /// The percentage of inputs whose flush is delayed, so that later inputs share it.
     pub batching_percent: u32,
+    /// The number of entries between two snapshots.
+    pub snapshot_interval: u64,
 }
 
 impl Parameters {
@@ -53,6 +55,7 @@ impl Parameters {
             detection_delay: Duration::from_millis(choose(&[1, 20, 300])),
             proposal_interval: Duration::from_millis(choose(&[6, 20, 80])),
             batching_percent: choose(&[0, 50]) as u32,
+            snapshot_interval: choose(&[3, 10, u64::MAX]),
         }
     }
 }

@@ -7,7 +7,7 @@ use super::parameters::ELECTION_TIMEOUT;
 use super::*;
 use crate::NodeId;
 use crate::replica::consensus::tests::CHECKED_BUGS;
-use crate::replica::{GroupStatus, PlantedBug, RecoveryPhase, ReplicaOptions};
+use crate::replica::{GroupStatus, PlantedBug, Readiness, RecoveryPhase, ReplicaOptions};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -27,6 +27,7 @@ const SIMULATED_BUGS: &[(PlantedBug, ViolationKind)] = &[
     (PlantedBug::CampaignBelowFloor, ViolationKind::LostEntry),
     (PlantedBug::SkipCopy, ViolationKind::NoProgress),
     (PlantedBug::RefuseCopyWhileRecovering, ViolationKind::NoProgress),
+    (PlantedBug::SkipBackfill, ViolationKind::IncompleteHistory),
 ];
 
 #[test]
@@ -36,6 +37,8 @@ fn keeps_promises_on_first_seeds() {
     assert!(summaries.iter().any(|summary| summary.copy_chunk_count > 0));
     assert!(summaries.iter().any(|summary| summary.archive_chunk_count > 0));
     assert!(summaries.iter().any(|summary| summary.lost_disk_count > 0));
+    assert!(summaries.iter().any(|summary| summary.installed_snapshot_count > 0));
+    assert!(summaries.iter().any(|summary| summary.removed_prefix_count > 0));
     assert_eq!(run(7), summaries[7], "a seed must determine its run");
 }
 
@@ -85,6 +88,7 @@ impl Scenario {
             detection_delay: MILLISECOND,
             proposal_interval: MILLISECOND,
             batching_percent: 0,
+            snapshot_interval: u64::MAX,
         };
         configure(&mut parameters);
         let mut scenario = Self(World::new(parameters, Pcg64Mcg::seed_from_u64(1), false));
@@ -382,6 +386,23 @@ fn keeps_committing_during_long_catch_up_from_other_standby() {
     assert_eq!(scenario.get_status(1).recovery, None);
     assert!(scenario.get_status(0).followers.iter().all(|follower| follower.is_caught_up));
     assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn votes_after_installing_a_snapshot_and_backfills_afterwards() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.inject(&[Wipe(1), Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let status = scenario.get_status(1);
+    assert_eq!((status.recovery, status.readiness), (None, Readiness::Backfilling));
+    assert!(status.history.missing_entry_count > 5000, "{status:?}");
+
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT);
+    assert!(scenario.measure_longest_gap(30 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.0.check_history(1), Ok(()));
+    scenario.finish();
 }
 
 #[test]

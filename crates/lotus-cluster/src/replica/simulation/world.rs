@@ -51,7 +51,7 @@ pub(super) struct Node {
     pub running: Option<Running>,
     pub disk: Disk,
     pub old_disk: Disk,
-    /// Whether the disk was emptied, damaged or rolled back and Recovery has not ended since.
+    /// Whether the disk was emptied, damaged or rolled back and has not been refilled since.
     pub has_lost_data: bool,
     pub is_paused: bool,
     pub is_disk_hung: bool,
@@ -151,6 +151,7 @@ impl World {
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
         });
+        self.report_coverage(node);
         self.resume_events(node);
     }
 
@@ -257,7 +258,9 @@ impl World {
         function(consensus, self.now);
         self.checker.check_replica(node, consensus, cursor, node_count)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);
-        *has_lost_data &= consensus.is_recovering();
+        *has_lost_data = *has_lost_data
+            && (consensus.is_recovering()
+                || consensus.get_history_status().missing_entry_count > 0);
         self.is_in_transition |= get_state(consensus) != old_state;
         Ok(())
     }
@@ -359,6 +362,9 @@ impl World {
                 return Err((ViolationKind::NoProgress, format!("{statuses:?}")));
             }
         }
-        Ok(())
+        let check_histories =
+            |world: &World| (0..world.nodes.len()).try_for_each(|node| world.check_history(node));
+        self.run_until(PROGRESS_TIMEOUT, |world| check_histories(world).is_ok())?;
+        check_histories(self)
     }
 }

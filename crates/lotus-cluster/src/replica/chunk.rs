@@ -1,0 +1,172 @@
+//! The unit in which one archive is copied to another, and the blocking jobs at both ends.
+//!
+//! A chunk's payload is a list of pieces. Each piece is allocated, sent and received by itself, so
+//! the scheduler thread never handles more than one piece in a step.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use lotus_journal::{Archive, Entry, LogPosition, SnapshotPart};
+use serde::{Deserialize, Serialize};
+
+use super::codec::{DecodeError, decode_entries, encode_entries};
+
+/// A piece ends after this many bytes.
+pub(super) const PIECE_BYTES: usize = 56 << 10;
+/// Leaves room for the entry that ends a piece.
+const PIECE_CAPACITY: usize = 64 << 10;
+
+/// What a replica asks of a peer's archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ArchiveQuery {
+    /// A prefix of these entries or, if `may_skip`, the start of the newest snapshot among them.
+    Entries { first_index: u64, last_index: u64, may_skip: bool },
+    /// The next part of a snapshot.
+    Snapshot { index: u64, offset: u64 },
+}
+
+/// What the pieces of a chunk hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ChunkContent {
+    /// The archive lacks what was requested.
+    #[default]
+    Nothing,
+    /// Each piece is a whole number of encoded entries.
+    Entries {
+        first_index: u64,
+        last_index: u64,
+    },
+    Snapshot(SnapshotPart),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Chunk {
+    pub content: ChunkContent,
+    pub pieces: Vec<Bytes>,
+}
+
+/// A change of the local archive that a peer's answer causes.
+#[derive(Debug)]
+pub(super) enum ArchiveUpdate {
+    /// Extends the archive. The entries connect to its end, or start at a stored snapshot.
+    Append(EncodedEntries),
+    /// `is_snapshot_absent` says that the peer has no snapshot at the first entry.
+    FillGap {
+        entries: EncodedEntries,
+        is_snapshot_absent: bool,
+    },
+    Snapshot(SnapshotPart, Vec<Bytes>),
+    SetFirstIndex(u64),
+}
+
+/// Committed entries from a peer's archive, left encoded so that a job can decode them.
+#[derive(Debug)]
+pub(super) struct EncodedEntries {
+    pub first_index: u64,
+    pub max_term: u64,
+    pub pieces: Vec<Bytes>,
+}
+
+impl EncodedEntries {
+    /// Returns the entries of each piece. Stop at the first error.
+    pub fn decode_pieces(&self) -> impl Iterator<Item = Result<Vec<Entry>, DecodeError>> {
+        let mut previous = LogPosition { term: 0, index: self.first_index - 1 };
+        self.pieces.iter().map(move |piece| {
+            let entries = decode_entries(piece, previous, self.max_term)?;
+            previous = entries.last().map_or(previous, Entry::get_position);
+            Ok(entries)
+        })
+    }
+}
+
+/// Answers `query` with about `max_bytes`. A gap or damage shortens or empties the chunk.
+pub(super) fn read_chunk(
+    archive: &Archive,
+    query: ArchiveQuery,
+    max_bytes: usize,
+) -> lotus_journal::Result<Chunk> {
+    let (index, offset) = match query {
+        ArchiveQuery::Snapshot { index, offset } => (index, offset),
+        ArchiveQuery::Entries { first_index, last_index, may_skip } => {
+            let is_useful = |index: &u64| {
+                (first_index..=last_index).contains(index) && archive.contains_entry(*index)
+            };
+            let snapshots = if may_skip { archive.list_snapshots() } else { Vec::new() };
+            match snapshots.into_iter().rfind(is_useful) {
+                Some(index) => (index, 0),
+                None => return read_entries(archive, first_index, last_index, max_bytes),
+            }
+        }
+    };
+    match archive.read_snapshot_part(index, offset, max_bytes, PIECE_BYTES) {
+        Ok((part, pieces)) => Ok(Chunk { content: ChunkContent::Snapshot(part), pieces }),
+        Err(error) if error.is_unavailable() => Ok(Chunk::default()),
+        Err(error) => Err(error),
+    }
+}
+
+fn read_entries(
+    archive: &Archive,
+    first_index: u64,
+    last_index: u64,
+    max_bytes: usize,
+) -> lotus_journal::Result<Chunk> {
+    let (mut chunk, mut piece, mut byte_count) = (Chunk::default(), Vec::new(), 0);
+    let result = archive.visit_entries(first_index, |entry| {
+        if piece.len() >= PIECE_BYTES {
+            byte_count += piece.len();
+            chunk.pieces.push(std::mem::take(&mut piece).into());
+        }
+        if piece.is_empty() {
+            piece.reserve_exact(PIECE_CAPACITY.min(max_bytes));
+        }
+        encode_entries(std::slice::from_ref(&entry), &mut piece);
+        chunk.content = ChunkContent::Entries { first_index, last_index: entry.index };
+        let is_complete = entry.index >= last_index || byte_count + piece.len() >= max_bytes;
+        if is_complete { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    chunk.pieces.extend((!piece.is_empty()).then(|| piece.into()));
+    match result {
+        Err(error) if !error.is_unavailable() => Err(error),
+        _ => Ok(chunk),
+    }
+}
+
+/// Why an [`ArchiveUpdate`] was not applied completely.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum UpdateError {
+    #[error(transparent)]
+    Storage(#[from] lotus_journal::Error),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("entry {0} follows neither the archive nor a snapshot")]
+    Detached(u64),
+}
+
+impl UpdateError {
+    /// Returns whether the disk has failed, as opposed to the transfer.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Storage(error) if !error.is_damage() && !error.is_disk_full())
+    }
+}
+
+pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<(), UpdateError> {
+    match update {
+        ArchiveUpdate::Append(entries) if !archive.can_append_from(entries.first_index) => {
+            Err(UpdateError::Detached(entries.first_index))
+        }
+        ArchiveUpdate::Append(entries) => {
+            // One append, because each one syncs.
+            let pieces = entries.decode_pieces().collect::<Result<Vec<_>, _>>()?;
+            Ok(archive.append(&pieces.concat())?)
+        }
+        ArchiveUpdate::FillGap { entries, is_snapshot_absent } => {
+            if *is_snapshot_absent {
+                archive.abandon_snapshot(entries.first_index)?;
+            }
+            entries.decode_pieces().try_for_each(|entries| Ok(archive.fill_gap(&entries?)?))
+        }
+        ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
+        ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
+    }
+}

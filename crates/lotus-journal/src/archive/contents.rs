@@ -1,0 +1,82 @@
+//! The in-memory list of an archive's files.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::file::EntriesFile;
+use crate::LogPosition;
+
+/// Which part of its group's history an archive holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage {
+    /// The first retained entry. If it is above 1, the history starts with the snapshot there.
+    pub first_index: u64,
+    /// The indexes whose entries or snapshots must come from a peer, in ascending order.
+    pub gaps: Vec<RangeInclusive<u64>>,
+    /// Whether [`Archive::isolate_damage`](super::Archive::isolate_damage) has work to do.
+    pub has_damage: bool,
+}
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self { first_index: 1, gaps: Vec::new(), has_damage: false }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Contents {
+    /// The entries up to this index are no longer retained.
+    pub expired_index: u64,
+    /// Not empty, ascending and disjoint. Only the last may be open.
+    pub files: Vec<EntriesFile>,
+    pub last_position: LogPosition,
+    pub snapshots: BTreeSet<u64>,
+    /// Snapshots that failed a read. Their files stay until they are replaced.
+    pub damaged_snapshots: BTreeSet<u64>,
+    /// The first indexes of the files that failed a read.
+    pub damaged_files: BTreeSet<u64>,
+}
+
+impl Contents {
+    /// Returns the first file that ends at or after `index`.
+    pub fn find_next_file(&self, index: u64) -> Option<EntriesFile> {
+        self.files.get(self.files.partition_point(|file| file.last_index < index)).copied()
+    }
+
+    pub fn find_file(&self, index: u64) -> Option<EntriesFile> {
+        self.find_next_file(index).filter(|file| file.first_index <= index)
+    }
+
+    /// Adds `file`, or replaces the file with the same first index.
+    pub fn insert_file(&mut self, file: EntriesFile) {
+        match self.files.binary_search_by_key(&file.first_index, |file| file.first_index) {
+            Ok(slot) => self.files[slot] = file,
+            Err(slot) => self.files.insert(slot, file),
+        }
+    }
+
+    pub fn list_entry_gaps(&self) -> Vec<RangeInclusive<u64>> {
+        let end_index = self.last_position.index + 1;
+        let ranges = self.files.iter().map(|file| (file.first_index, file.last_index));
+        let (mut gaps, mut next_index) = (Vec::new(), self.expired_index + 1);
+        for (first_index, last_index) in ranges.chain([(end_index, end_index)]) {
+            if first_index > next_index {
+                gaps.push(next_index..=first_index - 1);
+            }
+            next_index = next_index.max(last_index + 1);
+        }
+        gaps
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        let (first_index, mut gaps) = (self.expired_index + 1, self.list_entry_gaps());
+        let mut missing_snapshots = self.damaged_snapshots.clone();
+        if first_index > 1 && !self.snapshots.contains(&first_index) {
+            missing_snapshots.insert(first_index);
+        }
+        missing_snapshots.retain(|&index| index >= first_index && self.find_file(index).is_some());
+        gaps.extend(missing_snapshots.into_iter().map(|index| index..=index));
+        gaps.sort_by_key(|gap| *gap.start());
+        Coverage { first_index, gaps, has_damage: !self.damaged_files.is_empty() }
+    }
+}

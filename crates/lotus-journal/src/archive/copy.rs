@@ -1,0 +1,115 @@
+//! Copying a range of an archive into another data directory, in resumable steps.
+
+use std::ops::{ControlFlow, RangeInclusive};
+use std::path::Path;
+
+use super::{Archive, scan_archive};
+use crate::directory::Directory;
+use crate::log::manifest::Manifest;
+use crate::read_window::WINDOW_SIZE;
+use crate::store::{LOG_DIRECTORY, get_group_directory};
+use crate::{Entry, Error, Result, StoredGroup};
+
+/// The bytes that one step copies and syncs.
+const STEP_BYTES: usize = 512 << 10;
+
+/// An unfinished copy of one group's history.
+pub struct ArchiveCopy {
+    source: Archive,
+    /// Committed entries that continue the source.
+    tail: Vec<Entry>,
+    root: Directory,
+    target: Archive,
+    indexes: RangeInclusive<u64>,
+    /// The next offset in the snapshot at the first index, while it is incomplete.
+    snapshot_offset: Option<u64>,
+}
+
+impl Archive {
+    /// Returns whether `path` holds a [finished](ArchiveCopy::finish) copy.
+    pub fn has_copy(&self, path: &Path) -> Result<bool> {
+        Manifest::is_present(&self.0.directory.with_path(path).get_child(LOG_DIRECTORY))
+    }
+
+    /// Starts or resumes a copy of the entries at `indexes`, the last of which may be in `tail`,
+    /// into a data directory of its own. Unless they start at 1, the copy also has the snapshot at
+    /// their first index.
+    pub fn start_copy(
+        &self,
+        path: &Path,
+        indexes: RangeInclusive<u64>,
+        tail: Vec<Entry>,
+    ) -> Result<ArchiveCopy> {
+        ArchiveCopy::start(self, self.0.directory.with_path(path), indexes, tail)
+    }
+}
+
+impl ArchiveCopy {
+    pub(crate) fn start(
+        source: &Archive,
+        root: Directory,
+        indexes: RangeInclusive<u64>,
+        tail: Vec<Entry>,
+    ) -> Result<Self> {
+        let group = source.0.group;
+        let directory = get_group_directory(&root.with_bulk_pacing(), group);
+        directory.create()?;
+        let scan = scan_archive(&directory, group)?;
+        scan.sync(&directory)?;
+        scan.repair(&directory)?;
+        let options = Some(source.0.options.unwrap_or_default());
+        let target = Archive::new(directory, group, options, Some(&scan));
+        let snapshot_offset = (*indexes.start() > 1).then_some(0);
+        Ok(Self { source: source.clone(), tail, root, target, indexes, snapshot_offset })
+    }
+
+    /// Copies the next part, and returns whether more remain.
+    pub fn copy_part(&mut self) -> Result<bool> {
+        let (first_index, last_index) = self.indexes.clone().into_inner();
+        if let Some(offset) = self.snapshot_offset {
+            let (part, pieces) =
+                self.source.read_snapshot_part(first_index, offset, STEP_BYTES, WINDOW_SIZE)?;
+            self.target.write_snapshot_part(part, &pieces)?;
+            self.snapshot_offset =
+                Some(offset + STEP_BYTES as u64).filter(|offset| *offset < part.body.length);
+            return Ok(true);
+        }
+        let index = first_index.max(self.target.get_last_position().index + 1);
+        if index > last_index {
+            self.target.set_first_index(first_index)?;
+            return Ok(false);
+        }
+        let mut entries = match self.tail.first() {
+            Some(entry) if entry.index <= index => std::mem::take(&mut self.tail),
+            _ => self.source.read(index, STEP_BYTES)?,
+        };
+        entries.retain(|entry| (index..=last_index).contains(&entry.index));
+        if entries.is_empty() {
+            return Err(Error::Missing { path: self.source.0.directory.path.clone(), index });
+        }
+        self.target.append(&entries)?;
+        // Reading the part back verifies its checksums and evicts it from the page cache.
+        self.target.visit_entries(index, |_| ControlFlow::Continue(()))?;
+        Ok(true)
+    }
+
+    pub(crate) fn get_stored_group(&self) -> StoredGroup {
+        StoredGroup {
+            base: self.target.get_last_position(),
+            is_created: true,
+            ..Default::default()
+        }
+    }
+
+    /// Writes the manifest, which makes the copy a store that [`read_store`](crate::read_store) reads.
+    ///
+    /// # Panics
+    /// If parts remain.
+    pub fn finish(self) -> Result<()> {
+        let (stored, log) = (self.get_stored_group(), self.root.get_child(LOG_DIRECTORY));
+        assert!(stored.base.index >= *self.indexes.end(), "the copy ends at {:?}", stored.base);
+        log.create()?;
+        Manifest { groups: [(self.source.0.group, stored)].into(), ..Manifest::default() }
+            .write(&log)
+    }
+}

@@ -1,0 +1,50 @@
+//! Removing a prefix of the history.
+
+use super::{Archive, lock};
+use crate::{OpenMode, Result};
+
+/// An empty file with this prefix and an index states that earlier entries are not retained.
+pub(super) const START_MARKER_PREFIX: &str = "start-";
+
+fn get_marker_name(first_index: u64) -> String {
+    format!("{START_MARKER_PREFIX}{first_index:012}")
+}
+
+impl Archive {
+    /// Durably declares that the history starts with the entry and the snapshot at `first_index`.
+    /// It has no effect unless `first_index` is after the first index and not after the last.
+    /// [`remove_expired_file`](Self::remove_expired_file) then frees the space.
+    pub fn set_first_index(&self, first_index: u64) -> Result<()> {
+        self.prepare_write()?;
+        let (directory, mut gap_file) = (&self.0.directory, lock(&self.0.gap_file));
+        let old_index = lock(&self.0.contents).expired_index + 1;
+        if first_index <= old_index || first_index > self.get_last_position().index {
+            return Ok(());
+        }
+        directory.open_file(&get_marker_name(first_index), OpenMode::Create)?;
+        directory.sync()?;
+        gap_file.take_if(|file| file.first_index < first_index);
+        self.change_coverage(|contents| contents.expired_index = first_index - 1);
+        directory.remove_file(&get_marker_name(old_index))
+    }
+
+    /// Removes one file that lies before the first index, and returns whether there was one.
+    pub fn remove_expired_file(&self) -> Result<bool> {
+        let _gap_file = lock(&self.0.gap_file);
+        let mut contents = lock(&self.0.contents);
+        let expired_index = contents.expired_index;
+        let snapshot = contents.snapshots.union(&contents.damaged_snapshots).next().copied();
+        if let Some(index) = snapshot.filter(|index| *index <= expired_index) {
+            drop(contents);
+            self.remove_snapshot(index)?;
+        } else if contents.files.first().is_some_and(|file| file.last_index <= expired_index) {
+            let file = contents.files.remove(0);
+            drop(contents);
+            self.prepare_write()?;
+            self.0.directory.remove_file(&file.get_name())?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+}

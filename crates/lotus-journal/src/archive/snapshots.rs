@@ -1,0 +1,179 @@
+//! The application's snapshots: whole for the application, and in parts for transfers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Archive, lock};
+use crate::directory::OpenFile;
+use crate::format::{
+    BodySummary, FILE_HEADER_SIZE, FileKind, FileLabel, create_digest, decode_file_header,
+    encode_summary_header, new_body_damage,
+};
+use crate::read_window::{ReadWindow, WINDOW_SIZE};
+use crate::{OpenMode, Result};
+
+pub(super) const SNAPSHOT_PREFIX: &str = "snapshot-";
+const RECEIVED_FILE_NAME: &str = "received-snapshot.tmp";
+const BODY_OFFSET: u64 = FILE_HEADER_SIZE as u64;
+
+/// Describes consecutive bytes of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPart {
+    /// The index of the snapshot.
+    pub index: u64,
+    /// The offset of the bytes within the snapshot.
+    pub offset: u64,
+    /// The length and checksum of the whole snapshot.
+    pub body: BodySummary,
+}
+
+fn get_snapshot_name(index: u64) -> String {
+    format!("{SNAPSHOT_PREFIX}{index:012}")
+}
+
+fn read_summary(handle: &OpenFile, label: FileLabel) -> Result<BodySummary> {
+    decode_file_header(&handle.read_range(0, BODY_OFFSET)?, label, &handle.path)
+}
+
+fn verify_body(handle: &OpenFile, body: BodySummary) -> Result<()> {
+    let (mut window, mut digest) = (ReadWindow::new(handle, u64::MAX)?, create_digest());
+    for offset in (0..body.length).step_by(WINDOW_SIZE) {
+        let length = (body.length - offset).min(WINDOW_SIZE as u64) as usize;
+        let bytes = window.read(BODY_OFFSET + offset, length)?;
+        digest.update(bytes.ok_or_else(|| new_body_damage(&handle.path))?);
+    }
+    let is_intact = digest.finalize() as u32 == body.checksum;
+    if is_intact { Ok(()) } else { Err(new_body_damage(&handle.path)) }
+}
+
+impl Archive {
+    /// Atomically writes and syncs the application's state after the entry at `index`.
+    pub fn write_snapshot(&self, index: u64, bytes: &[u8]) -> Result<()> {
+        self.prepare_write()?;
+        let label = self.get_snapshot_label(index);
+        self.0.directory.write_body(&get_snapshot_name(index), label, bytes)?;
+        self.add_snapshot(index);
+        Ok(())
+    }
+
+    fn add_snapshot(&self, index: u64) {
+        self.change_coverage(|contents| {
+            contents.damaged_snapshots.remove(&index);
+            contents.snapshots.insert(index);
+        });
+    }
+
+    /// Returns the indexes of the retained snapshots that are not known to be damaged, in ascending
+    /// order. Some may be in a gap or beyond the last entry.
+    pub fn list_snapshots(&self) -> Vec<u64> {
+        let contents = lock(&self.0.contents);
+        contents.snapshots.range(contents.expired_index + 1..).copied().collect()
+    }
+
+    /// Returns a snapshot, or [`Error::Damaged`](crate::Error::Damaged) if it is corrupt or was
+    /// removed. A corrupt snapshot becomes a gap, and the caller can use an earlier one.
+    pub fn read_snapshot(&self, index: u64) -> Result<Vec<u8>> {
+        self.access_snapshot(index, OpenFile::read_body)
+    }
+
+    /// Like [`read_snapshot`](Self::read_snapshot), but returns only the length.
+    pub fn verify_snapshot(&self, index: u64) -> Result<u64> {
+        self.access_snapshot(index, |handle, label| {
+            let body = read_summary(handle, label)?;
+            verify_body(handle, body).map(|()| body.length)
+        })
+    }
+
+    /// Returns up to `max_bytes` of a snapshot from `offset`, in pieces of `piece_bytes`. The part
+    /// at offset 0 verifies the whole snapshot.
+    pub fn read_snapshot_part(
+        &self,
+        index: u64,
+        offset: u64,
+        max_bytes: usize,
+        piece_bytes: usize,
+    ) -> Result<(SnapshotPart, Vec<Bytes>)> {
+        self.access_snapshot(index, |handle, label| {
+            let body = read_summary(handle, label)?;
+            if offset == 0 {
+                verify_body(handle, body)?;
+            }
+            let end_offset = offset.saturating_add(max_bytes as u64).min(body.length);
+            let (mut window, mut pieces) = (ReadWindow::new(handle, u64::MAX)?, Vec::new());
+            for start in (offset..end_offset).step_by(piece_bytes) {
+                let length = piece_bytes.min((end_offset - start) as usize);
+                let bytes = window.read(BODY_OFFSET + start, length)?;
+                let bytes = bytes.ok_or_else(|| new_body_damage(&handle.path))?;
+                pieces.push(Bytes::copy_from_slice(bytes));
+            }
+            Ok((SnapshotPart { index, offset, body }, pieces))
+        })
+    }
+
+    /// Stores the next part of the one snapshot that is being received. The last part verifies the
+    /// checksum and makes the snapshot durable and visible.
+    pub fn write_snapshot_part(&self, part: SnapshotPart, pieces: &[Bytes]) -> Result<()> {
+        self.prepare_write()?;
+        let SnapshotPart { index, mut offset, body } = part;
+        let directory = self.0.directory.with_bulk_pacing();
+        let mode = if offset == 0 { OpenMode::Create } else { OpenMode::Write };
+        let handle = directory.open_file(RECEIVED_FILE_NAME, mode)?;
+        if offset == 0 {
+            handle.write_paced(&encode_summary_header(self.get_snapshot_label(index), body), 0)?;
+        }
+        for piece in pieces {
+            handle.write_paced(piece, BODY_OFFSET + offset)?;
+            offset += piece.len() as u64;
+        }
+        if offset >= body.length {
+            verify_body(&handle, body)?;
+            directory.publish_file(&handle, &get_snapshot_name(index))?;
+            self.add_snapshot(index);
+        }
+        Ok(())
+    }
+
+    /// Removes a snapshot, if it exists.
+    pub fn remove_snapshot(&self, index: u64) -> Result<()> {
+        self.prepare_write()?;
+        self.change_coverage(|contents| {
+            contents.damaged_snapshots.remove(&index);
+            contents.snapshots.remove(&index);
+        });
+        self.0.directory.remove_file(&get_snapshot_name(index))
+    }
+
+    /// Gives up repairing the snapshot at `index`, if it is damaged and the entries can replace it.
+    pub fn abandon_snapshot(&self, index: u64) -> Result<()> {
+        let contents = lock(&self.0.contents);
+        let is_replaceable = contents.expired_index == 0 || index > contents.expired_index + 1;
+        let is_abandoned = is_replaceable && contents.damaged_snapshots.contains(&index);
+        drop(contents);
+        if is_abandoned { self.remove_snapshot(index) } else { Ok(()) }
+    }
+
+    /// Runs `read` on a snapshot's file, and records the damage that it finds.
+    fn access_snapshot<T>(
+        &self,
+        index: u64,
+        read: impl FnOnce(&OpenFile, FileLabel) -> Result<T>,
+    ) -> Result<T> {
+        let handle = self.0.directory.open_file(&get_snapshot_name(index), OpenMode::Read);
+        let result = handle.and_then(|handle| read(&handle, self.get_snapshot_label(index)));
+        if let Err(error) = &result
+            && error.is_damage()
+            && self.0.options.is_some()
+            && self.change_coverage(|contents| {
+                contents.snapshots.remove(&index) && contents.damaged_snapshots.insert(index)
+            })
+        {
+            tracing::error!(%error, "found a damaged snapshot; fetching it from a peer");
+        }
+        result
+    }
+
+    fn get_snapshot_label(&self, index: u64) -> FileLabel {
+        let identity = self.0.directory.identity;
+        FileLabel { kind: FileKind::Snapshot, identity, group: self.0.group, index }
+    }
+}

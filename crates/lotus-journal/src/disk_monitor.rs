@@ -1,0 +1,150 @@
+//! Measures the free space of the store's disk, so that the node can act before it is full.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lotus_runtime::{
+    Class, Context, ExitReason, Job, JobQueue, Outcome, Process, ProcessOptions, Restart,
+    Supervisor,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Directory;
+use crate::{Result, StoreOptions};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How much space a disk has left, from most to least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskLevel {
+    /// At least `disk_warning_size`.
+    #[default]
+    Normal,
+    /// Less than `disk_warning_size`: an operator should act.
+    Low,
+    /// Less than `disk_reserve_size`: only essential writes should continue.
+    Critical,
+    /// Less than a quarter of `disk_reserve_size`: the node should store nothing more.
+    Full,
+}
+
+/// The latest measurement of a store's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// What the available space means for the node.
+    pub level: DiskLevel,
+    /// `None` until it has been measured.
+    pub available_bytes: Option<u64>,
+}
+
+/// A level ends an eighth above its threshold, so that it does not oscillate.
+fn compute_level(available_bytes: u64, old_level: DiskLevel, options: &StoreOptions) -> DiskLevel {
+    let thresholds = [
+        (DiskLevel::Full, options.disk_reserve_size / 4),
+        (DiskLevel::Critical, options.disk_reserve_size),
+        (DiskLevel::Low, options.disk_warning_size),
+    ];
+    let is_reached = |&(level, size): &(DiskLevel, u64)| {
+        available_bytes < size.saturating_add(if old_level >= level { size / 8 } else { 0 })
+    };
+    thresholds.into_iter().find(is_reached).map_or(DiskLevel::Normal, |(level, _)| level)
+}
+
+pub(crate) struct DiskMonitor {
+    directory: Directory,
+    options: StoreOptions,
+    status: Rc<Cell<DiskStatus>>,
+    job: Option<Job<Result<u64>>>,
+}
+
+impl DiskMonitor {
+    /// Starts the process, named `disk-monitor`, and returns the status that it maintains.
+    pub fn start(
+        supervisor: &Supervisor,
+        directory: Directory,
+        options: StoreOptions,
+    ) -> Rc<Cell<DiskStatus>> {
+        let process_options = ProcessOptions::with_class(Class::Control);
+        let address = supervisor.get_system().create_address("disk-monitor", process_options);
+        let status = Rc::<Cell<DiskStatus>>::default();
+        let shared_status = status.clone();
+        supervisor.start_child(&address, Restart::Permanent, move || Self {
+            directory: directory.clone(),
+            options,
+            status: shared_status.clone(),
+            job: None,
+        });
+        status
+    }
+
+    fn update_status(&self, available_bytes: u64) {
+        let old_level = self.status.get().level;
+        let level = compute_level(available_bytes, old_level, &self.options);
+        self.status.set(DiskStatus { level, available_bytes: Some(available_bytes) });
+        let directory = self.directory.path.display();
+        if level > old_level {
+            tracing::error!(%directory, available_bytes, ?level, "the disk is filling up");
+        } else if level < old_level {
+            tracing::info!(%directory, available_bytes, ?level, "disk space has returned");
+        }
+    }
+}
+
+impl Process for DiskMonitor {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_timer(context)
+    }
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let directory = self.directory.clone();
+        let measure = move || directory.read_available_bytes();
+        self.job =
+            Some(context.get_system().spawn_job(JobQueue::Bulk, context.get_waker(), measure));
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
+            self.update_status(
+                result.map_err(ExitReason::from_error)?.map_err(ExitReason::from_error)?,
+            );
+            context.set_timer(context.get_time() + POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DiskLevel::*;
+    use super::*;
+
+    #[test]
+    fn enters_a_level_below_its_threshold_and_leaves_it_an_eighth_above() {
+        let options =
+            StoreOptions { disk_warning_size: 8000, disk_reserve_size: 800, ..Default::default() };
+        let mut level = Normal;
+        for (available_bytes, expected) in [
+            (8000, Normal),
+            (7999, Low),
+            (799, Critical),
+            (199, Full),
+            (224, Full),
+            (899, Critical),
+            (900, Low),
+            (9000, Normal),
+        ] {
+            level = compute_level(available_bytes, level, &options);
+            assert_eq!(level, expected, "available_bytes {available_bytes}");
+        }
+    }
+}
