@@ -46,7 +46,11 @@ impl Disk {
         let is_conflict =
             self.entries.iter().any(|entry| entry.index == base.index && entry.term != base.term);
         let tail = self.entries.iter().filter(|entry| entry.index > base.index && !is_conflict);
-        let entries: Vec<Entry> = tail.cloned().collect();
+        let mut entries: Vec<Entry> = tail.cloned().collect();
+        // Damage can end the archive before a gap, and so detach the log from it.
+        if self.is_damaged && entries.first().is_some_and(|entry| entry.index > base.index + 1) {
+            entries.clear();
+        }
         let last = entries.last().map_or(base, Entry::get_position);
         let HardState { term, vote, commit } = self.hard_state;
         let (term, commit) = (term.max(last.term), commit.clamp(base.index, last.index));
