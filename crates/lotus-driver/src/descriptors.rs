@@ -25,5 +25,25 @@ pub(crate) fn prepare_descriptor_table(descriptor: impl AsFd) -> usize {
     if let Err(error) = rustix::io::fcntl_dupfd_cloexec(descriptor, limit as i32 - 1) {
         tracing::debug!(%error, "cannot grow the descriptor table");
     }
-    (limit - RESERVED_DESCRIPTORS.min(limit / 4)) as usize
+    (limit - count_reserved_descriptors(limit)) as usize
+}
+
+/// Gives a registered socket a number above those of client connections, if one is free.
+///
+/// Linux closes the descriptors of a killed process from the highest down. Peers then learn of the
+/// death at once, and not after thousands of clients (`journal/failover-time.md`).
+#[cold]
+pub(crate) fn raise_descriptor(socket: &mut mio::net::TcpStream) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_DESCRIPTORS);
+    let lowest_number = limit - count_reserved_descriptors(limit) / 2;
+    if cfg!(target_os = "linux")
+        && let Ok(duplicate) = rustix::io::fcntl_dupfd_cloexec(&*socket, lowest_number as i32)
+    {
+        // The registration belongs to the open file description and survives; see epoll(7).
+        *socket = duplicate.into();
+    }
+}
+
+fn count_reserved_descriptors(limit: u64) -> u64 {
+    RESERVED_DESCRIPTORS.min(limit / 4)
 }

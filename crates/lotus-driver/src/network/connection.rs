@@ -52,6 +52,7 @@ pub(super) struct Connection {
     pub is_closing: bool,
     /// The connection has had a peer tag while both directions were unblocked.
     has_reached_peer: bool,
+    is_descriptor_raised: bool,
     delay_queue: Option<Box<DelayQueue>>,
     send_limiter: super::coalescing::SendLimiter,
 }
@@ -71,6 +72,7 @@ impl Connection {
             is_send_buffer_full: false,
             is_closing: false,
             has_reached_peer: false,
+            is_descriptor_raised: false,
             delay_queue: None,
             send_limiter: Default::default(),
         }
@@ -115,6 +117,11 @@ impl Connection {
     pub fn apply_faults(&mut self, faults: &PeerFaults) -> LinkFaults {
         let Some(peer_tag) = self.port.get_peer_tag() else { return LinkFaults::default() };
         let link = faults.get_link_faults(peer_tag);
+        if let Some(stream) = &mut self.stream
+            && !std::mem::replace(&mut self.is_descriptor_raised, true)
+        {
+            crate::descriptors::raise_descriptor(&mut stream.socket);
+        }
         self.has_reached_peer |= !link.is_inbound_blocked && !link.is_outbound_blocked;
         if self.has_reached_peer {
             link
