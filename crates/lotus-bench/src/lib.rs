@@ -22,7 +22,7 @@ mod worker;
 mod workload;
 
 pub use history::check_recording_files;
-pub use options::{BenchOptions, Scenario};
+pub use options::{BenchOptions, Protocol, Scenario};
 #[cfg(feature = "fuzzing")]
 pub use plan::check_script;
 pub use plan::{SCRIPT_COLUMNS, find_probe_symbols};

@@ -20,6 +20,15 @@ pub enum Scenario {
     Overload,
 }
 
+/// An order-entry protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Protocol {
+    /// Simple Binary Encoding, on the order port
+    Native,
+    /// FIX 4.4
+    Fix,
+}
+
 /// What to run.
 #[derive(Clone, Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("load").required(true).args(["scenario", "script"]))]
@@ -30,6 +39,9 @@ pub struct BenchOptions {
     /// CSV file of scheduled requests
     #[arg(long, value_name = "FILE")]
     pub script: Option<PathBuf>,
+    /// Protocol of the load's sessions; probes and the feed are always native
+    #[arg(long, value_name = "NAME", default_value = "native")]
+    pub protocol: Protocol,
     /// Number of nodes, in three zones
     #[arg(long, value_name = "N", default_value_t = 16)]
     pub nodes: u16,

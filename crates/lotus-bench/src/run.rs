@@ -201,7 +201,14 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
     let cpus = should_pin(options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
     let Plan { load, reserved_symbols, probe_logins, feed_login, replay_login, .. } = plan;
     let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
+    let fix_addresses =
+        (options.protocol == crate::Protocol::Fix).then(|| config.list_fix_addresses());
+    anyhow::ensure!(
+        fix_addresses != Some(Vec::new()),
+        "--protocol fix needs a gateway with a fix_address"
+    );
     let environment = Environment {
+        fix_addresses,
         order_addresses: config.list_order_addresses(),
         feed_addresses: config.list_feed_addresses(),
         tls: config.get_tls_options(),

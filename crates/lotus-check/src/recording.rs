@@ -41,6 +41,8 @@ pub enum SessionEvent {
     /// The run ended with the session connected and with time to receive everything. It must have
     /// every report in the journal and an outcome for every request.
     CaughtUp,
+    /// The session received a report over FIX, which truncates timestamps to milliseconds.
+    FixReport(Report),
 }
 
 /// Identifies one gap-free feed stream. A deliberate restart at another number takes a new id.

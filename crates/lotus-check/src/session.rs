@@ -51,6 +51,8 @@ pub(crate) struct SessionHistory {
     reports: CompactQueue<Report>,
     received_numbers: Option<(u64, u64)>,
     is_caught_up: bool,
+    /// The resolution of the timestamps in `reports`, in nanoseconds.
+    timestamp_resolution: u64,
     /// The last order or replace applied in each instrument.
     last_order_requests: FxHashMap<Symbol, RequestId>,
     /// The applied protection requests, by request id.
@@ -66,6 +68,7 @@ impl SessionHistory {
             reports: CompactQueue::default(),
             received_numbers: None,
             is_caught_up: false,
+            timestamp_resolution: 1,
             last_order_requests: FxHashMap::default(),
             protection_requests: BTreeMap::new(),
         }
@@ -76,6 +79,10 @@ impl SessionHistory {
         let (request_id, outcome) = match event {
             SessionEvent::Sent(sent) => return self.load_request(sent, violations),
             SessionEvent::CaughtUp => return self.is_caught_up = true,
+            SessionEvent::FixReport(report) => {
+                self.timestamp_resolution = 1_000_000;
+                return self.load_event(SessionEvent::Report(report), violations);
+            }
             SessionEvent::Report(report) => {
                 self.load_report(report, violations);
                 let Some(request_id) = report.kind.get_request_id() else { return };
@@ -275,7 +282,9 @@ impl SessionHistory {
         let session = self.session;
         if self.reports.get_front().is_some_and(|front| front.number <= expected.number) {
             let actual = self.reports.pop_front();
-            if actual != Some(*expected) {
+            let mut truncated = *expected;
+            truncated.timestamp.0 -= expected.timestamp.0 % self.timestamp_resolution;
+            if actual != Some(truncated) {
                 add_violation!(
                     violations,
                     "session {session} received {actual:?}, but the journal has {expected:?}"

@@ -44,7 +44,9 @@
 
 mod blocking;
 mod book;
+mod fix;
 mod machine;
+mod order_session;
 mod poller;
 mod retry;
 mod session;
@@ -53,8 +55,10 @@ mod subscriber;
 
 pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};
+pub use fix::FixSessionState;
 pub use lotus_tls::{TlsOptions, TlsScope};
 pub use machine::{Command, ConnectionId, Credentials, DisconnectReason, StateMachine};
+pub use order_session::OrderSession;
 pub use poller::Poller;
 pub use session::{
     OrderLifetime, SendError, SentRequest, SessionAnomaly, SessionEvent, SessionOptions,

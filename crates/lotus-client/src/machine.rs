@@ -135,7 +135,11 @@ impl CommandQueue {
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: &ClientMessage) {
-        message.encode(&mut self.bytes);
+        self.send_with(connection, |bytes| message.encode(bytes));
+    }
+
+    pub fn send_with(&mut self, connection: ConnectionId, append: impl FnOnce(&mut Vec<u8>)) {
+        append(&mut self.bytes);
         match self.commands.last_mut() {
             Some(QueuedCommand::Send(last, end)) if *last == connection => *end = self.bytes.len(),
             _ => self.commands.push(QueuedCommand::Send(connection, self.bytes.len())),

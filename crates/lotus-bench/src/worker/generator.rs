@@ -55,7 +55,13 @@ impl Generator {
         );
         let choose_gateway = |index: usize| plan.sessions[index].session.0 as usize;
         Ok(Self {
-            sessions: Sessions::new(&environment, &plan.sessions, recorder, choose_gateway)?,
+            sessions: Sessions::new(
+                &environment,
+                environment.fix_addresses.as_deref(),
+                &plan.sessions,
+                recorder,
+                choose_gateway,
+            )?,
             session_indexes: plan.sessions.iter().map(|plan| plan.session).zip(0..).collect(),
             workload: match plan.workload {
                 WorkloadPlan::Synthetic(plan) => Box::new(SyntheticWorkload::new(plan)),

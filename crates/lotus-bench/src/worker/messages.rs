@@ -22,6 +22,8 @@ use std::{
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Environment {
     pub order_addresses: Vec<SocketAddr>,
+    /// Where the generators connect, if they use FIX.
+    pub fix_addresses: Option<Vec<SocketAddr>>,
     pub feed_addresses: Vec<SocketAddr>,
     pub tls: TlsOptions,
     pub partition_count: u16,

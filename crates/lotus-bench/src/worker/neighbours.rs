@@ -40,7 +40,13 @@ impl ReplayLoop {
     pub fn new(environment: Environment, login: SessionPlan, order_count: usize) -> Result<Self> {
         let recorder = Recorder::new(environment.partition_count, 0);
         Ok(Self {
-            sessions: Sessions::new(&environment, std::slice::from_ref(&login), recorder, |_| 0)?,
+            sessions: Sessions::new(
+                &environment,
+                None,
+                std::slice::from_ref(&login),
+                recorder,
+                |_| 0,
+            )?,
             missing_order_count: order_count,
             poller: Poller::with_tls(&environment.tls)?,
             is_started: false,
@@ -71,7 +77,8 @@ impl ReplayLoop {
         if !self.poller.get(0).is_replay_complete() {
             return Ok(());
         }
-        let expected = &self.sessions.get_state(0).get_position().last_report_numbers;
+        let position = self.sessions.get_state(0).get_position().expect("the session is native");
+        let expected = &position.last_report_numbers;
         let actual = &self.poller.get(0).get_position().last_report_numbers;
         if actual.iter().zip(expected).any(|(actual, expected)| actual < expected) {
             let violation = format!("a full replay ended at reports {actual:?}, not {expected:?}");

@@ -54,7 +54,7 @@ impl Prober {
         let create_state =
             |index| PartitionState { next_session_index: index, ..Default::default() };
         Ok(Self {
-            sessions: Sessions::new(&environment, logins, recorder, |index| index)?,
+            sessions: Sessions::new(&environment, None, logins, recorder, |index| index)?,
             partitions: (0..environment.partition_count.into()).map(create_state).collect(),
             fault_count: 0,
             longest_gap_ns: 0,

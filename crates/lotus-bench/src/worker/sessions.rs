@@ -3,7 +3,9 @@
 use super::{Environment, Output, SessionPlan, WorkerSummary, storage::Recorder};
 use anyhow::{Result, bail};
 use lotus_check::{SentRequest, SessionEvent as RecordedEvent};
-use lotus_client::{Poller, SessionEvent, SessionOptions, SessionState};
+use lotus_client::{
+    FixSessionState, OrderSession, Poller, SessionEvent, SessionOptions, SessionState,
+};
 use lotus_types::{Action, PartitionId, Request, RequestId, SessionId, Symbol, Timestamp};
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -47,7 +49,8 @@ pub(super) struct Observation<'a, Tag> {
 
 /// Sessions by index. The caller tags each request and gets the tag back with its responses.
 pub(super) struct Sessions<Tag> {
-    poller: Poller<SessionState>,
+    poller: Poller<OrderSession>,
+    is_fix: bool,
     sessions: Vec<Session<Tag>>,
     recorder: Recorder,
     partition_count: u16,
@@ -65,15 +68,18 @@ pub(super) struct Sessions<Tag> {
 
 impl<Tag: Copy> Sessions<Tag> {
     /// Creates stopped sessions. `choose_gateway` maps an index to the first gateway to try.
+    /// They use FIX if there are `fix_addresses`.
     pub fn new(
         environment: &Environment,
+        fix_addresses: Option<&[SocketAddr]>,
         plans: &[SessionPlan],
         recorder: Recorder,
         choose_gateway: impl Fn(usize) -> usize,
     ) -> Result<Self> {
         let mut poller = Poller::with_tls(&environment.tls)?;
         let now = poller.get_time();
-        let gateways: Arc<[SocketAddr]> = environment.order_addresses.as_slice().into();
+        let gateways: Arc<[SocketAddr]> =
+            fix_addresses.unwrap_or(&environment.order_addresses).into();
         let has_tls = gateways.iter().any(|&address| environment.tls.scope.contains(address));
         let login_interval = Duration::from_micros(if has_tls { 1000 } else { 100 });
         let mut sessions = Vec::new();
@@ -83,12 +89,24 @@ impl<Tag: Copy> Sessions<Tag> {
             // An open loop sends whatever is outstanding.
             options.max_outstanding_count = usize::MAX;
             options.idle_reconnect_spread = login_interval * plans.len() as u32;
-            poller.add(SessionState::new(options, None, now, Timestamp(now)));
+            poller.add(match fix_addresses {
+                None => OrderSession::Native(SessionState::new(options, None, now, Timestamp(now))),
+                Some(_) => {
+                    let state = FixSessionState::new(
+                        options,
+                        environment.partition_count,
+                        now,
+                        Timestamp(now),
+                    );
+                    OrderSession::Fix(Box::new(state))
+                }
+            });
             let requests = VecDeque::with_capacity(4);
             sessions.push(Session { id: plan.session, login_count: 0, has_sent: false, requests });
         }
         Ok(Self {
             poller,
+            is_fix: fix_addresses.is_some(),
             sessions,
             recorder,
             partition_count: environment.partition_count,
@@ -111,7 +129,7 @@ impl<Tag: Copy> Sessions<Tag> {
         self.sessions.len()
     }
 
-    pub fn get_state(&self, index: usize) -> &SessionState {
+    pub fn get_state(&self, index: usize) -> &OrderSession {
         self.poller.get(index)
     }
 
@@ -131,12 +149,12 @@ impl<Tag: Copy> Sessions<Tag> {
     /// Starts more of the initial logins, and returns whether all have every `ReplayComplete`.
     pub fn advance_logins(&mut self) -> Result<bool> {
         let [started, logged_in, replayed] = self.progress;
-        let count_ready = |from: usize, is_ready: fn(&SessionState) -> bool| {
+        let count_ready = |from: usize, is_ready: fn(&OrderSession) -> bool| {
             let indexes = self.initial_indexes[from..].iter();
             from + indexes.take_while(|&&index| is_ready(self.poller.get(index))).count()
         };
-        let logged_in = count_ready(logged_in, SessionState::is_logged_in);
-        let replayed = count_ready(replayed, SessionState::is_replay_complete);
+        let logged_in = count_ready(logged_in, OrderSession::is_logged_in);
+        let replayed = count_ready(replayed, OrderSession::is_replay_complete);
         let total = self.initial_indexes.len();
         let progress = [total.min(logged_in + LOGIN_WINDOW), logged_in, replayed];
         for position in started..progress[0] {
@@ -198,7 +216,7 @@ impl<Tag: Copy> Sessions<Tag> {
         self.poller.poll(timeout, |index, time, event| {
             let session = &mut self.sessions[index];
             let id = session.id;
-            if let Some((partition, recorded)) = convert_event(&event) {
+            if let Some((partition, recorded)) = convert_event(&event, self.is_fix) {
                 self.recorder.get_partition(partition).record_session_event(id, recorded);
             }
             let mut tag = None;
@@ -251,8 +269,11 @@ impl<Tag: Copy> Sessions<Tag> {
     }
 }
 
-fn convert_event(event: &SessionEvent) -> Option<(PartitionId, RecordedEvent)> {
+fn convert_event(event: &SessionEvent, is_fix: bool) -> Option<(PartitionId, RecordedEvent)> {
     Some(match *event {
+        SessionEvent::Report { partition, report, .. } if is_fix => {
+            (partition, RecordedEvent::FixReport(report))
+        }
         SessionEvent::Report { partition, report, .. } => {
             (partition, RecordedEvent::Report(report))
         }

@@ -431,7 +431,7 @@ impl StateMachine for SessionState {
 }
 
 /// Returns a random stride that is coprime to `gateway_count`, and so visits every gateway.
-fn choose_stride(gateway_count: usize, random: &mut Pcg32) -> usize {
+pub(crate) fn choose_stride(gateway_count: usize, random: &mut Pcg32) -> usize {
     loop {
         let stride = random.random_range(1..=gateway_count);
         let (mut divisor, mut remainder) = (gateway_count, stride);

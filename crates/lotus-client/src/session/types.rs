@@ -112,6 +112,9 @@ pub enum SendError {
     /// An earlier client of the session used the highest possible id.
     #[error("the session has used request id 18446744073709551615")]
     RequestIdsExhausted,
+    /// Only a [`FixSessionState`](crate::FixSessionState) returns this.
+    #[error("FIX cannot express the request, or its order id is in use or not below 10^15")]
+    Unsupported,
 }
 
 /// What a session tells the application.

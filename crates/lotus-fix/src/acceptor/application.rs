@@ -45,7 +45,11 @@ pub(super) struct Application {
     /// The mass cancels in all instruments that some partition has not answered, and whether each
     /// is from an earlier connection.
     pub mass_cancels: BTreeMap<(RequestKey, bool), MassCancel>,
-    pub newest_message: StoreLink,
+    pub stored_reports: StoreLink,
+    /// The other application messages, which no partition can supply.
+    pub stored_responses: StoreLink,
+    /// Whether the member lacks one of those that is no longer stored.
+    pub has_lost_response: bool,
     /// Outbound numbers whose reports are sent again after them, so that a gap fill loses none.
     pub replayed_numbers: Range<u32>,
     pub logout_deadline: Option<u64>,
@@ -65,7 +69,9 @@ impl Application {
             is_replay_awaited: false,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
             mass_cancels: BTreeMap::new(),
-            newest_message: StoreLink::default(),
+            stored_reports: StoreLink::default(),
+            stored_responses: StoreLink::default(),
+            has_lost_response: false,
             replayed_numbers: confirmed.outbound_number..checkpoint.next_outbound,
             logout_deadline: None,
             checkpoint,
@@ -84,9 +90,9 @@ impl Application {
             write_body(writer.put_optional(tag::POSS_RESEND, is_resend.then_some(true)));
         });
         if let Some(frame) = frame {
-            sender
-                .store
-                .insert(&mut self.newest_message, StoredMessage { number, is_report, frame });
+            let list =
+                if is_report { &mut self.stored_reports } else { &mut self.stored_responses };
+            sender.store.insert(list, StoredMessage { number, frame });
         }
     }
 

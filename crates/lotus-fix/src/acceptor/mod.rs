@@ -170,7 +170,11 @@ impl Acceptor {
         let AcceptorContext { output, effects, store, .. } = context;
         self.link.handle_message(output, (message, arrival_time), |link, output, received| {
             self.application.handle_message(&mut Sender { link, output, effects, store }, received)
-        })
+        })?;
+        match self.application.has_lost_response {
+            true => Err(Disconnect::TooFarBehind),
+            false => Ok(()),
+        }
     }
 
     /// Does what is due, and returns when to call it again. Call it also after any other input, once

@@ -14,19 +14,25 @@ impl Application {
             return;
         }
         let Sender { link, output, effects, store } = sender;
-        let (messages, missing_number) = store.find_messages(self.newest_message, numbers.start);
+        let (mut messages, lost_number) = store.find_messages(self.stored_responses, numbers.start);
+        if lost_number >= Some(self.checkpoint.confirmed.outbound_number) {
+            // A gap fill would leave a request unanswered. The next connection answers it.
+            return self.has_lost_response = true;
+        }
+        let (reports, missing_number) = store.find_messages(self.stored_reports, numbers.start);
         if numbers.start < self.replayed_numbers.start
-            || missing_number.is_some_and(|number| number >= self.replayed_numbers.end)
+            || missing_number >= Some(self.replayed_numbers.end)
         {
             effects.push_back(self.rewind(numbers.start, link.get_next_outbound()));
         }
+        // A report that a rewind covers would overtake older ones.
+        messages.extend(
+            reports.into_iter().filter(|report| report.number >= self.replayed_numbers.end),
+        );
+        messages.sort_by_key(|stored| stored.number);
         self.confirmation.repeat_test_request();
         let mut next_number = numbers.start;
-        for stored in messages.iter().rev().take_while(|stored| stored.number < numbers.end) {
-            // A report that a rewind covers would otherwise overtake older ones.
-            if stored.is_report && stored.number < self.replayed_numbers.end {
-                continue;
-            }
+        for stored in messages.iter().take_while(|stored| stored.number < numbers.end) {
             let Frame::Message(message) = split_frame(stored.frame) else {
                 unreachable!("message {} was stored as a valid frame", stored.number);
             };

@@ -2,12 +2,12 @@
 
 /// Overflow overwrites the oldest messages. Their reports can be fetched from the partitions.
 const CAPACITY: u64 = 16 << 20;
-/// The previous position, the number, the frame's length and whether it is a report.
-const HEADER_LENGTH: usize = 8 + 4 + 2 + 1;
+/// The position and number of the previous message, and the frame's length.
+const HEADER_LENGTH: usize = 8 + 4 + 2;
 /// Bounds the time that one resend takes on the scheduler.
 const MAX_RESEND_COUNT: usize = 1024;
 
-/// One connection's newest message in the store. Each message links to the one before it.
+/// The newest message of a list. Each message links to the one before it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct StoreLink {
     position: u64,
@@ -17,7 +17,6 @@ pub(super) struct StoreLink {
 
 pub(super) struct StoredMessage<'a> {
     pub number: u32,
-    pub is_report: bool,
     pub frame: &'a [u8],
 }
 
@@ -31,7 +30,7 @@ pub(super) struct MessageStore {
 
 impl MessageStore {
     pub fn insert(&mut self, newest: &mut StoreLink, message: StoredMessage) {
-        let StoredMessage { number, is_report, frame } = message;
+        let StoredMessage { number, frame } = message;
         let length = HEADER_LENGTH + frame.len();
         if self.end_position % CAPACITY + length as u64 > CAPACITY {
             self.end_position = self.end_position.next_multiple_of(CAPACITY);
@@ -46,13 +45,12 @@ impl MessageStore {
         record[8..12].copy_from_slice(&newest.number.to_le_bytes());
         let frame_length = u16::try_from(frame.len()).expect("responses have under 1 KiB");
         record[12..14].copy_from_slice(&frame_length.to_le_bytes());
-        record[14] = is_report.into();
         record[HEADER_LENGTH..].copy_from_slice(frame);
         *newest = StoreLink { position: self.end_position, number };
         self.end_position += length as u64;
     }
 
-    /// Returns a connection's messages from `first_number` on, newest first, and the number of the
+    /// Returns a list's messages from `first_number` on, newest first, and the number of the
     /// newest one among them that is missing.
     pub fn find_messages(
         &self,
@@ -67,7 +65,7 @@ impl MessageStore {
             let record = &self.bytes[(link.position % CAPACITY) as usize..];
             let frame_length = u16::from_le_bytes(get_array(record, 12));
             let frame = &record[HEADER_LENGTH..][..frame_length.into()];
-            messages.push(StoredMessage { number: link.number, is_report: record[14] != 0, frame });
+            messages.push(StoredMessage { number: link.number, frame });
             link.position = u64::from_le_bytes(get_array(record, 0));
             link.number = u32::from_le_bytes(get_array(record, 8));
         }
@@ -88,7 +86,7 @@ mod tests {
         let (mut store, mut links) = (MessageStore::default(), [StoreLink::default(); 2]);
         for number in 1..=600 {
             for (link, frame) in links.iter_mut().zip([&[number as u8; 9][..], &[0; 60_000]]) {
-                store.insert(link, StoredMessage { number, is_report: true, frame });
+                store.insert(link, StoredMessage { number, frame });
             }
         }
         let (messages, missing_number) = store.find_messages(links[0], 1);

@@ -41,6 +41,8 @@ pub enum Disconnect {
     Violation(String),
     /// The peer has not answered a request. The text belongs in a `Logout`.
     Timeout(&'static str),
+    /// The peer has asked for a response that only a new logon can recover.
+    TooFarBehind,
     /// A message was dropped because its number was not reserved.
     NumbersExhausted,
 }
@@ -99,6 +101,11 @@ impl Link {
     /// Returns the number of the next message to be sent.
     pub fn get_next_outbound(&self) -> u32 {
         self.next_outbound
+    }
+
+    /// Returns whether a received message waits for an earlier one.
+    pub fn has_gap(&self) -> bool {
+        self.inbound.gap.is_some()
     }
 
     pub(crate) fn set_outbound_limit(&mut self, outbound_limit: u32) {

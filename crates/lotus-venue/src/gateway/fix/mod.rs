@@ -34,6 +34,7 @@ impl From<Disconnect> for Logout {
             Disconnect::Requested => LogoutReason::Requested.into(),
             Disconnect::Violation(text) => Self::with_text(LogoutReason::ProtocolError, text),
             Disconnect::Timeout(text) => Self::with_text(LogoutReason::IdleTimeout, text),
+            Disconnect::TooFarBehind => LogoutReason::SlowConsumer.into(),
             Disconnect::NumbersExhausted => LogoutReason::Move.into(),
         }
     }

@@ -1,0 +1,134 @@
+//! One connection of a FIX session.
+
+use super::ledger::Ledger;
+use crate::machine::convert_to_ns;
+use crate::retry::Timeout;
+use crate::{ConnectionId, DisconnectReason, SessionEvent, SessionOptions};
+use lotus_fix::message_type::*;
+use lotus_fix::{Disconnect, FieldError, Link, Message, Output, REPLAY_COMPLETE_ID, tag};
+use lotus_protocol::LogoutReason;
+use lotus_types::RequestId;
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    pub id: ConnectionId,
+    pub link: Link,
+    /// The venue's request id of a message is this plus its number.
+    pub request_id_offset: u64,
+    /// When the venue's `Logon` arrived.
+    pub login_time: Option<u64>,
+    pub is_logging_out: bool,
+    pub is_replay_complete: bool,
+    /// Runs while a response is awaited. Any message restarts it.
+    pub timeout: Option<Timeout>,
+}
+
+fn create_logout(reason: LogoutReason, text: impl ToString) -> DisconnectReason {
+    DisconnectReason::Logout { reason, value: 0, text: text.to_string() }
+}
+
+fn read_logout(message: &Message) -> DisconnectReason {
+    use LogoutReason::*;
+    let text = message.get(tag::TEXT).unwrap_or("");
+    let mut reasons =
+        [Requested, BadCredentials, Superseded, IdleTimeout, SlowConsumer, Move].into_iter();
+    let reason = reasons.find(|reason| text.starts_with(&format!("{reason:?}:")));
+    create_logout(reason.unwrap_or(ProtocolError), text)
+}
+
+fn convert_disconnect(disconnect: Disconnect) -> DisconnectReason {
+    match disconnect {
+        Disconnect::Violation(text) => create_logout(LogoutReason::ProtocolError, text),
+        _ => DisconnectReason::ResponseTimeout,
+    }
+}
+
+impl Connection {
+    pub fn get_next_request_id(&self) -> RequestId {
+        RequestId(self.request_id_offset + u64::from(self.link.get_next_outbound()))
+    }
+
+    pub fn await_response(&mut self, now: u64, options: &SessionOptions) {
+        let duration_ns = convert_to_ns(options.response_timeout);
+        self.timeout.get_or_insert_with(|| Timeout::start(now, duration_ns));
+    }
+
+    fn send_test_request(&mut self, output: &mut Output, id: &str) {
+        self.link.send(output, TEST_REQUEST, |writer| _ = writer.put_text(tag::TEST_REQ_ID, id));
+    }
+
+    pub fn handle_logon(
+        &mut self,
+        output: &mut Output,
+        message: &Message,
+    ) -> Result<(), DisconnectReason> {
+        match message.get_type() {
+            LOGON => {}
+            LOGOUT => return Err(read_logout(message)),
+            _ => return Err(DisconnectReason::UnexpectedMessage("message before Logon")),
+        }
+        (message.get_number())
+            .and_then(|number| self.link.handle_logon(number, output.now))
+            .and_then(|()| self.link.check_timers(output))
+            .map_err(convert_disconnect)?;
+        self.login_time = Some(output.now);
+        self.send_test_request(output, REPLAY_COMPLETE_ID);
+        Ok(())
+    }
+
+    pub fn handle_message(
+        &mut self,
+        output: &mut Output,
+        message: &Message,
+        ledger: &mut Ledger,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), DisconnectReason> {
+        let mut failure = None;
+        let mut handle = |link: &mut Link, output: &mut Output, message: &Message| {
+            match message.get_type() {
+                HEARTBEAT => {
+                    self.is_replay_complete |=
+                        message.find(tag::TEST_REQ_ID)? == Some(REPLAY_COMPLETE_ID);
+                }
+                TEST_REQUEST => {
+                    let id: &str = message.get(tag::TEST_REQ_ID)?;
+                    link.send(output, HEARTBEAT, |writer| {
+                        _ = writer.put_text(tag::TEST_REQ_ID, id)
+                    });
+                }
+                RESEND_REQUEST => {
+                    ledger.resend_requests(link, output, link.get_resend_range(message)?)
+                }
+                LOGOUT | REJECT => return Ok(Some(read_logout(message))),
+                BUSINESS_MESSAGE_REJECT => ledger.handle_refusal(message, events)?,
+                _ => ledger.handle_report(message, events)?,
+            }
+            Ok(None)
+        };
+        let result =
+            self.link.handle_message(output, (message, output.now), |link, output, received| {
+                let describe =
+                    |error: FieldError| Some(create_logout(LogoutReason::ProtocolError, error));
+                let reason = handle(link, output, received.message).unwrap_or_else(describe);
+                failure = failure.take().or(reason);
+                Ok(())
+            });
+        failure.map_or(result.map_err(convert_disconnect), Err)
+    }
+
+    /// Does what is due, and returns when to call it again.
+    pub fn check_timers(&mut self, output: &mut Output) -> Result<u64, DisconnectReason> {
+        let is_step_due = self.timeout.is_some_and(|timeout| output.now >= timeout.get_deadline());
+        let has_expired = self.timeout.as_mut().is_some_and(|timeout| timeout.advance(output.now));
+        let deadline = self.timeout.map_or(u64::MAX, |timeout| timeout.get_deadline());
+        match (self.login_time, has_expired) {
+            (None, true) => return Err(DisconnectReason::LoginTimeout),
+            (None, false) => return Ok(deadline),
+            (Some(_), true) => return Err(DisconnectReason::ResponseTimeout),
+            // FIX has no `Pending`, so only a probe tells a slow outcome from a stopped gateway.
+            (Some(_), false) if is_step_due => self.send_test_request(output, "Probe"),
+            (Some(_), false) => {}
+        }
+        Ok(deadline.min(self.link.check_timers(output).map_err(convert_disconnect)?))
+    }
+}

@@ -1,0 +1,205 @@
+//! Exactly-once accounting of a FIX session's requests and reports, across connections.
+
+use super::messages::{
+    MIN_REQUEST_ID, RequestName, get_request_type, read_reason, read_report, read_request_name,
+    write_request,
+};
+use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
+use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
+use lotus_types::{OrderId, PartitionId, Report, Request, Timestamp};
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+/// This many answered requests are resent too. Common engines resend all of them.
+const RETAINED_COUNT: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Journaled,
+    Declined,
+}
+
+#[derive(Debug)]
+struct Entry {
+    number: u32,
+    send_time: Timestamp,
+    request: Request,
+    outcome: Option<Outcome>,
+}
+
+#[derive(Debug)]
+pub(super) struct Ledger {
+    /// In order of number, and of request id.
+    entries: VecDeque<Entry>,
+    /// The number of the entry that creates each order.
+    creators: HashMap<OrderId, u32>,
+    pub outstanding_count: usize,
+    /// The last report passed on, indexed by partition. Until the first outcome it is 0, and the
+    /// reports are those of earlier clients.
+    report_numbers: Vec<u64>,
+}
+
+impl Ledger {
+    pub fn new(partition_count: u16) -> Self {
+        Self {
+            entries: VecDeque::new(),
+            creators: HashMap::new(),
+            outstanding_count: 0,
+            report_numbers: vec![0; partition_count.into()],
+        }
+    }
+
+    pub fn get_partition_count(&self) -> u16 {
+        self.report_numbers.len() as u16
+    }
+
+    pub fn send_request(
+        &mut self,
+        link: &mut Link,
+        output: &mut Output,
+        request: Request,
+    ) -> Result<SentRequest, SendError> {
+        let created_id = request.action.get_created_order_id();
+        let is_ambiguous = |id: OrderId| id.0 >= MIN_REQUEST_ID || self.creators.contains_key(&id);
+        let request_type =
+            get_request_type(&request).filter(|_| !created_id.is_some_and(is_ambiguous));
+        let (number, send_time) = (link.get_next_outbound(), output.wall_time);
+        link.send(output, request_type.ok_or(SendError::Unsupported)?, |writer| {
+            write_request(writer.put_time(tag::TRANSACT_TIME, send_time), &request);
+        });
+        self.creators.extend(created_id.map(|order_id| (order_id, number)));
+        self.entries.push_back(Entry { number, send_time, request, outcome: None });
+        self.outstanding_count += 1;
+        let partition = request.symbol.get_partition(self.get_partition_count());
+        Ok(SentRequest { request_id: request.request_id, partition, latest_expiry: None })
+    }
+
+    pub fn resend_requests(&self, link: &mut Link, output: &mut Output, numbers: Range<u32>) {
+        let mut next_number = numbers.start;
+        for entry in self.entries.iter().filter(|entry| numbers.contains(&entry.number)) {
+            let request_type = get_request_type(&entry.request).expect("the request was sent");
+            link.send_gap_fill(output, next_number..entry.number);
+            link.resend(output, (request_type, entry.number), entry.send_time, |writer| {
+                write_request(writer.put_time(tag::TRANSACT_TIME, entry.send_time), &entry.request);
+            });
+            next_number = entry.number + 1;
+        }
+        link.send_gap_fill(output, next_number..numbers.end);
+    }
+
+    fn find_by_number(&self, number: u32) -> Option<usize> {
+        self.entries.binary_search_by_key(&number, |entry| entry.number).ok()
+    }
+
+    fn find_by_name(&self, name: RequestName) -> Option<usize> {
+        match name {
+            RequestName::CreatedOrder(order_id) => {
+                self.find_by_number(*self.creators.get(&order_id)?)
+            }
+            RequestName::Id(id) => {
+                self.entries.binary_search_by_key(&id, |entry| entry.request.request_id).ok()
+            }
+        }
+    }
+
+    /// Records an outcome, and returns the request and its partition unless it had one.
+    fn resolve_request(
+        &mut self,
+        index: usize,
+        outcome: Outcome,
+        events: &mut Vec<SessionEvent>,
+    ) -> Option<(Request, PartitionId)> {
+        let Entry { request, outcome: previous, .. } = self.entries[index];
+        if previous.is_some_and(|previous| previous != outcome || outcome == Outcome::Journaled) {
+            let (message, request_id) = ("a second outcome", request.request_id);
+            events.push(SessionEvent::Anomaly(SessionAnomaly::UnexpectedResponse {
+                message,
+                request_id,
+            }));
+        }
+        previous.is_none().then(|| {
+            self.entries[index].outcome = Some(outcome);
+            self.outstanding_count -= 1;
+            while self.entries.len() > self.outstanding_count + RETAINED_COUNT
+                && let Some(entry) = self.entries.pop_front_if(|entry| entry.outcome.is_some())
+            {
+                if let Some(order_id) = entry.request.action.get_created_order_id() {
+                    self.creators.remove(&order_id);
+                }
+            }
+            (request, request.symbol.get_partition(self.get_partition_count()))
+        })
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        message: &Message,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), FieldError> {
+        let (reason, text) = (read_reason(message)?, message.get::<&str>(tag::TEXT)?);
+        let delay = text.rsplit_once('=').and_then(|(_, digits)| digits.parse().ok());
+        if let Some(index) = self.find_by_number(message.get(tag::REF_SEQ_NUM)?)
+            && let Some((Request { request_id, .. }, partition)) =
+                self.resolve_request(index, Outcome::Declined, events)
+        {
+            let retry_after = Duration::from_micros(delay.unwrap_or(0));
+            events.push(SessionEvent::Refused { partition, request_id, reason, retry_after });
+        }
+        Ok(())
+    }
+
+    pub fn handle_report(
+        &mut self,
+        message: &Message,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), FieldError> {
+        let id_tag = match message.get_type() {
+            message_type::EXECUTION_REPORT => tag::EXEC_ID,
+            message_type::ORDER_CANCEL_REJECT => tag::SECONDARY_ORDER_ID,
+            _ => tag::ORDER_ID,
+        };
+        // An earlier client of the session may have used names that are not numbers.
+        let name = read_request_name(message).unwrap_or(None);
+        let index = name.and_then(|name| self.find_by_name(name));
+        let Ok(ReportId { partition, number }) = message.get(id_tag) else {
+            if let Some(index) = index
+                && let reason = read_reason(message)?
+                && let Some((Request { request_id, .. }, partition)) =
+                    self.resolve_request(index, Outcome::Declined, events)
+            {
+                events.push(SessionEvent::Invalid { partition, request_id, reason });
+            }
+            return Ok(());
+        };
+        let Some(last_number) = (self.report_numbers.get_mut(usize::from(partition.0)))
+            .filter(|last_number| **last_number > 0 || index.is_some())
+        else {
+            return Ok(());
+        };
+        if number <= *last_number && message.get_flag(tag::POSS_RESEND)? {
+            return Ok(());
+        }
+        let report = Report {
+            number,
+            timestamp: message.get(tag::TRANSACT_TIME)?,
+            symbol: message.get(tag::SYMBOL)?,
+            kind: read_report(message, index.map(|index| &self.entries[index].request))?,
+        };
+        if number <= *last_number {
+            events
+                .push(SessionEvent::Anomaly(SessionAnomaly::DuplicateReport { partition, report }));
+            return Ok(());
+        }
+        let expected_number = std::mem::replace(last_number, number) + 1;
+        if expected_number > 1 && number > expected_number {
+            let gap =
+                SessionAnomaly::ReportGap { partition, expected_number, actual_number: number };
+            events.push(SessionEvent::Anomaly(gap));
+        }
+        let resolved =
+            index.and_then(|index| self.resolve_request(index, Outcome::Journaled, events));
+        events.push(SessionEvent::Report { partition, report, is_outcome: resolved.is_some() });
+        Ok(())
+    }
+}
