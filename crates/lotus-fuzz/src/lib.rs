@@ -6,6 +6,7 @@
 
 mod chunks;
 mod client;
+mod fix;
 mod node;
 mod peer;
 mod protocol;
@@ -57,6 +58,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("client_messages", protocol::check_client_messages, protocol::create_client_seeds),
     Target::new("server_messages", protocol::check_server_messages, protocol::create_server_seeds),
     Target::new("member_ports", node::check_member_ports, node::create_seeds),
+    Target::new("fix_session", fix::check_session, fix::create_seeds),
     Target::new("client_session", client::check_session, client::create_session_seeds),
     Target::new("client_subscriber", client::check_subscriber, client::create_subscriber_seeds),
     Target::new("peer_handshake", peer::check_handshake, peer::create_handshake_seeds),

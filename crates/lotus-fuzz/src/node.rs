@@ -21,7 +21,6 @@ const NODE_COUNT: u16 = 3;
 /// Address indexes: the peer ports, then the order ports, then the feed ports.
 const FIRST_ORDER_PORT: u16 = NODE_COUNT;
 const FIRST_FEED_PORT: u16 = 2 * NODE_COUNT;
-pub const FIRST_FIX_PORT: u16 = 100;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 // The low three bits of an operation select a port.
@@ -62,7 +61,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         // Small rings send replays to the log.
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },
         order_address: Some(get_address(FIRST_ORDER_PORT + node)),
-        fix_address: Some(get_address(FIRST_FIX_PORT + node)),
+        fix_address: None,
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         instruments: vec![INSTRUMENT],
         logins: [(CREDENTIALS.session, FirmId(1), CREDENTIALS.secret), OTHER_MEMBER]

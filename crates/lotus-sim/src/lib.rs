@@ -11,6 +11,7 @@ mod clock;
 mod diagnostics;
 mod fault;
 mod fault_generator;
+mod fix;
 mod network;
 mod node;
 mod plan;

@@ -38,6 +38,8 @@ pub(crate) struct Plan {
     pub traffic: MemberOptions,
     /// The share of requests that are mass cancels, kill switch or status requests.
     pub protection_percent: u32,
+    /// If some members use FIX, the share of their reads and writes that lose a message.
+    pub fix_garble_percent: Option<u32>,
     pub network: NetworkOptions,
     pub max_sync_latency: u64,
     pub max_job_latency: u64,
@@ -78,6 +80,7 @@ impl Plan {
                 max_burst_size: random.choose(&[1, 3, 7, 15]),
             },
             protection_percent: 0,
+            fix_garble_percent: None,
             network: NetworkOptions {
                 latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
                 jitter: random.draw_logarithmic(MICROSECOND..=200 * MICROSECOND),

@@ -37,6 +37,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         if random.draw_chance(50) {
             plan.enable_protection(&mut random);
         }
+        if random.draw_chance(40) {
+            plan.enable_fix(&mut random);
+        }
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

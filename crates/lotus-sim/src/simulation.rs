@@ -48,8 +48,16 @@ impl Simulation {
     pub fn new(plan: Plan, random: &mut Random) -> Self {
         let create_member = |index| {
             let workload = Workload::new(&plan, random.fork());
-            let options = plan.create_session_options(index, random);
-            Member::new(plan.get_member_host(index), options, plan.traffic, workload, random.fork())
+            let session = plan.create_session(plan.create_session_options(index, random));
+            let id = lotus_types::SessionId(index as u32);
+            Member::new(
+                plan.get_member_host(index),
+                id,
+                session,
+                plan.traffic,
+                workload,
+                random.fork(),
+            )
         };
         let members = (0..=plan.member_count).map(create_member).collect();
         let create_subscriber = |index| {

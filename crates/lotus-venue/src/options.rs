@@ -123,6 +123,10 @@ pub enum PlantedBug {
     CancelOvertakesTarget,
     /// A new leader does not resend the reports that a gateway missed.
     SkipMissedReports,
+    /// A gateway refuses resent FIX requests without waiting for the replay.
+    RefuseResentEarly,
+    /// One partition, instead of a majority, completes a read or write of a FIX checkpoint.
+    CheckpointMinority,
     /// The orders that a mass cancel overtakes are still sequenced.
     MassCancelMissesQueuedOrders,
 }

@@ -359,3 +359,15 @@ fn usage_errors_start_nothing() {
         assert_eq!(run.list_files(), ["script.csv"]);
     }
 }
+
+#[test]
+fn fix_sessions_get_every_outcome_through_the_loss_of_a_gateway() {
+    let arguments =
+        format!("--scenario steady --protocol fix {SMALL_LOAD} --fault 0.5:kill:node=0:1");
+
+    let report = Run::new().run_bench(&arguments);
+
+    let [_, accepted, rejected, _] = get_counts(&report);
+    assert!(accepted > 0 && report["session_disconnects"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["journaled_requests"], accepted + rejected);
+}

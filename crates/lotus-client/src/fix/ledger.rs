@@ -180,11 +180,15 @@ impl Ledger {
         if number <= *last_number && message.get_flag(tag::POSS_RESEND)? {
             return Ok(());
         }
+        let request = index.map(|index| &self.entries[index].request);
         let report = Report {
             number,
             timestamp: message.get(tag::TRANSACT_TIME)?,
-            symbol: message.get(tag::SYMBOL)?,
-            kind: read_report(message, index.map(|index| &self.entries[index].request))?,
+            symbol: match request {
+                Some(request) if id_tag == tag::SECONDARY_ORDER_ID => request.symbol,
+                _ => message.get(tag::SYMBOL)?,
+            },
+            kind: read_report(message, request)?,
         };
         if number <= *last_number {
             events

@@ -2,10 +2,11 @@
 
 use super::{ClientContext, Driver, Workload};
 use crate::clock::WALL_TIME_ORIGIN;
+use crate::fix::Garbler;
 use crate::network::HostIndex;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::{SentRequest, SessionEvent as Recorded};
-use lotus_client::{SessionEvent, SessionOptions, SessionState};
+use lotus_client::{OrderSession, SessionEvent};
 use lotus_types::{
     Action, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol, Timestamp,
 };
@@ -20,7 +21,7 @@ pub(crate) struct MemberOptions {
 
 pub(crate) struct Member {
     session: SessionId,
-    driver: Driver<SessionState>,
+    driver: Driver<OrderSession>,
     options: MemberOptions,
     workload: Workload,
     random: Random,
@@ -38,17 +39,16 @@ pub(crate) struct Member {
 impl Member {
     pub fn new(
         host: HostIndex,
-        session_options: SessionOptions,
+        session: SessionId,
+        (mut state, garbler): (OrderSession, Option<Garbler>),
         options: MemberOptions,
         workload: Workload,
         random: Random,
     ) -> Self {
-        let session = session_options.credentials.session;
-        let mut state = SessionState::new(session_options, None, 0, Timestamp(WALL_TIME_ORIGIN));
         state.connect(0);
         Self {
             session,
-            driver: Driver::new(host, state),
+            driver: Driver { garbler, ..Driver::new(host, state) },
             options,
             workload,
             random,
@@ -75,7 +75,7 @@ impl Member {
     }
 
     pub fn get_last_request_id(&self) -> RequestId {
-        self.driver.machine.get_position().last_request_id
+        self.driver.machine.get_position().expect("the member is native").last_request_id
     }
 
     pub fn get_last_accepted(&self, partition: PartitionId) -> Option<RequestId> {
@@ -165,7 +165,10 @@ impl Member {
                     self.last_accepted[usize::from(partition.0)] = Some(request_id);
                 }
                 self.reports.push(report);
-                (partition, Recorded::Report(report))
+                match self.driver.machine {
+                    OrderSession::Native(_) => (partition, Recorded::Report(report)),
+                    OrderSession::Fix(_) => (partition, Recorded::FixReport(report)),
+                }
             }
             SessionEvent::Invalid { partition, request_id, .. } => {
                 (partition, Recorded::Invalid(request_id))

@@ -10,6 +10,7 @@ pub(crate) use member::{Member, MemberOptions};
 pub(crate) use subscriber::Subscriber;
 pub(crate) use workload::Workload;
 
+use crate::fix::Garbler;
 use crate::network::{EndpointId, HostIndex, Network, Segment};
 use lotus_check::Recording;
 use lotus_client::{Command, ConnectionId, DisconnectReason, StateMachine};
@@ -34,12 +35,13 @@ struct Connection {
 struct Driver<M> {
     host: HostIndex,
     machine: M,
+    garbler: Option<Garbler>,
     connections: BTreeMap<ConnectionId, Connection>,
 }
 
 impl<M: StateMachine> Driver<M> {
     fn new(host: HostIndex, machine: M) -> Self {
-        Self { host, machine, connections: BTreeMap::new() }
+        Self { host, machine, garbler: None, connections: BTreeMap::new() }
     }
 
     /// Delivers the input that has arrived, fires the timer and returns the machine's events.
@@ -49,7 +51,10 @@ impl<M: StateMachine> Driver<M> {
             while let Some((_, segment)) = network.receive(*endpoint, now, || usize::MAX) {
                 match segment {
                     Segment::Connected => {}
-                    Segment::Data(bytes) => {
+                    Segment::Data(mut bytes) => {
+                        self.garbler
+                            .iter_mut()
+                            .for_each(|garbler| garbler.damage_message(&mut bytes));
                         input.extend(bytes);
                         let count = self.machine.handle_input(now, id, input, &mut events);
                         input.drain(..count);
@@ -69,7 +74,7 @@ impl<M: StateMachine> Driver<M> {
 
     /// Executes the machine's commands and schedules the next wakeup.
     fn flush(&mut self, network: &mut Network, now: u64) {
-        let Self { host, machine, connections } = self;
+        let Self { host, machine, garbler, connections } = self;
         machine.drain_commands(|command| match command {
             Command::Connect(id, address) => {
                 let endpoint = network.connect(*host, address, now);
@@ -87,6 +92,7 @@ impl<M: StateMachine> Driver<M> {
         });
         for Connection { endpoint, output, .. } in connections.values_mut() {
             if !output.is_empty() {
+                garbler.iter_mut().for_each(|garbler| garbler.damage_message(output));
                 let count = network.send(*endpoint, output, now);
                 output.drain(..count);
             }

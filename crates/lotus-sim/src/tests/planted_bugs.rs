@@ -176,3 +176,19 @@ fn catches_a_mass_cancel_that_misses_queued_orders() {
     };
     assert_caught(plant_bug, &["missed by the mass cancel"]);
 }
+
+fn assert_fix_bug_caught(bug: VenueBug, expected: &[&str]) {
+    let plant_bug =
+        |plan: &mut Plan| (plan.venue.planted_bug, plan.fix_garble_percent) = (Some(bug), Some(0));
+    assert_caught(plant_bug, expected);
+}
+
+#[test]
+fn catches_the_refusal_of_a_resent_fix_order_that_was_journaled() {
+    assert_fix_bug_caught(VenueBug::RefuseResentEarly, &["a second outcome"]);
+}
+
+#[test]
+fn catches_a_fix_checkpoint_that_only_a_minority_has() {
+    assert_fix_bug_caught(VenueBug::CheckpointMinority, &["MsgSeqNum too low"]);
+}

@@ -8,6 +8,7 @@ use super::member::Member;
 use super::session::Session;
 use crate::connection::Logout;
 use crate::frames::DeclineReason;
+use crate::options::PlantedBug;
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH, Message,
     Output, split_frame,
@@ -66,7 +67,15 @@ impl FixState {
                     request.min_request_id,
                     Time(request.arrival_time),
                 ),
-                Effect::Attach(partition) => member.require_attachment(partition),
+                Effect::Attach(partition) => {
+                    if let Self::Open(open) = self
+                        && member.gateway.options.has_bug(PlantedBug::RefuseResentEarly)
+                    {
+                        let last_number = open.1.get_report_numbers()[usize::from(partition.0)];
+                        open.1.handle_replay_complete(shared, partition, last_number);
+                    }
+                    member.require_attachment(partition);
+                }
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
             }
         }

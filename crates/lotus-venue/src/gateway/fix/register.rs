@@ -7,6 +7,7 @@
 use crate::frames::Upstream;
 use crate::gateway::member::Member;
 use crate::ledger::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
+use crate::options::PlantedBug;
 use lotus_runtime::Time;
 use lotus_types::PartitionId;
 use smallvec::SmallVec;
@@ -33,6 +34,7 @@ pub(in crate::gateway) enum Completion {
 /// Starts with a read. One operation is in progress at a time.
 pub(in crate::gateway) struct Register {
     copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT]>,
+    quorum_size: usize,
     revision: u32,
     /// The data of the operation in progress.
     pending_data: Option<Box<[u8]>>,
@@ -44,7 +46,9 @@ impl Register {
         let partition_count = member.gateway.get_partition_count();
         let first = (member.session.0 % u32::from(partition_count)) as u16;
         let partitions = (first..partition_count).chain(0..first).take(COPY_COUNT);
+        let is_minority = member.gateway.options.has_bug(PlantedBug::CheckpointMinority);
         Self {
+            quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
             revision: 0,
             pending_data: Some(Box::default()),
@@ -85,7 +89,7 @@ impl Register {
             self.latest = reply.stored;
         }
         let answers = self.copies.iter().filter(|(_, state)| *state == CopyState::Answered);
-        (answers.count() > self.copies.len() / 2).then(|| {
+        (answers.count() >= self.quorum_size).then(|| {
             self.pending_data = None;
             match self.revision {
                 0 => Completion::Read(std::mem::take(&mut self.latest.data)),

@@ -1,0 +1,171 @@
+//! What a session keeps from one connection to the next.
+
+use crate::fixture::*;
+use lotus_fix::{Decline, Effect};
+use lotus_types::RefuseReason;
+
+/// Returns a gateway whose member has confirmed order `a` and its report. Both next numbers are 4.
+fn start_with_confirmed_order() -> Gateway {
+    let mut gateway = Gateway::start();
+    gateway.enter_order(2, "a", 1);
+    gateway.advance_time(1000);
+    gateway.expect_messages(&["35=8|34=2", "35=1|34=3|112=3"]);
+    gateway.send("35=0|34=3|112=3");
+    gateway
+}
+
+fn get_report_number(gateway: &Gateway) -> u64 {
+    gateway.acceptor.as_ref().unwrap().get_report_numbers()[0]
+}
+
+#[test]
+fn answers_resent_orders_from_the_replay_and_never_executes_them() {
+    let mut gateway = start_with_confirmed_order();
+    let journaled = gateway.enter_order(4, "journaled", 2);
+
+    gateway.log_on("34=6");
+    gateway.expect_messages(&["35=A|34=100004", "35=2|7=3|16=0"]);
+    assert_eq!(get_report_number(&gateway), 1);
+    gateway.send("35=2|34=7|7=4|16=0");
+    gateway.expect_messages(&["35=4|34=4|36=100006"]);
+    for fields in ["35=4|34=3|123=Y|36=4", &create_order(4, "journaled"), &create_order(5, "lost")]
+    {
+        gateway.resend(fields);
+    }
+    gateway.send("35=1|34=8|112=ReplayComplete");
+    gateway.advance_time(2000);
+    gateway.expect_messages(&[]);
+    gateway.accept_order(&journaled, 2);
+    gateway.complete_replay(2);
+
+    gateway.expect_messages(&[
+        "35=8|97=Y|11=journaled|17=0-2",
+        "35=j|97=Y|45=5|379=lost|380=4",
+        "35=0|112=ReplayComplete",
+        "35=1",
+    ]);
+    assert_eq!(gateway.take_requests(), []);
+}
+
+#[test]
+fn confirms_no_position_while_an_earlier_request_is_unanswered() {
+    let mut gateway = Gateway::start();
+    gateway.send(&create_order(2, "a"));
+    gateway.advance_time(5000);
+    gateway.expect_messages(&[]);
+
+    let request = gateway.take_requests()[0];
+    gateway.accept_order(&request, 1);
+    gateway.expect_messages(&["35=8", "35=1"]);
+}
+
+#[test]
+fn continues_without_a_gap_or_a_duplicate_after_a_logout() {
+    let mut gateway = Gateway::start();
+    gateway.enter_order(2, "a", 1);
+    gateway.send("35=5|34=3");
+    gateway.send("35=0|34=4|112=3");
+    gateway.expect_messages(&["35=8", "35=1|112=3", "35=5|34=4"]);
+
+    gateway.log_on("34=5");
+    gateway.expect_messages(&["35=A|34=5"]);
+    assert_eq!(get_report_number(&gateway), 1);
+}
+
+#[test]
+fn repeats_the_reports_that_a_member_did_not_confirm_at_its_logout() {
+    let mut gateway = Gateway::start();
+    gateway.enter_order(2, "a", 1);
+    gateway.send("35=5|34=3");
+    gateway.advance_time(500);
+    gateway.expect_messages(&["35=8", "35=1", "35=5"]);
+
+    gateway.log_on("34=4");
+    assert_eq!(get_report_number(&gateway), 0);
+}
+
+#[test]
+fn keeps_the_unconfirmed_reports_across_a_reset() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.enter_order(4, "b", 2);
+
+    gateway.log_on("34=1|141=Y");
+    gateway.expect_messages(&["35=A|34=1|141=Y"]);
+    assert_eq!(get_report_number(&gateway), 1);
+}
+
+#[test]
+fn accepts_number_1_without_the_reset_flag_only_on_a_new_day() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.log_on("34=1");
+    assert!(gateway.take_messages()[0].contains("MsgSeqNum too low, expecting 3 but received 1"));
+
+    gateway.context.output.wall_time.0 += 86_400_000 * MILLISECOND;
+    gateway.log_on("34=1|52=20270116-08:00:00");
+    gateway.expect_messages(&["35=A|34=1"]);
+}
+
+#[test]
+fn fills_the_gap_that_the_logon_announces() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.log_on("34=4|789=4");
+
+    gateway.expect_messages(&["35=A|34=100004|789=3", "35=4|34=4|36=100005", "35=2|7=3"]);
+}
+
+#[test]
+fn rewinds_to_the_start_for_a_member_that_lost_confirmed_messages() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.log_on("34=3");
+    gateway.send("35=2|34=4|7=3|16=0");
+    assert_eq!(gateway.context.effects, []);
+
+    gateway.send("35=2|34=5|7=2|16=2");
+    gateway.send("35=2|34=6|7=1|16=0");
+    assert_eq!(gateway.context.effects, [Effect::Rewind(vec![0])]);
+}
+
+#[test]
+fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
+    let mut gateway = start_with_confirmed_order();
+    let request = gateway.enter_order(4, "b", 2);
+    (3..2000).for_each(|number| gateway.accept_order(&request, number));
+    gateway.take_messages();
+
+    gateway.send("35=2|34=5|7=10|16=0");
+    assert_eq!(gateway.context.effects, [Effect::Rewind(vec![1])]);
+    gateway.accept_order(&request, 2);
+    gateway.expect_messages(&["35=4|34=10|36=2002", "35=8|34=2002|97=Y|17=0-2"]);
+}
+
+#[test]
+fn logs_out_instead_of_skipping_a_refusal_that_it_no_longer_has() {
+    let mut gateway = Gateway::start();
+    let request = gateway.enter_order(2, "a", 1);
+    gateway.run(|acceptor, context| {
+        let decline = Decline::Refused(RefuseReason::Overloaded, 0);
+        for _ in 0..2000 {
+            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+        }
+        Ok(())
+    });
+    gateway.take_messages();
+
+    gateway.send("35=2|34=3|7=3|16=0");
+    gateway.expect_messages(&["35=5|58=TooFarBehind"]);
+}
+
+#[test]
+fn never_uses_a_number_that_it_could_not_reserve() {
+    let mut gateway = Gateway::start();
+    gateway.is_cut_off = true;
+    let (request, mut report_numbers) = (gateway.enter_order(2, "a", 1), 2..200_000);
+    while gateway.acceptor.is_some() {
+        gateway.accept_order(&request, report_numbers.next().unwrap());
+    }
+    assert!(gateway.take_messages().last().unwrap().contains("|34=100000|"));
+
+    gateway.is_cut_off = false;
+    gateway.log_on("34=3");
+    gateway.expect_messages(&["35=A|34=100001", "35=2|7=1"]);
+}

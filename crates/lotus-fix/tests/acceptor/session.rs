@@ -1,0 +1,187 @@
+//! The rules of the session layer within one connection.
+
+use crate::fixture::*;
+use lotus_fix::{Frame, split_frame};
+
+fn take_names(gateway: &mut Gateway) -> Vec<String> {
+    gateway
+        .take_requests()
+        .iter()
+        .map(|request| request.label.client_order_id.to_string())
+        .collect()
+}
+
+#[test]
+fn waits_for_the_rest_of_a_frame_and_refuses_a_long_one_at_once() {
+    let frame = create_frame(&create_order(2, "a"));
+    for length in 0..frame.len() {
+        assert!(matches!(split_frame(&frame[..length]), Frame::Incomplete), "length {length}");
+    }
+    assert!(matches!(split_frame(b"8=FIX.4.4\x019=8193\x01"), Frame::TooLong));
+}
+
+#[test]
+fn ignores_garbled_messages_without_counting_them() {
+    let mut gateway = Gateway::start();
+    let text = String::from_utf8(create_frame(&create_order(2, "a"))).unwrap();
+    let garbled = [text.replace("AAPL", "AAPM"), text.replace("AAPL", "A"), "noise".to_owned()];
+
+    gateway
+        .send_bytes(&[garbled.concat().as_bytes(), &create_frame(&create_order(2, "b"))].concat());
+
+    assert_eq!(take_names(&mut gateway), ["b"]);
+    gateway.expect_messages(&[]);
+}
+
+#[test]
+fn rejects_an_invalid_message_and_continues() {
+    let order = create_order(2, "a");
+    for (fields, expected) in [
+        (order.replace("|55=AAPL", ""), "371=55|373=1"),
+        (order.replace("|44=1.25", ""), "371=44|373=1"),
+        (format!("{order}|43=Y"), "371=122|373=1"),
+        (format!("{order}|110=5"), "371=110|373=2"),
+        (format!("{order}|1="), "371=1|373=4"),
+        (order.replace("1.25", "1.00001"), "371=44|373=5"),
+        (order.replace("40=2", "40=1"), "371=44|373=5"),
+        (format!("{order}|111=0"), "371=111|373=5"),
+        (format!("{order}|18=G"), "371=18|373=5"),
+        (create_order(2, &"a".repeat(41)), "371=11|373=5|58=tag 11 is longer than 40 characters"),
+        (order.replace("100", "1e2"), "371=38|373=6"),
+        (format!("{order}|38=5"), "371=38|373=13"),
+        ("35=4|34=2|123=Y|36=2".to_owned(), "371=36|373=5"),
+        ("35=2|34=2|7=3|16=2".to_owned(), "371=7|373=5"),
+    ] {
+        let mut gateway = Gateway::start();
+        gateway.send(&fields);
+        gateway.send(&create_order(3, "next"));
+
+        gateway.expect_messages(&[&format!("35=3|45=2|{expected}")]);
+        assert_eq!(take_names(&mut gateway), ["next"]);
+    }
+}
+
+#[test]
+fn logs_out_after_a_serious_error() {
+    for (fields, expected) in [
+        ("35=0|34=1", &["35=5"][..]),
+        ("35=0", &["35=5"]),
+        ("35=A|34=2", &["35=5"]),
+        ("35=0|34=2|49=8", &["35=3|373=9", "35=5"]),
+        ("35=0|34=2|52=20270115-08:02:01", &["35=3|373=10", "35=5"]),
+        ("35=0|34=2|43=Y|122=20270115-08:00:01", &["35=3|373=10", "35=5"]),
+    ] {
+        let mut gateway = Gateway::start();
+        gateway.send(fields);
+
+        gateway.expect_messages(expected);
+        assert!(gateway.acceptor.is_none());
+    }
+}
+
+#[test]
+fn follows_a_sequence_reset_only_forwards() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=4|34=99|36=10");
+    gateway.send("35=4|34=0|36=9");
+    gateway.send(&create_order(10, "a"));
+
+    gateway.expect_messages(&["35=3|373=5"]);
+    assert_eq!(take_names(&mut gateway), ["a"]);
+}
+
+#[test]
+fn sends_heartbeats_then_probes_and_then_logs_out_a_silent_member() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=1|34=2|112=ping");
+    gateway.expect_messages(&["35=0|112=ping"]);
+    for (milliseconds, expected) in
+        [(29_999, &[][..]), (1, &["35=0"]), (6000, &["35=1"]), (35_999, &["35=0"]), (1, &["35=5"])]
+    {
+        gateway.advance_time(milliseconds);
+        gateway.expect_messages(expected);
+    }
+}
+
+#[test]
+fn closes_gaps_in_both_directions_at_once() {
+    let mut gateway = Gateway::start();
+    gateway.enter_order(2, "a", 1);
+    gateway.send("35=1|34=3|112=ping");
+    gateway.take_messages();
+
+    gateway.send("35=2|34=5|7=1|16=0");
+    gateway.send(&create_order(6, "c"));
+    gateway.expect_messages(&[
+        "35=4|34=1|43=Y|123=Y|36=2",
+        "35=8|34=2|43=Y|122=20270115-08:00:00.000|11=a|17=0-1",
+        "35=4|34=3|123=Y|36=4",
+        "35=2|34=4|7=4|16=0",
+    ]);
+    assert_eq!(take_names(&mut gateway), [""; 0]);
+
+    for fields in [&create_order(4, "b"), "35=4|34=5|123=Y|36=6", &create_order(6, "c")] {
+        gateway.resend(fields);
+    }
+    gateway.send(&create_order(7, "d"));
+    assert_eq!(take_names(&mut gateway), ["b", "c", "d"]);
+    gateway.expect_messages(&[]);
+}
+
+#[test]
+fn counts_the_deadline_of_a_resent_order_from_its_predecessor() {
+    let mut gateway = Gateway::start();
+    gateway.advance_time(1);
+    gateway.send("35=0|34=2");
+    gateway.advance_time(50);
+    gateway.send(&create_order(4, "queued"));
+    gateway.advance_time(50);
+    gateway.resend(&create_order(3, "lost"));
+
+    let times =
+        gateway.take_requests().into_iter().map(|request| request.arrival_time / MILLISECOND);
+    assert_eq!(Vec::from_iter(times), [2, 52]);
+}
+
+#[test]
+fn answers_once_when_a_resend_overtakes_its_original() {
+    let mut gateway = Gateway::start();
+    gateway.advance_time(50);
+    gateway.resend(&create_order(3, "a"));
+    gateway.send(&create_order(3, "a"));
+    gateway.resend("35=4|34=2|123=Y|36=3");
+    gateway.resend(&create_order(3, "a"));
+
+    gateway.expect_messages(&["35=2|7=2", "35=j|45=3|379=a|380=4"]);
+    assert_eq!(take_names(&mut gateway), [""; 0]);
+}
+
+#[test]
+fn answers_a_queued_order_that_a_gap_fill_skips() {
+    let mut gateway = Gateway::start();
+    gateway.send(&create_order(3, "a"));
+    gateway.resend("35=4|34=2|123=Y|36=9");
+
+    assert_eq!(take_names(&mut gateway), ["a"]);
+}
+
+#[test]
+fn repeats_a_resend_request_and_then_logs_out() {
+    let mut gateway = Gateway::start();
+    gateway.send(&create_order(3, "a"));
+    for _ in 0..10 {
+        gateway.expect_messages(&["35=2|7=2|16=0"]);
+        gateway.advance_time(1000);
+    }
+    gateway.expect_messages(&["35=5"]);
+}
+
+#[test]
+fn executes_a_cancel_but_no_order_that_is_marked_as_a_possible_resend() {
+    let mut gateway = Gateway::start();
+    gateway.send(&format!("{}|97=Y", create_order(2, "a")));
+    gateway.send("35=F|34=3|97=Y|11=b|41=a|55=AAPL|54=1");
+
+    gateway.expect_messages(&["35=j|379=a|380=0"]);
+    assert_eq!(take_names(&mut gateway), ["b"]);
+}

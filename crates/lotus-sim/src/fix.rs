@@ -1,0 +1,58 @@
+//! FIX members. The history checker holds them to the same promises as native ones.
+
+use crate::clock::WALL_TIME_ORIGIN;
+use crate::network::Service;
+use crate::plan::Plan;
+use crate::random::Random;
+use lotus_client::{FixSessionState, OrderSession, SessionOptions, SessionState};
+use lotus_types::Timestamp;
+use std::net::SocketAddr;
+
+const CHECKSUM_START: &[u8] = b"\x0110=";
+
+impl Plan {
+    /// Makes every second trading member use FIX.
+    pub fn enable_fix(&mut self, random: &mut Random) {
+        self.fix_garble_percent = Some(random.choose(&[0, 0, 2, 10]));
+    }
+
+    /// Returns a member's stopped session, and the damage to its messages.
+    pub fn create_session(&self, mut options: SessionOptions) -> (OrderSession, Option<Garbler>) {
+        let (index, wall_time) =
+            (options.credentials.session.0 as usize, Timestamp(WALL_TIME_ORIGIN));
+        let is_selected = index.is_multiple_of(2) && index < self.member_count;
+        let Some(percent) = self.fix_garble_percent.filter(|_| is_selected) else {
+            return (OrderSession::Native(SessionState::new(options, None, 0, wall_time)), None);
+        };
+        let convert_address =
+            |address: &SocketAddr| SocketAddr::new(address.ip(), Service::Fix as u16);
+        options.gateways = options.gateways.iter().map(convert_address).collect();
+        let garbler = Garbler { random: Random::new(options.seed), percent };
+        let state = FixSessionState::new(options, self.partition_count, 0, wall_time);
+        (OrderSession::Fix(Box::new(state)), Some(garbler))
+    }
+}
+
+/// Breaks checksums, which opens gaps in the sequence numbers of a live connection.
+pub(crate) struct Garbler {
+    random: Random,
+    percent: u32,
+}
+
+impl Garbler {
+    /// May damage one message of `bytes`. It is never the last, so the receiver sees the gap at
+    /// once, and never near a `Logon`, whose loss would only end the connection.
+    pub fn damage_message(&mut self, bytes: &mut [u8]) {
+        if !self.random.draw_chance(self.percent)
+            || bytes.windows(5).any(|text| text == b"\x0135=A")
+        {
+            return;
+        }
+        let indexes = (0..bytes.len()).filter(|&index| bytes[index..].starts_with(CHECKSUM_START));
+        if let [candidates @ .., _] = &Vec::from_iter(indexes)[..]
+            && !candidates.is_empty()
+        {
+            bytes[self.random.choose(candidates) + CHECKSUM_START.len()] = b'9';
+        }
+    }
+}
