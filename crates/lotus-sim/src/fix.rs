@@ -27,7 +27,7 @@ impl Plan {
         let convert_address =
             |address: &SocketAddr| SocketAddr::new(address.ip(), Service::Fix as u16);
         options.gateways = options.gateways.iter().map(convert_address).collect();
-        let garbler = Garbler { random: Random::new(options.seed), percent };
+        let garbler = Garbler { random: Random::new(options.seed), percent, is_enabled: false };
         let state = FixSessionState::new(options, self.partition_count, 0, wall_time);
         (OrderSession::Fix(Box::new(state)), Some(garbler))
     }
@@ -37,15 +37,15 @@ impl Plan {
 pub(crate) struct Garbler {
     random: Random,
     percent: u32,
+    /// Off during a logon, whose loss would only end the connection.
+    pub is_enabled: bool,
 }
 
 impl Garbler {
-    /// May damage one message of `bytes`. It is never the last, so the receiver sees the gap at
-    /// once, and never near a `Logon`, whose loss would only end the connection.
+    /// May damage one message of `bytes`. It is never the last, so the receiver sees the gap soon.
     pub fn damage_message(&mut self, bytes: &mut [u8]) {
-        if !self.random.draw_chance(self.percent)
-            || bytes.windows(5).any(|text| text == b"\x0135=A")
-        {
+        tracing::debug!(bytes = %String::from_utf8_lossy(bytes).replace('\x01', "|"));
+        if !self.is_enabled || !self.random.draw_chance(self.percent) {
             return;
         }
         let indexes = (0..bytes.len()).filter(|&index| bytes[index..].starts_with(CHECKSUM_START));

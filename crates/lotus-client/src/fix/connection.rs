@@ -113,6 +113,11 @@ impl Connection {
                 failure = failure.take().or(reason);
                 Ok(())
             });
+        // A gap fill in either direction may have covered the request or its reply.
+        if !self.is_replay_complete && matches!(message.get_type(), RESEND_REQUEST | SEQUENCE_RESET)
+        {
+            self.send_test_request(output, REPLAY_COMPLETE_ID);
+        }
         failure.map_or(result.map_err(convert_disconnect), Err)
     }
 

@@ -155,6 +155,9 @@ impl Member {
             self.next_burst_time = Some(now + self.random.draw_uniform(1..=max_gap));
         }
         context.network.wake_host(host, self.next_burst_time.unwrap_or(u64::MAX));
+        if let Some(garbler) = &mut self.driver.garbler {
+            garbler.is_enabled = self.driver.machine.is_logged_in();
+        }
         self.driver.flush(context.network, now);
     }
 

@@ -81,7 +81,7 @@ impl FixState {
         }
         while let Some(event) = member.take_event() {
             match (&mut *self, event) {
-                (Self::Open(open), event) => handle_event(open, event, shared)?,
+                (Self::Open(open), event) => handle_event(open, member, event, shared)?,
                 (Self::ReadingCheckpoint(reading), MemberEvent::Checkpoint(partition, reply)) => {
                     if let Some(Completion::Read(data)) = reading.0.handle_reply(partition, reply) {
                         self.resume_session(member, &data, &shared.output)?;
@@ -95,7 +95,7 @@ impl FixState {
 
     fn resume_session(
         &mut self,
-        member: &mut Member,
+        member: &Member,
         checkpoint: &[u8],
         output: &Output,
     ) -> Result<(), Logout> {
@@ -108,14 +108,6 @@ impl FixState {
                 .map_err(|error| {
                     Disconnect::Violation(format!("unreadable checkpoint: {error}"))
                 })?;
-        let positions: Vec<_> = ((0..).map(PartitionId).zip(acceptor.get_report_numbers()))
-            .map(|(partition, &last_report_number)| PartitionPosition {
-                partition,
-                last_report_number,
-                is_urgent: false,
-            })
-            .collect();
-        member.start(&positions);
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
     }
@@ -140,6 +132,7 @@ impl FixState {
 
 fn handle_event(
     (register, acceptor): &mut (Register, Acceptor),
+    member: &mut Member,
     event: MemberEvent,
     shared: &mut AcceptorContext,
 ) -> Result<(), Disconnect> {
@@ -158,6 +151,18 @@ fn handle_event(
         MemberEvent::Checkpoint(partition, reply) => {
             if let Some(Completion::Write) = register.handle_reply(partition, reply) {
                 acceptor.handle_checkpoint_stored(shared)?;
+                // No report may precede the reply to the `Logon`.
+                if !member.has_started {
+                    let positions: Vec<_> =
+                        ((0..).map(PartitionId).zip(acceptor.get_report_numbers()))
+                            .map(|(partition, &last_report_number)| PartitionPosition {
+                                partition,
+                                last_report_number,
+                                is_urgent: false,
+                            })
+                            .collect();
+                    member.start(&positions);
+                }
             }
         }
     }
