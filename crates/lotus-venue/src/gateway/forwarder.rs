@@ -51,7 +51,9 @@ impl Forwarder {
         let Batch { stream, items } = &mut self.batches[usize::from(partition.0)];
         if let Some(Stream { leader, nonce }) = stream.take() {
             let header = FrameHeader::Upstream(StreamId { partition, nonce });
-            send_frame(&self.peers, leader, header, |frame| frame.append(items));
+            send_frame(&self.peers, leader, header, |frame| frame.extend_from_slice(items));
+            // Also if the link is down: on the next stream these items would enter a second time.
+            items.clear();
         }
     }
 }
