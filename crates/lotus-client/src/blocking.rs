@@ -9,9 +9,13 @@ use crate::{
     SubscriberOptions, SubscriberState, Subscription, TlsOptions, machine::convert_to_ns,
 };
 use lotus_types::{
-    Action, PartitionId, RefuseReason, RejectReason, Report, RequestId, Symbol, Timestamp,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind,
+    RequestId, Symbol, Timestamp,
 };
-use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{io, net::SocketAddr, time::Duration};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Failure of a [`Client`] or [`Subscriber`] call.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +45,19 @@ pub enum ClientError {
         /// Why the wait ended, if not by its timeout.
         #[source]
         cause: Option<Box<ClientError>>,
+    },
+    /// A request to every partition has taken effect in only some. Sending it again is safe.
+    #[error(
+        "partitions {partitions:?} have not confirmed; the rest canceled {canceled_count} orders"
+    )]
+    Incomplete {
+        /// The partitions in which it may not have taken effect.
+        partitions: BTreeSet<u16>,
+        /// The orders that the other partitions canceled.
+        canceled_count: u64,
+        /// Why the wait ended, if not by its timeout.
+        #[source]
+        cause: Option<DisconnectReason>,
     },
     /// The request was not sent.
     #[error(transparent)]
@@ -226,6 +243,54 @@ impl Client {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Sends a mass cancel or kill switch request to every partition, repeats those that had no
+    /// effect, and returns the number of canceled orders. Their reports stay queued as events.
+    pub fn submit_everywhere(
+        &mut self,
+        action: ProtectionAction,
+        timeout: Duration,
+    ) -> Result<u64, ClientError> {
+        let deadline = self.driver.poller.get_time() + convert_to_ns(timeout);
+        let partition_count = self.get_state().get_position().last_report_numbers.len() as u16;
+        let mut unsent = Vec::from_iter((0..partition_count).rev().map(PartitionId));
+        let (mut sent, mut canceled_count) = (BTreeMap::new(), 0);
+        let (mut retry_time, mut checked_count) = (0, self.driver.events.len());
+        while !unsent.is_empty() || !sent.is_empty() {
+            let now = self.driver.poller.get_time();
+            if now >= deadline || self.driver.stop_reason.is_some() {
+                let partitions =
+                    unsent.into_iter().chain(sent.into_values()).map(|id| id.0).collect();
+                let cause = self.driver.stop_reason.clone();
+                return Err(ClientError::Incomplete { partitions, canceled_count, cause });
+            }
+            while now >= retry_time
+                && self.get_state().is_logged_in()
+                && let Some(partition) = unsent.pop()
+            {
+                let symbol = Symbol::create_wildcard(partition);
+                sent.insert(self.send(symbol, Action::Protection(action))?.request_id, partition);
+            }
+            self.driver.poll(RETRY_INTERVAL)?;
+            for event in self.driver.events.split_off(checked_count) {
+                match (event.get_resolved_request_id().and_then(|id| sent.remove(&id)), event) {
+                    (None, event) => self.driver.events.push_back(event),
+                    (_, SessionEvent::Report { report, .. }) => {
+                        if let ReportKind::MassCanceled { canceled_count: count, .. } = report.kind
+                        {
+                            canceled_count += count;
+                        }
+                    }
+                    (Some(partition), _) => {
+                        unsent.push(partition);
+                        retry_time = now + convert_to_ns(RETRY_INTERVAL);
+                    }
+                }
+            }
+            checked_count = self.driver.events.len();
+        }
+        Ok(canceled_count)
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.

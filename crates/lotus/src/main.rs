@@ -48,6 +48,7 @@ define_commands! {
     Order => order,
     Feed => feed,
     Book => book,
+    DropCopy => drop_copy,
     Journal => journal,
     Admin => admin,
 }

@@ -7,7 +7,7 @@
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, ServerMessage};
-use lotus_types::PartitionId;
+use lotus_types::{DropCopy, PartitionId, SessionId};
 use std::net::SocketAddr;
 
 /// What the subscriber must do after a channel handled a message.
@@ -119,6 +119,7 @@ impl Channel {
         &mut self,
         address: SocketAddr,
         message: &ServerMessage,
+        copy_header: Option<(u64, SessionId)>,
         events: &mut Vec<SubscriberEvent>,
     ) -> Reaction {
         if let ServerMessage::SubscribeRejected { .. } = message {
@@ -129,7 +130,7 @@ impl Channel {
         let reaction = if self.is_awaiting_snapshot() {
             self.handle_snapshot_message(message, events)
         } else {
-            self.handle_stream_message(address, message, events)
+            self.handle_stream_message(address, message, copy_header, events)
         };
         self.complete_if_exhausted(events);
         reaction
@@ -139,6 +140,7 @@ impl Channel {
         &mut self,
         address: SocketAddr,
         message: &ServerMessage,
+        copy_header: Option<(u64, SessionId)>,
         events: &mut Vec<SubscriberEvent>,
     ) -> Reaction {
         let partition = self.partition;
@@ -146,15 +148,22 @@ impl Channel {
         else {
             return Reaction::None;
         };
-        let actual_number = match *message {
+        let (actual_number, item) = match *message {
             ServerMessage::Subscribed { next_number, .. } => {
                 assignment.is_streaming = true;
                 if subscription.start == Start::Live {
                     subscription.start = Start::Number(next_number);
                 }
-                next_number
+                (next_number, None)
             }
-            ServerMessage::Feed(message) if assignment.is_streaming => message.number,
+            ServerMessage::Feed(message) if assignment.is_streaming => {
+                (message.number, Some(SubscriberEvent::Message { partition, message }))
+            }
+            ServerMessage::Report(report) if assignment.is_streaming => {
+                let Some((number, session)) = copy_header else { return Reaction::Disconnect };
+                let copy = DropCopy { number, session, report };
+                (number, Some(SubscriberEvent::DropCopy { partition, copy }))
+            }
             ServerMessage::ChannelHeartbeat { is_current, .. } if assignment.is_streaming => {
                 if !is_current {
                     return Reaction::Move;
@@ -172,11 +181,11 @@ impl Channel {
             events.push(SubscriberEvent::Anomaly(anomaly));
             return Reaction::Move;
         }
-        events.push(if let ServerMessage::Feed(message) = *message {
+        events.push(if let Some(item) = item {
             subscription.start = Start::Number(actual_number.saturating_add(1));
             subscription.count = subscription.count.map(|count| count - 1);
             self.failed_link_indexes.clear();
-            SubscriberEvent::Message { partition, message }
+            item
         } else {
             SubscriberEvent::Subscribed { partition, address, next_number: actual_number }
         });

@@ -7,7 +7,7 @@ use crate::{
     retry::{Backoff, STEP_COUNT},
 };
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, SessionId};
 use rand::Rng;
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -29,6 +29,8 @@ struct Connection {
     /// The `Subscribe`s of each channel that have no reply yet. Replies come in order, and only the
     /// one to a channel's latest request may affect it.
     unanswered_counts: BTreeMap<PartitionId, u32>,
+    /// The fields of the previous message, if it was a `DropCopy`.
+    copy_header: Option<(u64, SessionId)>,
 }
 
 #[derive(Debug)]
@@ -65,7 +67,11 @@ impl Link {
         let id = commands.connect(self.address);
         let (session, secret) = (options.credentials.session, options.credentials.secret);
         let protocol_version = PROTOCOL_VERSION;
-        commands.send(id, &ClientMessage::FeedLogin { protocol_version, session, secret });
+        let login = match options.is_drop_copy {
+            true => ClientMessage::DropCopyLogin { protocol_version, session, secret },
+            false => ClientMessage::FeedLogin { protocol_version, session, secret },
+        };
+        commands.send(id, &login);
         self.connection = Some(Connection {
             id,
             connect_time: now,
@@ -74,6 +80,7 @@ impl Link {
             last_used_time: now,
             silent_tick_count: 0,
             unanswered_counts: BTreeMap::new(),
+            copy_header: None,
         });
     }
 
@@ -99,6 +106,13 @@ impl Link {
         let count = self.connection.as_mut()?.unanswered_counts.get_mut(&partition)?;
         *count = count.checked_sub(1)?;
         Some(*count)
+    }
+
+    pub fn replace_copy_header(
+        &mut self,
+        header: Option<(u64, SessionId)>,
+    ) -> Option<(u64, SessionId)> {
+        std::mem::replace(&mut self.connection.as_mut()?.copy_header, header)
     }
 
     pub fn record_input(&mut self) {

@@ -97,6 +97,9 @@ impl SubscriberState {
         if subscription.start == Start::Number(0) {
             return Err(SubscribeError::ZeroNumber);
         }
+        if self.options.is_drop_copy && matches!(subscription.start, Start::Snapshot(_)) {
+            return Err(SubscribeError::SnapshotOfDropCopy);
+        }
         if channel.is_awaiting_snapshot() {
             return Err(SubscribeError::SnapshotInProgress(partition));
         }
@@ -183,6 +186,8 @@ impl SubscriberState {
         let unexpected = DisconnectReason::UnexpectedMessage(message.get_name());
         let partition_count = self.channels.len() as u16;
         let is_logged_in = self.links[link_index].is_logged_in();
+        let is_drop_copy = self.options.is_drop_copy;
+        let copy_header = self.links[link_index].replace_copy_header(None);
         let partition = match message {
             ServerMessage::Logout { reason, value, text } => {
                 return Err(DisconnectReason::Logout { reason, value, text });
@@ -202,6 +207,14 @@ impl SubscriberState {
                 return Ok(());
             }
             _ if !is_logged_in => return Err(unexpected),
+            ServerMessage::Report(report) if copy_header.is_some() => {
+                report.symbol.get_partition(partition_count)
+            }
+            _ if copy_header.is_some() => return Err(unexpected),
+            ServerMessage::DropCopy { number, session } if is_drop_copy => {
+                self.links[link_index].replace_copy_header(Some((number, session)));
+                return Ok(());
+            }
             ServerMessage::Heartbeat { .. } => return Ok(()),
             ServerMessage::ChannelInfo { partition, addresses }
                 if partition.0 < partition_count && !addresses.is_empty() =>
@@ -209,7 +222,9 @@ impl SubscriberState {
                 self.record_replicas(partition, &addresses, events);
                 return Ok(());
             }
-            ServerMessage::Feed(message) => message.symbol.get_partition(partition_count),
+            ServerMessage::Feed(message) if !is_drop_copy => {
+                message.symbol.get_partition(partition_count)
+            }
             ServerMessage::SnapshotInstrument { instrument, .. } => {
                 instrument.symbol.get_partition(partition_count)
             }
@@ -229,7 +244,8 @@ impl SubscriberState {
             return Ok(());
         }
         if channel.get_link_index() == Some(link_index) {
-            match channel.handle_message(self.links[link_index].address, &message, events) {
+            let address = self.links[link_index].address;
+            match channel.handle_message(address, &message, copy_header, events) {
                 Reaction::None => {}
                 Reaction::Request => self.send_request(index),
                 Reaction::Move => self.move_channel(now, index),

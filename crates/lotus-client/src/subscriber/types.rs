@@ -1,7 +1,7 @@
 //! Options, events and errors of a subscriber.
 
 use crate::{Credentials, DisconnectReason, InstrumentSnapshot, TlsOptions};
-use lotus_types::{FeedMessage, PartitionId, Symbol};
+use lotus_types::{DropCopy, FeedMessage, PartitionId, Symbol};
 use std::{net::SocketAddr, time::Duration};
 
 /// Settings of a [`SubscriberState`](crate::SubscriberState).
@@ -13,6 +13,9 @@ pub struct SubscriberOptions {
     pub credentials: Credentials,
     /// How the blocking client connects. The default allows only loopback addresses.
     pub tls: TlsOptions,
+    /// Whether the channels carry the reports of every session of the login's firm, as
+    /// [`SubscriberEvent::DropCopy`], instead of market data. The default is false.
+    pub is_drop_copy: bool,
     /// A node is abandoned when it has sent nothing for this long, plus the time that its login
     /// took, although heartbeats were sent. The default is 80 ms.
     pub silence_timeout: Duration,
@@ -29,6 +32,7 @@ impl SubscriberOptions {
             addresses: addresses.into(),
             credentials,
             tls: TlsOptions::default(),
+            is_drop_copy: false,
             silence_timeout: Duration::from_millis(80),
             max_backoff: Duration::from_millis(500),
             seed: credentials.session.0.into(),
@@ -80,6 +84,9 @@ pub enum SubscribeError {
     /// `Start::Number(0)`.
     #[error("message numbers start at 1")]
     ZeroNumber,
+    /// A snapshot's position is in the market-data channel.
+    #[error("a drop copy cannot start at a snapshot")]
+    SnapshotOfDropCopy,
     /// A snapshot cannot be abandoned, because its end would be taken for the next one's.
     #[error("a snapshot of partition {0} is in progress")]
     SnapshotInProgress(PartitionId),
@@ -121,6 +128,13 @@ pub enum SubscriberEvent {
         partition: PartitionId,
         /// The message.
         message: FeedMessage,
+    },
+    /// The next message of a drop copy channel.
+    DropCopy {
+        /// The channel.
+        partition: PartitionId,
+        /// The report and its session.
+        copy: DropCopy,
     },
     /// A subscription with a `count` has delivered everything.
     Completed(PartitionId),

@@ -1,13 +1,13 @@
 //! `lotus feed`.
 
 use super::UsageError;
-use super::member::{ConnectionArguments, format_side, parse_seconds};
-use lotus_client::{Start, Subscriber, SubscriberEvent};
+use super::member::{ConnectionArguments, format_side};
+use super::stream::StreamArguments;
+use lotus_client::{Subscriber, SubscriberEvent};
 use lotus_types::{FeedEvent, FeedMessage, PartitionId, Price, Symbol};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
-use std::io::{self, BufWriter, Write};
-use std::time::{Duration, Instant};
+use std::io::{self, Write};
 
 /// Print market data, one event per line, until interrupted
 #[derive(clap::Args)]
@@ -18,18 +18,8 @@ pub struct Arguments {
     /// Print only this channel
     #[arg(long, value_name = "PARTITION", conflicts_with = "symbols")]
     channel: Option<u16>,
-    /// Start each channel at this message number, 1 being its first [default: live]
-    #[arg(long = "from", value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
-    from_number: Option<u64>,
-    /// Stop after printing this many events
-    #[arg(long)]
-    count: Option<u64>,
-    /// Stop after this long
-    #[arg(long = "seconds", value_name = "SECONDS", value_parser = parse_seconds)]
-    duration: Option<Duration>,
-    /// Print one JSON object per line
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    stream: StreamArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -37,38 +27,15 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut subscriber = arguments.connection.connect_subscriber()?;
     let symbols: BTreeSet<_> = arguments.symbols.iter().copied().collect();
-    for partition in select_channels(&mut subscriber, &arguments)? {
-        subscriber
-            .subscribe(partition, arguments.from_number.map_or(Start::Live, Start::Number))?;
-    }
-
-    let mut output = BufWriter::new(io::stdout().lock());
-    let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
-    let start = Instant::now();
-    while remaining_count > 0
-        && let Some(timeout) =
-            arguments.duration.unwrap_or(Duration::MAX).checked_sub(start.elapsed())
-    {
-        let mut event = subscriber.receive(Duration::ZERO)?;
-        if event.is_none() {
-            output.flush()?;
-            event = subscriber.receive(timeout)?;
+    let channels = select_channels(&mut subscriber, &arguments)?;
+    arguments.stream.print_events(subscriber, channels, |output, event| match event {
+        SubscriberEvent::Message { partition, message }
+            if symbols.is_empty() || symbols.contains(&message.symbol) =>
+        {
+            Some(write_message(output, partition, &message, arguments.stream.json))
         }
-        match event {
-            Some(SubscriberEvent::Message { partition, message })
-                if symbols.is_empty() || symbols.contains(&message.symbol) =>
-            {
-                write_message(&mut output, partition, &message, arguments.json)?;
-                remaining_count -= 1;
-            }
-            Some(SubscriberEvent::Disconnected { address, reason }) => {
-                eprintln!("warning: {address}: {reason}");
-            }
-            Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
-            _ => {}
-        }
-    }
-    Ok(output.flush()?)
+        _ => None,
+    })
 }
 
 fn select_channels(

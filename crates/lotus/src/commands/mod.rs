@@ -9,15 +9,19 @@ pub mod check;
 mod creation;
 pub mod demo;
 pub mod down;
+pub mod drop_copy;
 pub mod fault;
 pub mod feed;
 pub mod init;
 pub mod journal;
+mod mass_cancel;
 mod member;
 pub mod node;
 pub mod order;
+mod report;
 pub mod sim;
 pub mod status;
+mod stream;
 pub mod up;
 
 /// A mistake in the arguments that clap cannot detect. The process exits with status 2.

@@ -1,10 +1,12 @@
 //! `lotus order`.
 
+use super::mass_cancel;
 use super::member::{ConnectionArguments, format_side, parse_seconds};
+use super::report::{describe_failure, describe_rejection, describe_report};
 use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{
-    Action, CancelReason, Liquidity, OrderId, OrderOptions, Price, Quantity, RejectReason, Report,
+    Action, CancelReason, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report,
     ReportKind, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 use serde_json::{Value, json};
@@ -15,10 +17,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 const EXIT_REJECTED: u8 = 3;
 const EXIT_REFUSED: u8 = 4;
-const EXIT_UNKNOWN: u8 = 5;
+pub const EXIT_UNKNOWN: u8 = 5;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Send an order, a cancel or a replace, and print its acknowledgement and fills
+/// Send an order, a cancel or another request, and print its acknowledgement and fills
 ///
 /// The login takes the session over from any other client that is using it.
 #[derive(clap::Args)]
@@ -26,7 +28,7 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
                         4 refused (safe to retry), 5 sent with an unknown outcome")]
 pub struct Arguments {
     #[command(subcommand)]
-    request: RequestArguments,
+    command: Command,
     /// Print one JSON object per line
     #[arg(long, global = true)]
     json: bool,
@@ -39,6 +41,21 @@ pub struct Arguments {
     retry_count: u32,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Order(RequestArguments),
+    /// Show the state of a live order
+    Status {
+        /// The instrument
+        symbol: Symbol,
+        /// The order
+        order_id: u64,
+    },
+    #[command(flatten)]
+    MassCancel(mass_cancel::Command),
 }
 
 #[derive(clap::Subcommand)]
@@ -117,9 +134,18 @@ struct NewOrderOptions {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum SideArgument {
+pub enum SideArgument {
     Buy,
     Sell,
+}
+
+impl From<SideArgument> for Side {
+    fn from(side: SideArgument) -> Self {
+        match side {
+            SideArgument::Buy => Self::Buy,
+            SideArgument::Sell => Self::Sell,
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -148,10 +174,7 @@ impl RequestArguments {
         | Self::Market { target, .. }
         | Self::Cancel { target, .. }
         | Self::Replace { target, .. }) = self;
-        let side = match target.side {
-            SideArgument::Buy => Side::Buy,
-            SideArgument::Sell => Side::Sell,
-        };
+        let side = target.side.into();
         let (is_post_only, display_quantity) = match *self {
             Self::New { is_post_only, display_quantity, .. } => (is_post_only, display_quantity),
             _ => (false, None),
@@ -198,7 +221,20 @@ impl RequestArguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let default_order_id = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
-    let (symbol, action) = arguments.request.create_action(default_order_id);
+    let (symbol, action) = match arguments.command {
+        Command::Order(ref request) => {
+            let (symbol, action) = request.create_action(default_order_id);
+            (Some(symbol), action)
+        }
+        Command::Status { symbol, order_id } => {
+            let order_id = OrderId(order_id);
+            (Some(symbol), Action::Protection(ProtectionAction::OrderStatus { order_id }))
+        }
+        Command::MassCancel(ref command) => {
+            let (symbol, action) = command.create_action();
+            (symbol, Action::Protection(action))
+        }
+    };
     let (gateways, credentials, tls) =
         arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
     // The order must keep resting after this process has exited.
@@ -208,6 +244,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ..SessionOptions::new(gateways, credentials)
     };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
+    let Some(symbol) = symbol else {
+        let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };
+        let result = client.submit_everywhere(action, arguments.connection.timeout);
+        return mass_cancel::print_result(action, result, arguments.json);
+    };
 
     let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
     // The request has been sent, so the exit status must give its outcome even if output fails.
@@ -307,124 +348,4 @@ fn print_fills(
     }
     anyhow::ensure!(can_rest, "order {order_id} had no last report within {wait:?}");
     Ok(())
-}
-
-/// Returns the text form and the JSON form.
-fn describe_report(report: &Report) -> (String, Value) {
-    let (sequence, text, mut value) = match report.kind {
-        ReportKind::Accepted { sequence, order_id, side, price, quantity, .. } => {
-            let (side, price) = (format_side(side), price.map(Price::format_decimal));
-            let price_text = price.as_deref().unwrap_or("market");
-            (
-                sequence,
-                format!("accepted: order {order_id}, {side} {quantity} at {price_text}"),
-                json!({ "type": "accepted", "order_id": order_id, "side": side, "price": price,
-                        "quantity": quantity }),
-            )
-        }
-        ReportKind::Replaced { sequence, order_id, new_order_id, price, open_quantity, .. } => {
-            let price = price.format_decimal();
-            (
-                sequence,
-                format!(
-                    "replaced: order {order_id} is now {new_order_id}, {open_quantity} open at {price}"
-                ),
-                json!({ "type": "replaced", "order_id": order_id, "new_order_id": new_order_id,
-                        "price": price, "open_quantity": open_quantity }),
-            )
-        }
-        ReportKind::Canceled { sequence, order_id, canceled_quantity, reason, .. } => {
-            let reason = match reason {
-                CancelReason::Requested => "requested",
-                CancelReason::Unfilled => "unfilled",
-                CancelReason::Expired => "expired",
-                CancelReason::SelfTrade => "self-trade",
-                CancelReason::PriceProtection => "price-protection",
-                CancelReason::MassCancel => "mass-cancel",
-                CancelReason::Disconnected => "disconnected",
-                CancelReason::KillSwitch => "kill-switch",
-                CancelReason::Operator => "operator",
-            };
-            (
-                sequence,
-                format!("canceled: order {order_id}, {canceled_quantity} removed ({reason})"),
-                json!({ "type": "canceled", "order_id": order_id,
-                        "canceled_quantity": canceled_quantity, "reason": reason }),
-            )
-        }
-        ReportKind::Executed {
-            sequence,
-            order_id,
-            price,
-            quantity,
-            open_quantity,
-            liquidity,
-            ..
-        } => {
-            let price = price.format_decimal();
-            let liquidity = match liquidity {
-                Liquidity::Maker => "maker",
-                Liquidity::Taker => "taker",
-                Liquidity::Auction => "auction",
-            };
-            (
-                sequence,
-                format!(
-                    "executed: order {order_id}, {quantity} at {price} as {liquidity}, \
-                     {open_quantity} open"
-                ),
-                json!({ "type": "executed", "order_id": order_id, "price": price,
-                        "quantity": quantity, "open_quantity": open_quantity,
-                        "liquidity": liquidity }),
-            )
-        }
-        ReportKind::MassCanceled { canceled_count, .. } => {
-            return (
-                format!("mass cancel: {canceled_count} orders canceled"),
-                json!({ "type": "mass_canceled", "canceled_count": canceled_count }),
-            );
-        }
-        ReportKind::OrderStatus {
-            order_id,
-            side,
-            price,
-            open_quantity,
-            executed_quantity,
-            average_price,
-            ..
-        } => {
-            let (side, price) = (format_side(side), price.format_decimal());
-            return (
-                format!(
-                    "live: order {order_id}, {side} {open_quantity} open at {price}, \
-                     {executed_quantity} executed"
-                ),
-                json!({ "type": "status", "order_id": order_id, "side": side, "price": price,
-                        "open_quantity": open_quantity, "executed_quantity": executed_quantity,
-                        "average_price": average_price.format_decimal() }),
-            );
-        }
-        ReportKind::Rejected { order_id, reason, .. } => {
-            return describe_rejection(order_id, reason);
-        }
-    };
-    value["sequence"] = sequence.0.into();
-    value["timestamp_ns"] = report.timestamp.0.into();
-    (format!("sequence {sequence} {text}"), value)
-}
-
-fn describe_rejection(order_id: OrderId, reason: RejectReason) -> (String, Value) {
-    describe_failure("rejected", order_id, &format!("{reason:?}"), &reason)
-}
-
-fn describe_failure(
-    kind: &str,
-    order_id: OrderId,
-    reason: &str,
-    cause: &dyn std::fmt::Display,
-) -> (String, Value) {
-    (
-        format!("{kind}: order {order_id}: {cause}"),
-        json!({ "type": kind, "order_id": order_id, "reason": reason, "text": cause.to_string() }),
-    )
 }

@@ -1,0 +1,50 @@
+//! `lotus drop-copy`.
+
+use super::member::ConnectionArguments;
+use super::report::describe_report;
+use super::stream::StreamArguments;
+use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
+use lotus_config::ClusterConfig;
+use lotus_types::{DropCopy, PartitionId};
+use std::io::Write;
+
+/// Print the reports of every session of the login's firm, one per line, until interrupted
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print only this channel
+    #[arg(long, value_name = "PARTITION")]
+    channel: Option<u16>,
+    #[command(flatten)]
+    stream: StreamArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Result<()> {
+    let (addresses, credentials, tls) = connection.resolve(ClusterConfig::list_feed_addresses)?;
+    let options = SubscriberOptions {
+        is_drop_copy: true,
+        tls,
+        ..SubscriberOptions::new(addresses, credentials)
+    };
+    let subscriber = Subscriber::connect(options, connection.timeout)?;
+    let channels = channel.map_or(0..=subscriber.get_partition_count() - 1, |only| only..=only);
+    stream.print_events(subscriber, channels.map(PartitionId), |output, event| {
+        let SubscriberEvent::DropCopy { partition, copy } = event else { return None };
+        Some(writeln!(output, "{}", format_copy(partition, &copy, stream.json)))
+    })
+}
+
+fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> String {
+    let DropCopy { number, session, report } = *copy;
+    let (text, mut value) = describe_report(&report);
+    if !is_json {
+        return format!("{partition}:{number} session {session} {} {text}", report.symbol);
+    }
+    value["channel"] = partition.0.into();
+    value["number"] = number.into();
+    value["session"] = session.0.into();
+    value["timestamp_ns"] = report.timestamp.0.into();
+    value["symbol"] = report.symbol.to_string().into();
+    value.to_string()
+}

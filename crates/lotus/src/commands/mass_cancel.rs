@@ -1,0 +1,77 @@
+//! The subcommands of `lotus order` that act on many orders.
+
+use super::order::{EXIT_UNKNOWN, SideArgument};
+use lotus_client::ClientError;
+use lotus_types::{CancelScope, ProtectionAction, Symbol};
+use serde_json::json;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Cancel all of the session's orders, or all of its firm's
+    MassCancel {
+        /// Only this instrument [default: all]
+        symbol: Option<Symbol>,
+        /// Only this side
+        #[arg(long, ignore_case = true)]
+        side: Option<SideArgument>,
+        /// Include the orders of the firm's other sessions
+        #[arg(long = "firm")]
+        includes_firm: bool,
+    },
+    /// Engage or release the firm's own kill switch
+    KillSwitch {
+        /// What to do
+        #[arg(ignore_case = true)]
+        operation: SwitchOperation,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum SwitchOperation {
+    /// Cancel all of the firm's orders and reject its new ones
+    Engage,
+    /// Accept orders again, unless the other party's switch is engaged
+    Release,
+}
+
+impl Command {
+    /// Returns the instrument, or `None` for every partition, and the action.
+    pub fn create_action(&self) -> (Option<Symbol>, ProtectionAction) {
+        match *self {
+            Self::MassCancel { symbol, side, includes_firm } => {
+                let scope = if includes_firm { CancelScope::Firm } else { CancelScope::Session };
+                (symbol, ProtectionAction::MassCancel { scope, side: side.map(Into::into) })
+            }
+            Self::KillSwitch { operation } => {
+                let is_engaged = operation == SwitchOperation::Engage;
+                (None, ProtectionAction::KillSwitch { is_engaged })
+            }
+        }
+    }
+}
+
+pub fn print_result(
+    action: ProtectionAction,
+    result: Result<u64, ClientError>,
+    is_json: bool,
+) -> anyhow::Result<ExitCode> {
+    let count = match result {
+        Err(error @ ClientError::Incomplete { .. }) => {
+            eprintln!("error: {:#}", anyhow::Error::from(error));
+            return Ok(ExitCode::from(EXIT_UNKNOWN));
+        }
+        result => result?,
+    };
+    let line = match action {
+        _ if is_json => json!({ "type": "mass_canceled", "canceled_count": count }).to_string(),
+        ProtectionAction::KillSwitch { is_engaged: false } => "kill switch released".to_owned(),
+        ProtectionAction::KillSwitch { .. } => {
+            format!("kill switch engaged: {count} orders canceled")
+        }
+        _ => format!("mass cancel: {count} orders canceled"),
+    };
+    writeln!(io::stdout(), "{line}")?;
+    Ok(ExitCode::SUCCESS)
+}

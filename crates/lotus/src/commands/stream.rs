@@ -1,0 +1,65 @@
+//! What `lotus feed` and `lotus drop-copy` share.
+
+use super::member::parse_seconds;
+use lotus_client::{Start, Subscriber, SubscriberEvent};
+use lotus_types::PartitionId;
+use std::io::{self, BufWriter, StdoutLock, Write};
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+pub struct StreamArguments {
+    /// Start each channel at this message number, 1 being its first [default: live]
+    #[arg(long = "from", value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
+    from_number: Option<u64>,
+    /// Stop after printing this many events
+    #[arg(long)]
+    count: Option<u64>,
+    /// Stop after this long
+    #[arg(long = "seconds", value_name = "SECONDS", value_parser = parse_seconds)]
+    duration: Option<Duration>,
+    /// Print one JSON object per line
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl StreamArguments {
+    /// Follows `channels`. `write_event` returns `None` for an event that it does not print.
+    pub fn print_events(
+        &self,
+        mut subscriber: Subscriber,
+        channels: impl IntoIterator<Item = PartitionId>,
+        write_event: impl Fn(&mut BufWriter<StdoutLock>, SubscriberEvent) -> Option<io::Result<()>>,
+    ) -> anyhow::Result<()> {
+        for partition in channels {
+            subscriber.subscribe(partition, self.from_number.map_or(Start::Live, Start::Number))?;
+        }
+
+        let mut output = BufWriter::new(io::stdout().lock());
+        let mut remaining_count = self.count.unwrap_or(u64::MAX);
+        let start = Instant::now();
+        while remaining_count > 0
+            && let Some(timeout) =
+                self.duration.unwrap_or(Duration::MAX).checked_sub(start.elapsed())
+        {
+            let mut event = subscriber.receive(Duration::ZERO)?;
+            if event.is_none() {
+                output.flush()?;
+                event = subscriber.receive(timeout)?;
+            }
+            match event {
+                Some(SubscriberEvent::Disconnected { address, reason }) => {
+                    eprintln!("warning: {address}: {reason}");
+                }
+                Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
+                Some(event) => {
+                    if let Some(written) = write_event(&mut output, event) {
+                        written?;
+                        remaining_count -= 1;
+                    }
+                }
+                None => {}
+            }
+        }
+        Ok(output.flush()?)
+    }
+}
