@@ -64,6 +64,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         fix_address: None,
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         instruments: vec![INSTRUMENT],
+        firms: Vec::new(),
         logins: [(CREDENTIALS.session, FirmId(1), CREDENTIALS.secret), OTHER_MEMBER]
             .into_iter()
             .collect(),

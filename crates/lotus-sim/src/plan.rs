@@ -175,6 +175,7 @@ impl Plan {
             fix_address: Some(get_address(node, Service::Fix)),
             feed_addresses: list_addresses(Service::Feed),
             instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
+            firms: (0..3).map(|firm| (lotus_types::FirmId(firm), format!("Firm {firm}"))).collect(),
             logins: (0..=self.member_count as u32).map(create_login).collect(),
         }
     }

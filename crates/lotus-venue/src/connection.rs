@@ -1,6 +1,6 @@
 //! What the order port and the feed port share: accepting, framing, logins and logouts.
 
-use crate::options::Logins;
+use crate::reference::Logins;
 use lotus_protocol::{
     ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, PROTOCOL_VERSION, ServerMessage,
 };

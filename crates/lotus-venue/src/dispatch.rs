@@ -5,6 +5,7 @@ use crate::frames::{FrameHeader, Upstream};
 use crate::gateway::Gateway;
 use crate::partition::Partition;
 use crate::presence::Presence;
+use crate::reference::Logins;
 use lotus_cluster::{NodeId, PeerHandler};
 use lotus_runtime::Address;
 use lotus_types::PartitionId;
@@ -17,9 +18,21 @@ pub(crate) struct Dispatcher {
     pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
     pub gateway: Option<Rc<Gateway>>,
     pub presence: Address<Presence>,
+    pub logins: Rc<Logins>,
 }
 
 impl Dispatcher {
+    /// Returns false for the attach of a revoked session, from a gateway whose records are older.
+    #[inline]
+    fn admit_item(&self, item: &Upstream) -> bool {
+        let &Upstream::Attach { session, cancel_on_disconnect, .. } = item else { return true };
+        if cancel_on_disconnect {
+            let _ = (self.presence)
+                .call(|presence, context| presence.handle_attach(session, context.get_time()));
+        }
+        !self.logins.is_revoked(session)
+    }
+
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
         let header = match postcard::from_bytes(frame) {
             Ok(header) => header,
@@ -29,12 +42,9 @@ impl Dispatcher {
             FrameHeader::Upstream(stream) => (self.partitions.get(&stream.partition)?.applier)
                 .call(|applier, _| {
                     visit_items(frame, |item| {
-                        if let Upstream::Attach { session, cancel_on_disconnect: true, .. } = item {
-                            let _ = self.presence.call(|presence, context| {
-                                presence.handle_attach(session, context.get_time())
-                            });
+                        if self.admit_item(&item) {
+                            applier.handle_upstream(from, stream.nonce, item);
                         }
-                        applier.handle_upstream(from, stream.nonce, item)
                     })
                 }),
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {

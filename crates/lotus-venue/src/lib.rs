@@ -26,11 +26,16 @@ mod operator;
 mod options;
 mod partition;
 mod presence;
+mod reference;
 mod status;
 
 pub use history::HistoryError;
 pub use ledger::{ApplyError, CommandPosition, FirmRisk};
 pub use node::Node;
 pub use operator::OperatorCommand;
-pub use options::{Logins, NodeOptions, PlantedBug, VenueOptions};
+pub use options::{NodeOptions, PlantedBug, VenueOptions};
+pub use reference::{
+    FirmLimits, FirmRecord, LoginRecord, Logins, ReferenceChange, ReferenceError, ReferenceRecord,
+    SecretHashes,
+};
 pub use status::{GatewayStatus, NodeStatus, PartitionPhase, PartitionStatus};

@@ -6,11 +6,12 @@ use crate::gateway::Gateway;
 use crate::options::NodeOptions;
 use crate::partition::{Partition, PartitionOptions};
 use crate::presence::{Presence, PresenceOptions};
+use crate::reference::{Follower, Reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_cluster::replica::Replicas;
 use lotus_cluster::{CONTROL_GROUP, Cluster, Control, Peers, Service};
 use lotus_journal::{Journal, Store};
-use lotus_runtime::{ExitReason, Supervisor, SupervisorOptions};
+use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
 use lotus_types::{PartitionId, Symbol};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -22,6 +23,8 @@ pub struct Node {
     journal: Journal,
     control: Control,
     dispatcher: Rc<Dispatcher>,
+    pub(crate) reference: Rc<Reference>,
+    pub(crate) follower: Address<Follower>,
 }
 
 impl Node {
@@ -37,11 +40,13 @@ impl Node {
             fix_address,
             feed_addresses,
             instruments,
+            firms,
             logins,
         } = options;
         #[cfg(feature = "planted-bugs")]
         crate::ledger::PLANTED_BUG.set(venue.planted_bug);
         let system = root.get_system();
+        let cluster_id = cluster.cluster_id.0;
         let journal = Journal::start(system, root, store);
         let peers = Cluster::start(
             system,
@@ -69,15 +74,16 @@ impl Node {
         })
         .collect();
 
-        let logins = Rc::new(logins);
+        let reference = Reference::load(control.clone(), cluster_id, firms, logins);
+        let logins = reference.logins.clone();
         let gateway = order_address.map(|address| {
-            Gateway::start(root, address, fix_address, peers.clone(), venue, logins.clone())
+            Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())
         });
         let addresses = feed_addresses;
         FeedServer {
             peers: peers.clone(),
             options: venue,
-            logins,
+            logins: logins.clone(),
             addresses,
             partitions: partitions.clone(),
         }
@@ -91,9 +97,11 @@ impl Node {
                 partitions: partitions.clone(),
             },
         );
-        let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence });
+        let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence, logins });
+        let follower =
+            Follower::start(root, reference.clone(), dispatcher.clone(), partition_count);
         peers.register(Service::Application, dispatcher.clone());
-        Self { root: root.clone(), peers, journal, control, dispatcher }
+        Self { root: root.clone(), peers, journal, control, dispatcher, reference, follower }
     }
 
     /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime

@@ -1,9 +1,9 @@
 //! What a node needs to know to trade.
 
+use crate::reference::Logins;
 use lotus_cluster::replica::ReplicaOptions;
 use lotus_cluster::{ClusterOptions, ControlOptions};
-use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, Secret, SessionId};
-use rustc_hash::FxHashMap;
+use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,29 +26,10 @@ pub struct NodeOptions {
     pub feed_addresses: Vec<SocketAddr>,
     /// The instruments of all partitions. A new leader lists those that its log lacks.
     pub instruments: Vec<Instrument>,
+    /// The firms and their names.
+    pub firms: Vec<(FirmId, String)>,
     /// The members' credentials.
     pub logins: Logins,
-}
-
-/// The credentials of all sessions. Collect it from `(session, firm, secret)`.
-#[derive(Clone, Default)]
-pub struct Logins(FxHashMap<SessionId, (FirmId, Secret)>);
-
-impl Logins {
-    /// Returns the session's firm if `secret` is its secret.
-    pub(crate) fn authenticate(&self, session: SessionId, secret: &Secret) -> Option<FirmId> {
-        self.0.get(&session).filter(|(_, expected)| expected == secret).map(|&(firm, _)| firm)
-    }
-
-    pub(crate) fn get_count(&self) -> usize {
-        self.0.len()
-    }
-}
-
-impl FromIterator<(SessionId, FirmId, Secret)> for Logins {
-    fn from_iter<I: IntoIterator<Item = (SessionId, FirmId, Secret)>>(logins: I) -> Self {
-        Self(logins.into_iter().map(|(session, firm, secret)| (session, (firm, secret))).collect())
-    }
 }
 
 /// Deadlines and limits of trading.

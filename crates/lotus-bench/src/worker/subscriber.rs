@@ -94,7 +94,8 @@ impl Worker for Subscriber {
             }
             SubscriberEvent::Ready { .. }
             | SubscriberEvent::Snapshot(_)
-            | SubscriberEvent::Completed(_) => {}
+            | SubscriberEvent::Completed(_)
+            | SubscriberEvent::DropCopy { .. } => {}
         })?;
         Ok(())
     }

@@ -6,8 +6,9 @@ mod snapshot;
 mod subscriber;
 
 use crate::connection::Acceptor;
-use crate::options::{Logins, VenueOptions};
+use crate::options::VenueOptions;
 use crate::partition::Partition;
+use crate::reference::Logins;
 use lotus_cluster::Peers;
 use lotus_runtime::{Class, ProcessOptions, Restart, Supervisor, SupervisorOptions};
 use lotus_types::PartitionId;

@@ -231,6 +231,9 @@ impl Member {
             attachment.highest_request_id = attached.highest_request_id;
             attachment.session_epoch = attached.session_epoch;
             self.reject_resent_requests(partition);
+        } else if attachment.session_epoch != attached.session_epoch {
+            let text = "the login was revoked and restored; log in again";
+            return Err(Logout::with_text(LogoutReason::Move, text));
         }
         let attachment = self.get_attachment(partition);
         attachment.known = attachment.known.max(attached.last_report_number);

@@ -9,6 +9,7 @@ use super::throttle::Throttle;
 use super::window::FirmWindows;
 use crate::connection::{Connection, Logout};
 use crate::ledger::Login;
+use crate::reference::Grant;
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
 use lotus_types::{FirmId, PartitionId, RequestId, SessionId};
@@ -29,6 +30,7 @@ pub(super) struct Member {
     pub login: Login,
     /// A front end may clear it before [`start`](Self::start).
     pub cancel_on_disconnect: bool,
+    pub grant: Box<Grant>,
     pub throttle: Option<Box<Throttle>>,
     /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
     pub has_started: bool,
@@ -64,6 +66,7 @@ impl Member {
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
         Self {
             cancel_on_disconnect: true,
+            grant: Box::new(gateway.reference.logins.create_grant(session)),
             throttle: gateway.create_throttle(firm),
             gateway,
             connection,

@@ -26,9 +26,11 @@ mod window;
 pub(crate) use router::Router;
 
 use crate::connection::Acceptor;
-use crate::options::{Logins, VenueOptions};
+use crate::options::VenueOptions;
+use crate::reference::Reference;
 use forwarder::Forwarder;
 use lotus_cluster::Peers;
+use lotus_protocol::LogoutReason;
 use lotus_runtime::{
     Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
 };
@@ -50,7 +52,7 @@ pub(crate) struct Gateway {
     system: System,
     peers: Peers,
     options: VenueOptions,
-    logins: Rc<Logins>,
+    reference: Rc<Reference>,
     /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
@@ -93,7 +95,7 @@ impl Gateway {
         fix_address: Option<SocketAddr>,
         peers: Peers,
         options: VenueOptions,
-        logins: Rc<Logins>,
+        reference: Rc<Reference>,
     ) -> Rc<Self> {
         let system = parent.get_system();
         let rest_for_one = SupervisorOptions::with_strategy(Strategy::RestForOne);
@@ -118,7 +120,7 @@ impl Gateway {
             fix_context: RefCell::default(),
             peers,
             options,
-            logins,
+            reference,
         });
         gateway.peers.subscribe_leaders(gateway.router.get_waker());
         gateway.peers.subscribe_suspicion(gateway.router.get_waker());
@@ -160,9 +162,22 @@ impl Gateway {
         directory.keys().map(|&id| (id, true)).chain(ended.map(|id| (id, false))).collect()
     }
 
+    /// Applies a change of its login or firm to the session's connection, if it has one here.
+    pub fn review_session(&self, session: SessionId) {
+        let Some(address) = self.find_session(session) else { return };
+        let _ = address.call(|session, context| {
+            session.run_as_member(context, |member| {
+                member.throttle = self.create_throttle(member.firm);
+                let is_current = self.reference.logins.is_current(&member.grant);
+                is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
+            });
+        });
+    }
+
     fn create_throttle(&self, firm: FirmId) -> Option<Box<throttle::Throttle>> {
         let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
-        throttle::Throttle::new(self.options.rate_limits, bucket, self.get_partition_count())
+        let limits = self.reference.find_rate_limits(firm).unwrap_or(self.options.rate_limits);
+        throttle::Throttle::new(limits, bucket, self.get_partition_count())
     }
 
     pub fn get_open_route_count(&self) -> usize {

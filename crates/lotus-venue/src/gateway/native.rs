@@ -60,7 +60,7 @@ impl Session {
             unreachable!("the caller has matched a Login");
         };
         let gateway = &self.gateway;
-        let firm = authenticate(&gateway.logins, protocol_version, session, &secret)?;
+        let firm = authenticate(&gateway.reference.logins, protocol_version, session, &secret)?;
         let max_epoch = gateway.system.get_wall_time() / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
         if login_epoch > max_epoch {
             return Err(LogoutReason::InvalidEpoch.into());

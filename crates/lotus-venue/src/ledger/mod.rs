@@ -138,7 +138,7 @@ impl Ledger {
             Command::Attach(attach) => {
                 self.sessions.apply_attach(attach, step.timestamp, step.sink)
             }
-            Command::Protection(command) => self.apply_protection_command(command, step),
+            Command::Protection(command) => self.apply_protection_command(command, step)?,
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);

@@ -97,6 +97,19 @@ impl SessionTable {
         record.map(|record| record.has_new_orders = false).is_some()
     }
 
+    /// Voids the later requests of the session's connection. Returns whether it has had one.
+    pub fn fence_session(&mut self, session: SessionId) -> bool {
+        self.records
+            .get_mut(session)
+            .map(|record| record.epoch = record.epoch.wrapping_add(1))
+            .is_some()
+    }
+
+    /// Returns the number of the firm's last drop copy.
+    pub fn count_firm_reports(&self, firm: FirmId) -> u64 {
+        self.firms.count_reports(firm, |session| self.get_last_report_number(session))
+    }
+
     pub fn get_report_count(&self) -> u64 {
         self.report_count
     }

@@ -253,6 +253,7 @@ impl Applier {
                     let index = ledger.find_instrument(instrument.symbol);
                     if index
                         .is_none_or(|index| ledger.get_instruments()[index as usize] != *instrument)
+                        && !ledger.protection.overridden_symbols.contains(&instrument.symbol)
                     {
                         sequencer.append_command(&Command::List(*instrument));
                     }

@@ -94,8 +94,7 @@ impl Presence {
         }
         (!sessions.is_empty()).then(|| {
             watch.next_command_time = now + COMMAND_INTERVAL;
-            let sessions = sessions.into();
-            Command::Protection(ProtectionCommand::EndSessions { sessions, is_revoked: false })
+            Command::Protection(ProtectionCommand::Disconnect(sessions.into()))
         })
     }
 }

@@ -1,15 +1,15 @@
 //! `lotus order`.
 
 use super::mass_cancel;
-use super::member::{ConnectionArguments, format_side, parse_seconds};
+use super::member::{ConnectionArguments, parse_seconds};
 use super::report::{describe_failure, describe_rejection, describe_report};
 use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{
-    Action, CancelReason, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report,
-    ReportKind, SelfTradePrevention, Side, Symbol, TimeInForce,
+    Action, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report, ReportKind,
+    SelfTradePrevention, Side, Symbol, TimeInForce,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::io::{self, Write};
 use std::num::NonZeroU32;
 use std::process::ExitCode;

@@ -263,7 +263,7 @@ impl Session {
     }
 
     fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
-        let firm = self.gateway.logins.authenticate(logon.session, &logon.secret);
+        let firm = self.gateway.reference.logins.authenticate(logon.session, &logon.secret);
         let firm = firm.ok_or(LogoutReason::BadCredentials)?;
         // FIX keeps the first of two connections. Between gateways the later one must win.
         let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {

@@ -9,13 +9,13 @@ pub(super) use sweep::Sweep;
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId,
-    ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
-    SessionId, Symbol,
+    AppliedRequest, CancelReason, CancelScope, FirmId, Instrument, OperatorAction, OrderId,
+    PartitionId, ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits,
+    Sequence, SessionId, Symbol,
 };
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use sweep::{OrderFilter, Requester};
 
@@ -38,29 +38,35 @@ pub(crate) fn get_wildcard_symbol(index: InstrumentIndex) -> Option<Symbol> {
 pub(crate) enum ProtectionCommand {
     SetDefaultLimits(RiskLimits),
     SetFirmLimits(FirmId, Option<RiskLimits>),
-    /// The log reflects this version of the reference data, so an older one must not be applied.
-    SetReferenceVersion(u64),
+    /// The log reflects this cluster's reference data up to this version.
+    SetReferenceVersion([u8; 16], u64),
     /// Has no effect if a recent command had the same `command_id`.
     Operator {
         command_id: u64,
         action: OperatorAction,
     },
-    /// Cancels the orders of each session whose epoch is still the given one.
-    EndSessions {
-        sessions: Box<[(SessionId, u32)]>,
-        is_revoked: bool,
-    },
+    /// Cancels the day orders of each session whose epoch is still the given one.
+    Disconnect(Box<[(SessionId, u32)]>),
+    /// Cancels all orders of the sessions, and voids their connections' later requests.
+    Revoke(Box<[SessionId]>),
+    /// Lists or changes an instrument, which the configuration files no longer describe afterwards.
+    List(Instrument),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ProtectionState {
     pub risk: RiskTable,
-    pub reference_version: u64,
+    reference_version: ([u8; 16], u64),
+    pub overridden_symbols: BTreeSet<Symbol>,
     /// The command id and the number of canceled orders, oldest first.
     operator_results: VecDeque<(u64, u64)>,
 }
 
 impl ProtectionState {
+    pub fn get_reference_version(&self, cluster_id: [u8; 16]) -> u64 {
+        if self.reference_version.0 == cluster_id { self.reference_version.1 } else { 0 }
+    }
+
     /// Returns the number of orders that an operator's command canceled, once it is complete.
     pub fn find_operator_result(&self, command_id: u64) -> Option<u64> {
         self.operator_results.iter().find(|(id, _)| *id == command_id).map(|&(_, count)| count)
@@ -80,7 +86,7 @@ impl Ledger {
         &mut self,
         command: ProtectionCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) {
+    ) -> Result<(), ApplyError> {
         match command {
             ProtectionCommand::SetDefaultLimits(limits) => {
                 self.protection.risk.default_limits = limits;
@@ -91,8 +97,8 @@ impl Ledger {
                 let event = ProtectionEvent::FirmLimits(firm, limits);
                 step.sink.handle_protection(step.timestamp, event);
             }
-            ProtectionCommand::SetReferenceVersion(version) => {
-                self.protection.reference_version = version;
+            ProtectionCommand::SetReferenceVersion(cluster_id, version) => {
+                self.protection.reference_version = (cluster_id, version);
             }
             ProtectionCommand::Operator { command_id, action } => {
                 if self.protection.find_operator_result(command_id).is_none() {
@@ -100,10 +106,26 @@ impl Ledger {
                     self.apply_operator_action(action, Requester::Operator { command_id }, step);
                 }
             }
-            ProtectionCommand::EndSessions { sessions, is_revoked } => {
-                self.end_sessions(sessions.into(), is_revoked, step);
+            ProtectionCommand::Disconnect(connections) => {
+                let ended = connections
+                    .into_iter()
+                    .filter(|&(session, epoch)| self.sessions.end_connection(session, epoch));
+                let ended = ended.map(|(session, _)| session).collect();
+                self.end_sessions(ended, false, step);
+            }
+            ProtectionCommand::Revoke(sessions) => {
+                let ended = sessions
+                    .into_iter()
+                    .filter(|&session| self.sessions.fence_session(session))
+                    .collect();
+                self.end_sessions(ended, true, step);
+            }
+            ProtectionCommand::List(instrument) => {
+                self.protection.overridden_symbols.insert(instrument.symbol);
+                self.apply_listing(instrument, step)?;
             }
         }
+        Ok(())
     }
 
     fn apply_operator_action(
@@ -139,18 +161,17 @@ impl Ledger {
 
     fn end_sessions(
         &mut self,
-        mut ended: Vec<(SessionId, u32)>,
+        ended: Vec<SessionId>,
         is_revoked: bool,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        ended.retain(|&(session, epoch)| self.sessions.end_connection(session, epoch));
-        for (index, &(session, _)) in ended.iter().enumerate() {
+        for (index, &session) in ended.iter().enumerate() {
             let is_last = index + 1 == ended.len();
             let event = ProtectionEvent::SessionEnded { session, is_revoked, is_last };
             step.sink.handle_protection(step.timestamp, event);
         }
         let filter = OrderFilter {
-            sessions: Some(ended.into_iter().map(|(session, _)| session).collect()),
+            sessions: Some(ended.into_iter().collect()),
             instruments: self.get_instrument_range(),
             side: None,
             reason: if is_revoked { CancelReason::Operator } else { CancelReason::Disconnected },

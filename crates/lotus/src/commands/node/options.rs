@@ -56,6 +56,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),
         fix_address: node.fix_address,
         feed_addresses: config.list_feed_addresses(),
+        firms: reference_data.firms.into_iter().map(|firm| (firm.id, firm.name)).collect(),
         logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),
         instruments: reference_data.instruments,
     })

@@ -1,0 +1,148 @@
+//! An operator's changes to the reference data, and the rules that they must keep.
+
+use super::{FirmLimits, FirmRecord, LoginRecord, Reference, ReferenceRecord, SecretHashes};
+use crate::encoding::append_encoded;
+use crate::node::Node;
+use lotus_cluster::{Change, RecordWrite};
+use lotus_types::{FirmId, Instrument, PartitionId, Price, Quantity, SessionId};
+use serde::{Deserialize, Serialize};
+
+/// One change. Repeating it has no further effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReferenceChange {
+    /// Lists an instrument, or changes its tick and lot size.
+    ListInstrument(Instrument),
+    /// Adds a firm with this name.
+    AddFirm(FirmId, String),
+    /// Revokes a firm, or with `false` admits it again.
+    SetFirmRevoked(FirmId, bool),
+    /// Gives a firm its own limits, or with `None` the default ones.
+    SetFirmLimits(FirmId, Option<FirmLimits>),
+    /// Adds a login. Session ids are never reused, because a session can replay its old reports.
+    AddLogin(SessionId, FirmId, SecretHashes),
+    /// Gives a login a new secret, or with `None` revokes it.
+    SetSecret(SessionId, Option<SecretHashes>),
+    /// Writes a record that another cluster exported.
+    Import(ReferenceRecord),
+}
+
+/// Why a [`ReferenceChange`] is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ReferenceError(String);
+
+impl Reference {
+    fn find_firm(&self, firm: FirmId) -> Result<FirmRecord, String> {
+        self.firms.borrow().get(&firm).cloned().ok_or_else(|| format!("firm {firm} does not exist"))
+    }
+
+    fn find_login(&self, session: SessionId) -> Result<LoginRecord, String> {
+        let record = self.logins.records.borrow().get(&session).copied();
+        record.ok_or_else(|| format!("session {session} does not exist"))
+    }
+
+    fn create_record(&self, change: ReferenceChange) -> Result<ReferenceRecord, String> {
+        use ReferenceRecord::{Firm, Login};
+        Ok(match change {
+            ReferenceChange::ListInstrument(instrument) => ReferenceRecord::Instrument(instrument),
+            ReferenceChange::AddFirm(firm, name) => match self.find_firm(firm) {
+                Ok(record) if record.name == name => Firm(firm, record),
+                Ok(record) => return Err(format!("firm {firm} exists as {:?}", record.name)),
+                Err(_) => Firm(firm, FirmRecord { name, ..FirmRecord::default() }),
+            },
+            ReferenceChange::SetFirmRevoked(firm, is_revoked) => {
+                Firm(firm, FirmRecord { is_revoked, ..self.find_firm(firm)? })
+            }
+            ReferenceChange::SetFirmLimits(firm, limits) => {
+                Firm(firm, FirmRecord { limits, ..self.find_firm(firm)? })
+            }
+            ReferenceChange::AddLogin(session, firm, hashes) => {
+                let record = LoginRecord { firm, hashes: Some(hashes) };
+                if self.find_login(session).is_ok_and(|existing| existing != record) {
+                    return Err(format!("session {session} exists"));
+                }
+                Login(session, record)
+            }
+            ReferenceChange::SetSecret(session, hashes) => {
+                Login(session, LoginRecord { hashes, ..self.find_login(session)? })
+            }
+            ReferenceChange::Import(record) => record,
+        })
+    }
+
+    fn validate_record(&self, record: &ReferenceRecord) -> Result<(), String> {
+        match *record {
+            ReferenceRecord::Instrument(Instrument { symbol, tick_size, lot_size }) => {
+                if symbol.to_string().parse() != Ok(symbol) {
+                    return Err(format!("\"{symbol}\" is not a symbol"));
+                } else if !(Price(1)..=Price::MAX).contains(&tick_size) {
+                    let (value, maximum) =
+                        (tick_size.format_decimal(), Price::MAX.format_decimal());
+                    return Err(format!("tick_size {value} is not in 0.0001..={maximum}"));
+                } else if !(Quantity(1)..=Quantity::MAX).contains(&lot_size) {
+                    return Err(format!("lot_size {lot_size} is not in 1..={}", Quantity::MAX));
+                }
+            }
+            ReferenceRecord::Firm(_, FirmRecord { ref name, .. }) => {
+                if name.trim().is_empty() || name.contains(char::is_control) {
+                    return Err(format!("name {name:?} must be one non-empty line"));
+                }
+            }
+            ReferenceRecord::Login(session, LoginRecord { firm, .. }) => {
+                self.find_firm(firm)?;
+                if let Ok(existing) = self.find_login(session)
+                    && existing.firm != firm
+                {
+                    return Err(format!("session {session} belongs to firm {}", existing.firm));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Validates `change` and returns what to submit to the control group. The submission fails with
+    /// a conflict if this node's view of the record is out of date.
+    pub fn prepare_reference_change(
+        &self,
+        change: ReferenceChange,
+    ) -> Result<Change, ReferenceError> {
+        let reference = &self.reference;
+        let _ = self.follower.call(|follower, _| follower.follow_records(usize::MAX));
+        let record = reference.create_record(change).map_err(ReferenceError)?;
+        reference.validate_record(&record).map_err(ReferenceError)?;
+        let (key, mut value) = (record.get_key(), Vec::new());
+        append_encoded(&mut value, &record);
+        let version = reference.control.get_record(&key).map_or(0, |record| record.version);
+        let expected_version = Some(version.min(reference.get_version()));
+        Ok(Change::WriteRecords(vec![RecordWrite { key, value: value.into(), expected_version }]))
+    }
+
+    /// Returns about `max_count` records that changed after `after_version`, and the version after
+    /// which the next ones start.
+    pub fn list_reference_records(
+        &self,
+        after_version: u64,
+        max_count: usize,
+    ) -> (Vec<ReferenceRecord>, u64) {
+        self.reference.list_changes(after_version, max_count)
+    }
+
+    /// Returns the version of the reference data that this node's logins reflect, and the versions
+    /// that the partitions which it leads have committed.
+    pub fn get_reference_versions(&self) -> (u64, Vec<(PartitionId, u64)>) {
+        let mut versions = Vec::new();
+        for partition in self.list_partitions() {
+            partition.propose_commands(|_, ledger| {
+                versions.push((
+                    partition.id,
+                    ledger.protection.get_reference_version(self.reference.cluster_id),
+                ));
+                None
+            });
+        }
+        (self.reference.get_version(), versions)
+    }
+}

@@ -1,0 +1,107 @@
+//! The credentials of all sessions. A node keeps only hashes of the secrets.
+
+use lotus_types::{FirmId, Secret, SessionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+
+/// What a node needs to verify a secret. A secret has 256 random bits, so a fast hash without a
+/// salt reveals nothing about it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecretHashes {
+    /// Hashes compare in constant time.
+    secret: blake3::Hash,
+}
+
+impl SecretHashes {
+    /// Hashes `secret`.
+    pub fn compute(secret: &Secret) -> Self {
+        Self { secret: hash_secret(&secret.0) }
+    }
+}
+
+impl std::fmt::Debug for SecretHashes {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SecretHashes(<hidden>)")
+    }
+}
+
+fn hash_secret(bytes: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(b"Lotus Exchange login verifier v1", bytes)
+}
+
+/// A login.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LoginRecord {
+    /// The firm for which the session trades.
+    pub firm: FirmId,
+    /// `None` once the login is revoked.
+    pub hashes: Option<SecretHashes>,
+}
+
+/// Stands for the credentials with which a connection logged in.
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    session: SessionId,
+    record: Option<LoginRecord>,
+}
+
+/// The credentials of all sessions. Collect it from `(session, firm, secret)`.
+#[derive(Clone, Default)]
+pub struct Logins {
+    pub(super) records: RefCell<FxHashMap<SessionId, LoginRecord>>,
+    pub(super) revoked_firms: RefCell<FxHashSet<FirmId>>,
+}
+
+impl Logins {
+    /// Returns the session's firm if `secret` is its secret.
+    pub(crate) fn authenticate(&self, session: SessionId, secret: &Secret) -> Option<FirmId> {
+        let hash = hash_secret(&secret.0);
+        let record = self.find_valid_record(session)?;
+        (record.hashes?.secret == hash).then_some(record.firm)
+    }
+
+    /// Returns the grant of a connection that has just authenticated.
+    pub(crate) fn create_grant(&self, session: SessionId) -> Grant {
+        Grant { session, record: self.find_valid_record(session) }
+    }
+
+    /// Returns whether the credentials are neither revoked nor replaced.
+    pub(crate) fn is_current(&self, grant: &Grant) -> bool {
+        self.find_valid_record(grant.session) == grant.record
+    }
+
+    /// A session that this node does not know is not revoked: it may have just been added.
+    pub(crate) fn is_revoked(&self, session: SessionId) -> bool {
+        self.find_valid_record(session).is_none() && self.records.borrow().contains_key(&session)
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.records.borrow().len()
+    }
+
+    pub(super) fn list_sessions(&self, firm: FirmId) -> Vec<SessionId> {
+        let records = self.records.borrow();
+        let of_firm = records.iter().filter(|(_, record)| record.firm == firm);
+        let mut sessions: Vec<_> = of_firm.map(|(&session, _)| session).collect();
+        sessions.sort_unstable();
+        sessions
+    }
+
+    fn find_valid_record(&self, session: SessionId) -> Option<LoginRecord> {
+        let record = *self.records.borrow().get(&session)?;
+        (record.hashes.is_some() && !self.revoked_firms.borrow().contains(&record.firm))
+            .then_some(record)
+    }
+}
+
+impl FromIterator<(SessionId, FirmId, Secret)> for Logins {
+    fn from_iter<I: IntoIterator<Item = (SessionId, FirmId, Secret)>>(logins: I) -> Self {
+        let records = logins.into_iter().map(|(session, firm, secret)| {
+            (session, LoginRecord { firm, hashes: Some(SecretHashes::compute(&secret)) })
+        });
+        Self { records: RefCell::new(records.collect()), ..Self::default() }
+    }
+}
