@@ -62,6 +62,10 @@ pub fn check_permissions(path: &Path) -> Result<(), ConfigError> {
 
 /// Reads a file that holds one secret and that only its owner can access.
 pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
+    // The error for a missing file would print its name.
+    if path.to_string_lossy().trim().parse::<Secret>().is_ok() {
+        return Err(ConfigError::new(Path::new("<hidden>"), "expected a path, not the secret"));
+    }
     check_permissions(path)?;
     read_text(path)?.trim().parse().map_err(|error| ConfigError::new(path, error).with_line(1))
 }

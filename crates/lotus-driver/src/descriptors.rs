@@ -5,8 +5,14 @@ use std::os::fd::AsFd;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const MAX_DESCRIPTORS: u64 = 1 << 19;
-/// Kept free of client connections, for journal files, peers and the admin API.
-const RESERVED_DESCRIPTORS: u64 = 1024;
+const MAX_RESERVED_DESCRIPTORS: u64 = 1024;
+
+/// Returns how many descriptors are kept free of client connections, for journal files, peers and
+/// the admin API.
+pub fn count_reserved_descriptors() -> usize {
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    MAX_RESERVED_DESCRIPTORS.min(limit / 4) as usize
+}
 
 /// Raises the soft descriptor limit as far as the hard limit permits, and returns how many
 /// connections fit in it. `descriptor` is any open descriptor.
@@ -25,7 +31,7 @@ pub(crate) fn prepare_descriptor_table(descriptor: impl AsFd) -> usize {
     if let Err(error) = rustix::io::fcntl_dupfd_cloexec(descriptor, limit as i32 - 1) {
         tracing::debug!(%error, "cannot grow the descriptor table");
     }
-    (limit - count_reserved_descriptors(limit)) as usize
+    (limit as usize).saturating_sub(count_reserved_descriptors())
 }
 
 /// Gives a registered socket a number above those of client connections, if one is free.
@@ -35,15 +41,11 @@ pub(crate) fn prepare_descriptor_table(descriptor: impl AsFd) -> usize {
 #[cold]
 pub(crate) fn raise_descriptor(socket: &mut mio::net::TcpStream) {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_DESCRIPTORS);
-    let lowest_number = limit - count_reserved_descriptors(limit) / 2;
+    let lowest_number = limit.saturating_sub(count_reserved_descriptors() as u64 / 2);
     if cfg!(target_os = "linux")
         && let Ok(duplicate) = rustix::io::fcntl_dupfd_cloexec(&*socket, lowest_number as i32)
     {
         // The registration belongs to the open file description and survives; see epoll(7).
         *socket = duplicate.into();
     }
-}
-
-fn count_reserved_descriptors(limit: u64) -> u64 {
-    RESERVED_DESCRIPTORS.min(limit / 4)
 }

@@ -16,6 +16,7 @@ mod slow_disk;
 mod spin;
 
 pub use connection_groups::{ConnectionGroups, get_source_host};
+pub use descriptors::count_reserved_descriptors;
 pub use driver::{Driver, DriverOptions};
 pub use heap::Heap;
 pub use network::{NodeTls, PeerFaults};

@@ -451,3 +451,19 @@ fn truncates_long_text_at_a_character_boundary() {
     let expected = create_logout(MAX_TEXT_LENGTH / 3);
     assert_eq!(ServerMessage::decode(&bytes), Ok(Some((expected, bytes.len()))));
 }
+
+#[test]
+fn independent_decoder_and_python_client_agree_on_every_template() {
+    use proptest::{strategy::ValueTree, test_runner::TestRunner};
+    let strategy = vec((generate_client_messages(), generate_server_messages()), 20);
+    let samples = strategy.new_tree(&mut TestRunner::deterministic()).unwrap().current();
+    let mut frames = Vec::new();
+    for (client_messages, server_messages) in samples {
+        frames.extend(client_messages.iter().map(Message::encode_frame));
+        frames.extend(server_messages.iter().map(Message::encode_frame));
+    }
+
+    let template_count = lotus_sbe_check::compare_decoders(&frames);
+
+    assert_eq!(template_count, lotus_sbe_check::TEMPLATE_COUNT);
+}

@@ -1,7 +1,7 @@
 //! A private certificate authority. Keys are ECDSA P-256, which every TLS library supports.
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, Error, IsCa, Issuer, KeyPair};
-use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose};
+use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256};
 use std::time::{Duration, SystemTime};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -22,7 +22,7 @@ pub struct Authority(Issuer<'static, KeyPair>);
 impl Authority {
     /// Generates the self-signed certificate of an authority with the common name `name`.
     pub fn generate(name: &str) -> Result<IssuedCertificate, Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = create_authority_parameters(name)?.self_signed(&key)?.pem();
         Ok(IssuedCertificate { certificate, key: key.serialize_pem() })
     }
@@ -45,7 +45,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = parameters.signed_by(&key, &self.0)?.pem();
         Ok(IssuedCertificate { certificate, key: key.serialize_pem() })
     }

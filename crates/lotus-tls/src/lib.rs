@@ -22,7 +22,7 @@ use std::sync::Arc;
 /// Returns the algorithms of every connection.
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     let mut provider = aws_lc_rs::default_provider();
-    // The fastest suite comes first. Its strength matches that of the key exchange.
+    // The fastest suite comes first. Its strength matches that of the certificates.
     let preferred_suite = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|&suite| suite != preferred_suite);
     Arc::new(provider)

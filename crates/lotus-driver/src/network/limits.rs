@@ -3,12 +3,10 @@
 use std::net::IpAddr;
 
 use super::OsNetwork;
-use crate::{ConnectionGroups, get_source_host};
+use crate::{ConnectionGroups, count_reserved_descriptors, get_source_host};
 
 /// For all client listeners together.
 const MAX_UNAUTHENTICATED_CLIENTS: usize = 4096;
-/// Above the number of nodes, and below the limit of the process that authenticates peers.
-const MAX_UNAUTHENTICATED_PEERS: usize = 192;
 /// For one account on one client listener.
 const MAX_ACCOUNT_CONNECTIONS: usize = 64;
 
@@ -19,16 +17,26 @@ struct AcceptedConnection {
 }
 
 /// Accepted connections by socket id.
-#[derive(Default)]
 pub(super) struct AcceptedConnections {
     unauthenticated_clients: ConnectionGroups<IpAddr, AcceptedConnection>,
     /// The values are keys.
     unauthenticated_peers: ConnectionGroups<IpAddr, usize>,
+    max_unauthenticated_peers: usize,
     /// Keys by listener key and account.
     authenticated_clients: ConnectionGroups<(usize, u32), usize>,
 }
 
 impl AcceptedConnections {
+    pub fn new() -> Self {
+        Self {
+            unauthenticated_clients: Default::default(),
+            unauthenticated_peers: Default::default(),
+            // Normally 192: above the number of nodes, and below the peer listener's own limit.
+            max_unauthenticated_peers: count_reserved_descriptors() * 3 / 16,
+            authenticated_clients: Default::default(),
+        }
+    }
+
     pub fn remove(&mut self, socket_id: u64) {
         self.unauthenticated_clients.remove(socket_id);
         self.unauthenticated_peers.remove(socket_id);
@@ -42,7 +50,7 @@ impl OsNetwork {
     pub(super) fn reserve_connection(&mut self, is_peer: bool) -> bool {
         if is_peer {
             let peers = &mut self.accepted.unauthenticated_peers;
-            if peers.count_connections() >= MAX_UNAUTHENTICATED_PEERS
+            if peers.count_connections() >= self.accepted.max_unauthenticated_peers
                 && let Some(key) = peers.evict()
                 && self.connections[key].port.get_account().is_none()
             {

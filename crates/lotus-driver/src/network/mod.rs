@@ -78,7 +78,7 @@ impl OsNetwork {
             peer_address,
             listeners: Slab::new(),
             connections: Slab::new(),
-            accepted: AcceptedConnections::default(),
+            accepted: AcceptedConnections::new(),
             handshakes,
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),

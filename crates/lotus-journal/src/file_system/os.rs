@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,7 +15,8 @@ pub struct OsFileSystem;
 
 impl FileSystem for OsFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path)
+        // The journal has the orders of every firm.
+        fs::DirBuilder::new().mode(0o700).create(path)
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

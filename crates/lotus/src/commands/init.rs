@@ -38,6 +38,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
     let config = lotus_control::create_cluster(&arguments.directory, &addresses, &options)?;
+    for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
+        // Members' software may verify the name instead of the address.
+        if host.trim().parse::<IpAddr>().is_err() && config.get_certificate_file(node.id).exists() {
+            let ips = [node.peer_address.ip()].into();
+            config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
+        }
+    }
 
     let mut output = io::stdout().lock();
     let directory = arguments.directory.display();

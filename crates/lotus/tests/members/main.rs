@@ -4,5 +4,8 @@ mod commands;
 mod feed;
 mod operations;
 mod orders;
+mod python;
 mod quickfix;
+mod sbe;
+mod security;
 mod venue;

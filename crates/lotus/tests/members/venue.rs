@@ -69,7 +69,8 @@ impl Venue {
     pub fn create_session_options(&self, session: usize, node: usize) -> SessionOptions {
         let gateway = self.cluster.get_config().nodes[node].order_address;
         let options = SessionOptions::new([gateway], self.get_credentials(session));
-        SessionOptions { login_timeout: Duration::from_secs(5), ..options }
+        let tls = self.cluster.get_config().get_tls_options();
+        SessionOptions { tls, login_timeout: Duration::from_secs(5), ..options }
     }
 
     pub fn connect_client(&self, session: usize, node: usize) -> Client {
@@ -79,7 +80,8 @@ impl Venue {
     pub fn connect_subscriber(&self) -> Subscriber {
         let addresses = self.cluster.get_config().list_feed_addresses();
         let options = SubscriberOptions::new(addresses, self.get_credentials(0));
-        Subscriber::connect(options, TIMEOUT).unwrap()
+        let tls = self.cluster.get_config().get_tls_options();
+        Subscriber::connect(SubscriberOptions { tls, ..options }, TIMEOUT).unwrap()
     }
 }
 

@@ -6,7 +6,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use lotus_driver::{ConnectionGroups, get_source_host};
+use lotus_driver::{ConnectionGroups, count_reserved_descriptors, get_source_host};
 use lotus_tls::TlsServer;
 use lotus_types::Secret;
 use std::cell::RefCell;
@@ -20,8 +20,6 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, LocalSet};
 use tokio_rustls::TlsAcceptor;
 
-/// They fit in the descriptors that the driver keeps free of members.
-const MAX_CONNECTIONS: usize = 128;
 /// For the TLS handshake, and for each request's header including the idle time before it.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEADER_LENGTH: usize = 64 << 10;
@@ -63,7 +61,8 @@ pub(super) async fn serve_http(
 
 impl Server {
     async fn accept_connections(self: Rc<Self>, listener: TcpListener) {
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        // Normally 128 connections.
+        let permits = Arc::new(Semaphore::new(count_reserved_descriptors() / 8));
         for id in 0.. {
             let Ok((stream, address)) = listener.accept().await else {
                 tokio::time::sleep(RETRY_DELAY).await;

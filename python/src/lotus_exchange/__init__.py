@@ -1,0 +1,46 @@
+"""Client of the native protocol of Lotus Exchange, for asyncio.
+
+`Session` trades, `FeedSubscriber` follows books and `DropCopySubscriber` follows a firm's reports.
+All three move to another node by themselves. `lotus_exchange.messages` has the message classes.
+"""
+
+from .book import Level, OrderBook, RestingOrder
+from .connection import ConnectionOptions, Credentials
+from .drop_copy import DropCopyReport, DropCopySubscriber
+from .errors import InDoubtError, LoggedOutError, LotusError, NotConnectedError, ProtocolError
+from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition, Voided
+from .feed import FeedSubscriber, Snapshot
+from .messages import CancelScope, SelfTradePrevention, Side, TimeInForce
+from .session import Session
+from .values import format_price, get_partition, parse_price
+
+__all__ = [
+    "CancelScope",
+    "ConnectionOptions",
+    "Credentials",
+    "Disconnected",
+    "DropCopyReport",
+    "DropCopySubscriber",
+    "FeedSubscriber",
+    "InDoubtError",
+    "Level",
+    "LoggedIn",
+    "LoggedOutError",
+    "LotusError",
+    "NotConnectedError",
+    "OrderBook",
+    "Outcome",
+    "ProtocolError",
+    "RestingOrder",
+    "SelfTradePrevention",
+    "Session",
+    "SessionEvent",
+    "SessionPosition",
+    "Side",
+    "Snapshot",
+    "TimeInForce",
+    "Voided",
+    "format_price",
+    "get_partition",
+    "parse_price",
+]

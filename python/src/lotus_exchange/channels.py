@@ -1,0 +1,201 @@
+"""Follows numbered channels of the feed port, each at one of its replicas.
+
+Channels at one node share a connection. All replicas publish identical messages, so a channel that
+moves continues at its next number, and anything left over from an earlier subscription is dropped.
+"""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, closing
+from dataclasses import dataclass
+from ipaddress import IPv6Address
+
+from .client import Client, Event
+from .codec import Message
+from .connection import Backoff, Connection, ConnectionOptions, is_temporary
+from .messages import (
+    PROTOCOL_VERSION,
+    ChannelHeartbeat,
+    ChannelInfo,
+    ChannelInfoEntry,
+    DropCopyLogin,
+    FeedLogin,
+    FeedLoginAccepted,
+    Heartbeat,
+    Subscribe,
+    Subscribed,
+    SubscribeRejected,
+    SubscribeRejectReason,
+)
+
+# Reading pauses at this length. A node may then disconnect the subscriber, which loses nothing.
+_MAX_QUEUED_EVENTS = 1 << 16
+UNKNOWN_NUMBER = 0
+"""The next number of a channel until its snapshot is complete."""
+
+
+@dataclass
+class Channel:
+    """The subscription to one partition."""
+
+    partition: int
+    next_number: int
+    backoff: Backoff
+    address: str | None = None
+    """The replica in use, or `None` between two."""
+
+
+def _format_address(entry: ChannelInfoEntry) -> str:
+    ip = IPv6Address(entry.ip_address)
+    return f"{ip.ipv4_mapped or f'[{ip}]'}:{entry.port}"
+
+
+class ChannelSubscriber(Client[Event]):
+    """Connects, subscribes and fails over. A subclass turns the channels' messages into events."""
+
+    def __init__(
+        self, options: ConnectionOptions, login_class: type[FeedLogin | DropCopyLogin]
+    ) -> None:
+        super().__init__(options)
+        self._login = login_class(
+            protocol_version=PROTOCOL_VERSION,
+            session=options.credentials.session,
+            secret=options.credentials.get_secret_bytes(),
+        )
+        # The addresses of each partition's replicas.
+        self._replicas: list[list[str]] = []
+        self._channels: dict[int, Channel] = {}
+        # By address; `None` during the login.
+        self._connections: dict[str, Connection | None] = {}
+        self._is_fetching_replicas = False
+
+    def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
+        """Returns the first message number of each partition to follow."""
+        raise NotImplementedError
+
+    async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
+        """Handles a message that is not about the state of a subscription."""
+        raise NotImplementedError
+
+    def _create_request(self, channel: Channel) -> Message:
+        return Subscribe(partition=channel.partition, from_number=channel.next_number, count=0)
+
+    def _is_logged_in(self) -> bool:
+        return bool(self._channels)
+
+    def _find_channel(self, address: str, partition: int) -> Channel | None:
+        channel = self._channels.get(partition)
+        return channel if channel is not None and channel.address == address else None
+
+    def _advance_channel(self, address: str, partition: int, number: int) -> bool:
+        """Returns whether `number` is the channel's next message. A gap moves the channel."""
+        channel = self._find_channel(address, partition)
+        if channel is None or number < channel.next_number:
+            return False
+        if number > channel.next_number:
+            self._move_channel(channel)
+            return False
+        channel.next_number += 1
+        return True
+
+    async def _connect(self) -> None:
+        await self._fetch_replicas()
+        for partition, number in self._list_first_numbers(len(self._replicas)).items():
+            channel = self._channels[partition] = Channel(partition, number, Backoff())
+            self._assign_channel(channel, None)
+        self._state_changed.set()
+
+    async def _fetch_replicas(self) -> None:
+        backoff = Backoff()
+        addresses = dict.fromkeys(itertools.chain(self._options.addresses, *self._replicas))
+        for address in itertools.cycle(addresses):
+            try:
+                async with self._open_connection(address):
+                    self._is_fetching_replicas = False
+                    return
+            except Exception as error:
+                self._last_failure = f"{address}: {error!r}"
+                if not is_temporary(error):
+                    raise
+            await asyncio.sleep(backoff.record_failure())
+
+    def _refresh_replicas(self) -> None:
+        if not self._is_fetching_replicas:
+            self._is_fetching_replicas = True
+            self._start_task(self._fetch_replicas())
+
+    def _assign_channel(self, channel: Channel, failed_address: str | None) -> None:
+        replicas = self._replicas[channel.partition] or self._options.addresses
+        index = replicas.index(failed_address) + 1 if failed_address in replicas else 0
+        address = channel.address = replicas[index % len(replicas)]
+        if address not in self._connections:
+            self._connections[address] = None
+            self._start_task(self._run_connection(address))
+        elif connection := self._connections[address]:
+            connection.send_message(self._create_request(channel))
+
+    def _move_channel(self, channel: Channel) -> None:
+        failed_address, channel.address = channel.address, None
+        connection = self._connections.get(failed_address or "")
+        if connection is not None and channel.next_number != UNKNOWN_NUMBER:
+            # This replaces the stream with one that ends after the next message.
+            connection.send_message(Subscribe(partition=channel.partition, from_number=0, count=1))
+
+        async def assign_after_backoff() -> None:
+            await asyncio.sleep(channel.backoff.record_failure())
+            self._assign_channel(channel, failed_address)
+
+        self._start_task(assign_after_backoff())
+
+    def _list_channels(self, address: str) -> list[Channel]:
+        return [channel for channel in self._channels.values() if channel.address == address]
+
+    @asynccontextmanager
+    async def _open_connection(self, address: str) -> AsyncIterator[Connection]:
+        """Logs in, which also lists the replicas."""
+        with ExitStack() as stack:
+            async with asyncio.timeout(self._options.login_timeout):
+                connection = await Connection.open(self._options, address)
+                stack.enter_context(closing(connection))
+                connection.send_message(self._login)
+                accepted = await connection.expect_message(FeedLoginAccepted)
+                partitions = range(accepted.partition_count)
+                infos = [await connection.expect_message(ChannelInfo) for _ in partitions]
+            self._replicas = [list(map(_format_address, info.addresses)) for info in infos]
+            timeout = self._options.response_timeout
+            connection.start_heartbeats(
+                min(accepted.heartbeat_interval_ms / 2000, timeout), timeout
+            )
+            yield connection
+
+    async def _run_connection(self, address: str) -> None:
+        try:
+            async with self._open_connection(address) as connection:
+                self._connections[address] = connection
+                for channel in self._list_channels(address):
+                    connection.send_message(self._create_request(channel))
+                while True:
+                    await self._wait_until(lambda: len(self._events) < _MAX_QUEUED_EVENTS)
+                    await self._receive_message(address, connection)
+        except Exception as error:
+            if not is_temporary(error):
+                raise
+        del self._connections[address]
+        self._refresh_replicas()
+        for channel in self._list_channels(address):
+            self._move_channel(channel)
+
+    async def _receive_message(self, address: str, connection: Connection) -> None:
+        match message := await connection.receive_message():
+            case SubscribeRejected() | ChannelHeartbeat(is_current=False):
+                if getattr(message, "reason", None) is SubscribeRejectReason.NOT_HOSTED:
+                    self._refresh_replicas()
+                if channel := self._find_channel(address, message.partition):
+                    self._move_channel(channel)
+            case ChannelInfo():
+                self._replicas[message.partition] = list(map(_format_address, message.addresses))
+            case ChannelHeartbeat() | Heartbeat() | Subscribed():
+                pass
+            case _:
+                await self._handle_payload(address, connection, message)

@@ -1,0 +1,183 @@
+"""One connection to a node: TLS, framing, heartbeats and failure detection."""
+
+import asyncio
+import ipaddress
+import os
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Self, TypeVar
+
+from .codec import Message, encode_message, take_message
+from .errors import LoggedOutError, ProtocolError
+from .messages import Heartbeat, HeartbeatRequest, Logout, LogoutReason
+
+ExpectedMessage = TypeVar("ExpectedMessage")
+
+_READ_SIZE = 1 << 16
+_TIMEOUT_STEP_COUNT = 4
+_TEMPORARY_REASONS = {LogoutReason.IDLE_TIMEOUT, LogoutReason.SLOW_CONSUMER, LogoutReason.MOVE}
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """A session id and its secret of 64 hexadecimal digits."""
+
+    session: int
+    secret: str = field(repr=False)
+
+    def __post_init__(self) -> None:
+        try:
+            is_valid = len(self.get_secret_bytes()) == 32
+        except ValueError:
+            is_valid = False
+        if not is_valid:
+            raise ValueError("a secret must be 64 hexadecimal digits")
+
+    def get_secret_bytes(self) -> bytes:
+        """Returns the secret as a login carries it."""
+        return bytes.fromhex(self.secret)
+
+
+@dataclass(frozen=True)
+class ConnectionOptions:
+    """Where and how to log in. Times are in seconds."""
+
+    addresses: Sequence[str]
+    """`HOST:PORT` of order ports for a session, or of feed ports for a subscriber."""
+    credentials: Credentials
+    ca_file: str | os.PathLike[str] | None = None
+    """Turns TLS on, trusting only the authorities in this PEM file."""
+    is_private_network: bool = False
+    """Allows connections beyond loopback without TLS."""
+    connect_timeout: float = 10.0
+    """How long a call waits for a login at any node."""
+    login_timeout: float = 0.5
+    """How long one node gets for a connection and login."""
+    response_timeout: float = 0.2
+    """How long a node may leave a heartbeat unanswered. Raise it on a slow network."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self.addresses, str) or not self.addresses:
+            raise ValueError("addresses must be a non-empty list of HOST:PORT strings")
+        for address in self.addresses:
+            self.parse_address(address)
+
+    @cached_property
+    def ssl_context(self) -> ssl.SSLContext | None:
+        """The context that verifies a node's certificate and host name."""
+        return None if self.ca_file is None else ssl.create_default_context(cafile=self.ca_file)
+
+    def parse_address(self, address: str) -> tuple[str, int]:
+        """Returns the host and port. Raises `ValueError` if the secret would not be safe there."""
+        host, _, port = address.strip().rpartition(":")
+        host = host.strip("[]")
+        if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+            raise ValueError(f"the address {address!r} is not HOST:PORT")
+        if self.ca_file is None and not self.is_private_network and not _is_loopback(host):
+            raise ValueError(f"{address} is remote, so set ca_file or is_private_network")
+        return host, int(port)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_temporary(error: Exception) -> bool:
+    """Returns whether another connection may succeed where one ended with `error`."""
+    if isinstance(error, LoggedOutError):
+        return error.logout.reason in _TEMPORARY_REASONS
+    return isinstance(error, OSError | ProtocolError)
+
+
+class Backoff:
+    """Exponential backoff with jitter, which starts again after a second without a failure."""
+
+    def __init__(self) -> None:
+        self._limit = 0.0
+        self._retry_time = -float("inf")
+
+    def record_failure(self) -> float:
+        """Returns the delay before the next attempt, in seconds."""
+        now = time.monotonic()
+        self._limit = 0.005 if now > self._retry_time + 1 else min(2 * self._limit, 0.5)
+        delay = random.uniform(self._limit / 2, self._limit)
+        self._retry_time = now + delay
+        return delay
+
+
+class Connection:
+    """A connection that fails when its node stops responding."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+        self._input = bytearray()
+        self._heartbeat_task: asyncio.Task[None] | None = None
+        self._has_sent_since_heartbeat = False
+        self._is_awaiting_heartbeat = False
+        self._is_reading = False
+        self._silent_step_count = 0
+
+    @classmethod
+    async def open(cls, options: ConnectionOptions, address: str) -> Self:
+        """Connects to `address` and completes any TLS handshake."""
+        host, port = options.parse_address(address)
+        return cls(*await asyncio.open_connection(host, port, ssl=options.ssl_context))
+
+    def close(self) -> None:
+        """Closes the connection at once."""
+        if self._heartbeat_task is not None:
+            self._heartbeat_task.cancel()
+        self._writer.transport.abort()
+
+    def send_message(self, message: Message) -> None:
+        """Sends `message` without waiting. `receive_message` reports a failure."""
+        self._writer.write(encode_message(message))
+        self._has_sent_since_heartbeat = True
+
+    async def receive_message(self) -> Message:
+        """Returns the next message. A `Logout` raises `LoggedOutError`."""
+        while (message := take_message(self._input)) is None:
+            self._is_reading = True
+            data = await self._reader.read(_READ_SIZE)
+            self._is_reading, self._silent_step_count = False, 0
+            if not data:
+                raise ConnectionError("the node closed the connection")
+            self._input += data
+        if isinstance(message, Logout):
+            raise LoggedOutError(message)
+        if isinstance(message, Heartbeat):
+            self._is_awaiting_heartbeat = False
+        return message
+
+    async def expect_message(self, expected_class: type[ExpectedMessage]) -> ExpectedMessage:
+        """Returns the next message, which must be of `expected_class`."""
+        message = await self.receive_message()
+        if not isinstance(message, expected_class):
+            raise ProtocolError(f"expected {expected_class.__name__}, but received {message}")
+        return message
+
+    def start_heartbeats(self, interval: float, response_timeout: float) -> None:
+        """Sends a heartbeat every `interval` seconds, and soon after any other message."""
+        self._heartbeat_task = asyncio.create_task(self._run_heartbeats(interval, response_timeout))
+
+    async def _run_heartbeats(self, interval: float, response_timeout: float) -> None:
+        # Silence is counted in steps, so that a stall of this process uses only one of them.
+        step = min(interval, response_timeout / _TIMEOUT_STEP_COUNT)
+        next_heartbeat_time = 0.0
+        while self._silent_step_count * step < response_timeout:
+            if self._has_sent_since_heartbeat or time.monotonic() >= next_heartbeat_time:
+                if self._writer.is_closing():
+                    return
+                self.send_message(HeartbeatRequest(client_time=time.monotonic_ns()))
+                self._has_sent_since_heartbeat, self._is_awaiting_heartbeat = False, True
+                next_heartbeat_time = time.monotonic() + interval
+            await asyncio.sleep(step)
+            self._silent_step_count += self._is_awaiting_heartbeat and self._is_reading
+        self._reader.set_exception(TimeoutError(f"no response within {response_timeout} s"))

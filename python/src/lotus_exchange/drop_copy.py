@@ -1,0 +1,46 @@
+"""The reports of all sessions of a firm."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from .channels import ChannelSubscriber
+from .codec import Message
+from .connection import Connection, ConnectionOptions
+from .errors import ProtocolError
+from .messages import DropCopy, DropCopyLogin, Report
+from .values import get_partition
+
+
+@dataclass(frozen=True)
+class DropCopyReport:
+    """A report as `session` received it. `number` counts the firm's reports in `partition`."""
+
+    partition: int
+    number: int
+    session: int
+    report: Report
+
+
+class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
+    """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
+
+    `last_numbers` has the last `DropCopyReport.number` already processed, by partition. Any other
+    partition is replayed from its first report.
+    """
+
+    def __init__(
+        self, options: ConnectionOptions, last_numbers: Mapping[int, int] | None = None
+    ) -> None:
+        super().__init__(options, DropCopyLogin)
+        self._last_numbers = dict(last_numbers or {})
+
+    def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
+        return {index: self._last_numbers.get(index, 0) + 1 for index in range(partition_count)}
+
+    async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
+        report = await connection.receive_message()
+        if not isinstance(message, DropCopy) or not isinstance(report, Report):
+            raise ProtocolError(f"expected DropCopy and a report, not {message} and {report}")
+        partition = get_partition(report.symbol, len(self._replicas))
+        if self._advance_channel(address, partition, message.number):
+            self._queue_event(DropCopyReport(partition, message.number, message.session, report))

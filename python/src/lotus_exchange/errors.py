@@ -1,0 +1,31 @@
+"""Exceptions. No message contains a secret."""
+
+from .messages import Logout
+
+
+class LotusError(Exception):
+    """Base class of this package's exceptions."""
+
+
+class ProtocolError(LotusError):
+    """The venue sent bytes that are malformed or contradict its earlier messages."""
+
+
+class NotConnectedError(LotusError):
+    """No node accepted a login in time, or the client is closed. No request was sent."""
+
+
+class LoggedOutError(LotusError):
+    """The venue ended the connection with `logout`."""
+
+    def __init__(self, logout: Logout) -> None:
+        super().__init__(f"logged out with {logout.reason.name}: {logout.text}")
+        self.logout = logout
+
+
+class InDoubtError(LotusError):
+    """The session stopped after sending a request. The next login replays its report, if any."""
+
+    def __init__(self, request_id: int) -> None:
+        super().__init__(f"request {request_id} was sent, but its outcome is unknown")
+        self.request_id = request_id

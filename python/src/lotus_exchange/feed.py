@@ -1,0 +1,115 @@
+"""Market data, and the books that it describes."""
+
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from .book import OrderBook, RestingOrder
+from .channels import UNKNOWN_NUMBER, Channel, ChannelSubscriber
+from .codec import Message
+from .connection import Connection, ConnectionOptions
+from .errors import LotusError, ProtocolError
+from .messages import (
+    FeedLogin,
+    FeedMessage,
+    SnapshotComplete,
+    SnapshotInstrument,
+    SnapshotOrder,
+    SnapshotRequest,
+)
+from .values import get_partition
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """An instrument with its displayed orders: bids, then offers, in priority order."""
+
+    instrument: SnapshotInstrument
+    orders: list[RestingOrder]
+
+    @property
+    def symbol(self) -> str:
+        """The instrument's symbol."""
+        return self.instrument.symbol
+
+
+class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
+    """Follows `symbols`, or all instruments, without gaps. Open it with `async with`.
+
+    An instrument's first event is its `Snapshot`. With `is_from_start` there is none, and all its
+    messages are retransmitted instead.
+    """
+
+    def __init__(
+        self,
+        options: ConnectionOptions,
+        symbols: Collection[str] | None = None,
+        *,
+        is_from_start: bool = False,
+    ) -> None:
+        if isinstance(symbols, str) or (symbols is not None and not symbols):
+            raise ValueError("symbols must be a non-empty list, or None for all instruments")
+        super().__init__(options, FeedLogin)
+        self.books: dict[str, OrderBook] = {}
+        """The books by symbol, after the events that have been received."""
+        self._symbols = frozenset(symbols or ())
+        self._first_number = 1 if is_from_start else UNKNOWN_NUMBER
+        # The incomplete snapshot of each partition.
+        self._snapshots: defaultdict[int, list[Snapshot]] = defaultdict(list)
+
+    def _get_partition(self, symbol: str) -> int:
+        return get_partition(symbol, len(self._replicas))
+
+    def _list_symbols(self, partition: int) -> set[str]:
+        return {symbol for symbol in self._symbols if self._get_partition(symbol) == partition}
+
+    def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
+        partitions = set(map(self._get_partition, self._symbols)) or range(partition_count)
+        return dict.fromkeys(partitions, self._first_number)
+
+    def _create_request(self, channel: Channel) -> Message:
+        if channel.next_number != UNKNOWN_NUMBER:
+            return super()._create_request(channel)
+        self._snapshots.pop(channel.partition, None)
+        symbols = self._list_symbols(channel.partition)
+        symbol = symbols.pop() if len(symbols) == 1 else ""
+        return SnapshotRequest(partition=channel.partition, symbol=symbol)
+
+    async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
+        if isinstance(message, FeedMessage):
+            if self._advance_channel(address, self._get_partition(message.symbol), message.number):
+                self._queue_if_subscribed(message)
+        elif isinstance(message, SnapshotInstrument):
+            self._snapshots[self._get_partition(message.symbol)].append(Snapshot(message, []))
+        elif isinstance(message, SnapshotOrder):
+            order = RestingOrder(message.reference, message.side, message.price, message.quantity)
+            self._snapshots[self._get_partition(message.symbol)][-1].orders.append(order)
+        elif isinstance(message, SnapshotComplete):
+            self._complete_snapshot(connection, message)
+        else:
+            raise ProtocolError(f"unexpected {message}")
+
+    def _complete_snapshot(self, connection: Connection, message: SnapshotComplete) -> None:
+        channel = self._channels[message.partition]
+        snapshots = self._snapshots.pop(channel.partition, [])
+        listed_symbols = {snapshot.symbol for snapshot in snapshots}
+        if unlisted_symbols := self._list_symbols(channel.partition) - listed_symbols:
+            raise LotusError(f"the symbols {sorted(unlisted_symbols)} are not listed")
+        for snapshot in snapshots:
+            self._queue_if_subscribed(snapshot)
+        channel.next_number = message.next_number
+        connection.send_message(self._create_request(channel))
+
+    def _queue_if_subscribed(self, event: Snapshot | FeedMessage) -> None:
+        if not self._symbols or event.symbol in self._symbols:
+            self._queue_event(event)
+
+    def _record_delivery(self, event: Snapshot | FeedMessage) -> None:
+        symbol = event.symbol
+        if isinstance(event, Snapshot):
+            last_sequence, phase = event.instrument.last_sequence, event.instrument.phase
+            self.books[symbol] = OrderBook(symbol, last_sequence, phase, event.orders)
+            return
+        if symbol not in self.books:
+            self.books[symbol] = OrderBook(symbol)
+        self.books[symbol].apply_message(event)

@@ -1,0 +1,123 @@
+"""Exactly-once accounting of a session's requests and reports, across connections.
+
+A partition's reports are passed on with consecutive numbers. A request is voided only after every
+report up to its partition's `ReplayComplete` has been passed on.
+"""
+
+import time
+from asyncio import Future
+from dataclasses import dataclass
+
+from .codec import Message
+from .errors import InDoubtError, ProtocolError
+from .events import Outcome, SessionPosition, Voided
+from .messages import Invalid, LoginEntry, Pending, Refused, ReplayComplete, Report
+from .values import get_partition
+
+
+@dataclass
+class _Request:
+    partition: int
+    outcome: Future[Outcome]
+    is_in_doubt: bool = False
+    """It was sent on an earlier connection."""
+
+
+class Ledger:
+    """Resolves the future of each request with its one outcome."""
+
+    def __init__(self, position: SessionPosition) -> None:
+        self.login_epoch = position.login_epoch
+        # The process that saved the position may have sent more requests afterwards.
+        self.last_request_id = max(position.last_request_id, time.time_ns() // 1000)
+        self.last_report_numbers = list(position.last_report_numbers)
+        self.has_attached = False
+        self._replayed_partitions: set[int] = set()
+        self._requests: dict[int, _Request] = {}
+
+    def get_partition(self, symbol: str) -> int:
+        """Returns the partition of `symbol`. It needs an earlier `accept_login`."""
+        return get_partition(symbol, len(self.last_report_numbers))
+
+    def begin_login(self) -> tuple[LoginEntry, ...]:
+        """Raises the epoch for a new connection, and returns the `partitions` of its login."""
+        self.login_epoch = max(self.login_epoch + 1, time.time_ns() // 1000)
+        self._replayed_partitions.clear()
+        urgent_partitions = set()
+        for request in self._requests.values():
+            request.is_in_doubt = True
+            urgent_partitions.add(request.partition)
+        return tuple(
+            LoginEntry(
+                partition=index, last_report_number=number, is_urgent=index in urgent_partitions
+            )
+            for index, number in enumerate(self.last_report_numbers)
+        )
+
+    def accept_login(self, partition_count: int) -> None:
+        """Records the venue's number of partitions."""
+        self.last_report_numbers = self.last_report_numbers or [0] * partition_count
+        if (expected_count := len(self.last_report_numbers)) != partition_count:
+            raise ValueError(
+                f"the position has {expected_count} partitions, but the venue {partition_count}"
+            )
+
+    def add_request(self, request_id: int, symbol: str, outcome: Future[Outcome]) -> None:
+        """Records a request that was sent on the current connection."""
+        self.last_request_id = request_id
+        self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
+
+    def handle_message(self, message: Message) -> Report | ReplayComplete | None:
+        """Applies `message`, and returns it if it is an event for the application."""
+        if isinstance(message, Report):
+            self._handle_report(message)
+            return message
+        if isinstance(message, ReplayComplete):
+            self._complete_replay(message)
+            return message
+        if isinstance(message, Refused | Invalid) and message.request_id in self._requests:
+            self._resolve_request(message.request_id, message)
+        elif not isinstance(message, Pending):
+            raise ProtocolError(f"unexpected {message}")
+        return None
+
+    def abandon_requests(self, cause: Exception) -> None:
+        """Fails every request that has no outcome with `InDoubtError`."""
+        for request_id, request in self._requests.items():
+            if not request.outcome.cancelled():
+                error = InDoubtError(request_id)
+                error.__cause__ = cause
+                request.outcome.set_exception(error)
+        self._requests.clear()
+
+    def _handle_report(self, report: Report) -> None:
+        partition = self.get_partition(report.symbol)
+        expected_number = self.last_report_numbers[partition] + 1
+        if report.number != expected_number:
+            raise ProtocolError(f"expected report {expected_number}, but received {report}")
+        self.last_report_numbers[partition] = report.number
+        request_id = getattr(report, "request_id", None) or 0
+        request = self._requests.get(request_id)
+        # A replayed report with the id of this connection's request is from an earlier client.
+        if (
+            request is not None
+            and request.partition == partition
+            and (request.is_in_doubt or partition in self._replayed_partitions)
+        ):
+            self._resolve_request(request_id, report)
+
+    def _complete_replay(self, message: ReplayComplete) -> None:
+        partition, numbers = message.partition, self.last_report_numbers
+        if partition >= len(numbers) or message.last_report_number > numbers[partition]:
+            raise ProtocolError(f"reports are missing before {message}")
+        self._replayed_partitions.add(partition)
+        self.has_attached = True
+        self.last_request_id = max(self.last_request_id, message.highest_request_id)
+        for request_id, request in list(self._requests.items()):
+            if request.is_in_doubt and request.partition == partition:
+                self._resolve_request(request_id, Voided(request_id))
+
+    def _resolve_request(self, request_id: int, outcome: Outcome) -> None:
+        future = self._requests.pop(request_id).outcome
+        if not future.cancelled():
+            future.set_result(outcome)

@@ -1,0 +1,135 @@
+"""The requests of an order session."""
+
+import asyncio
+import time
+
+from .events import Outcome
+from .failover import FailoverSession
+from .messages import (
+    Cancel,
+    CancelScope,
+    KillSwitch,
+    MassCancel,
+    NewOrder,
+    OptionalSide,
+    OrderStatusRequest,
+    Replace,
+    SelfTradePrevention,
+    Side,
+    TimeInForce,
+)
+
+
+class Session(FailoverSession):
+    """An order session that moves between gateways by itself. Open it with `async with`.
+
+    Each request waits for a login, is sent once and returns its one outcome, even if that arrives
+    through another gateway. Concurrent requests are sent in the order in which they start.
+    Cancelling a call does not withdraw its request. Every report, outcomes included, is also an
+    event, exactly once. The session stops if 1,048,576 events are not received.
+
+    Without a `position`, all the session's reports are replayed. With `cancel_on_disconnect`, the
+    venue cancels the session's day orders once it has had no connection for a grace period.
+    `order_lifetime` is how many seconds after sending an order may still be sequenced. It must
+    cover the network delay, and is twice the venue's order deadline by default.
+    """
+
+    _last_order_id = 0
+
+    def generate_order_id(self) -> int:
+        """Returns an increasing id that is at least the Unix time in microseconds."""
+        self._last_order_id = max(self._last_order_id + 1, time.time_ns() // 1000)
+        return self._last_order_id
+
+    async def enter_order(
+        self,
+        symbol: str,
+        side: Side,
+        *,
+        quantity: int,
+        price: int | None,
+        order_id: int | None = None,
+        time_in_force: TimeInForce = TimeInForce.DAY,
+        display_quantity: int = 0,
+        is_post_only: bool = False,
+        self_trade_prevention: SelfTradePrevention = SelfTradePrevention.NONE,
+    ) -> Outcome:
+        """Enters a limit order, or a market order if `price` is `None`.
+
+        A `display_quantity` makes it an iceberg. `SelfTradePrevention.NONE` is the venue's default.
+        """
+        return await self._submit_request(
+            NewOrder,
+            symbol,
+            order_id=self.generate_order_id() if order_id is None else order_id,
+            side=side,
+            quantity=quantity,
+            price=price,
+            time_in_force=time_in_force,
+            display_quantity=display_quantity,
+            is_post_only=is_post_only,
+            self_trade_prevention=self_trade_prevention,
+        )
+
+    async def replace_order(
+        self,
+        symbol: str,
+        side: Side,
+        order_id: int,
+        *,
+        quantity: int,
+        price: int,
+        new_order_id: int | None = None,
+    ) -> Outcome:
+        """Gives an order a new id, a price and a total `quantity` that includes its fills."""
+        return await self._submit_request(
+            Replace,
+            symbol,
+            order_id=order_id,
+            new_order_id=self.generate_order_id() if new_order_id is None else new_order_id,
+            side=side,
+            quantity=quantity,
+            price=price,
+        )
+
+    async def cancel_order(self, symbol: str, side: Side, order_id: int) -> Outcome:
+        """Removes the open quantity of an order."""
+        return await self._submit_request(Cancel, symbol, order_id=order_id, side=side)
+
+    async def fetch_order_status(self, symbol: str, order_id: int) -> Outcome:
+        """Returns `OrderStatus` for a live order, and `Rejected` for any other."""
+        return await self._submit_request(OrderStatusRequest, symbol, order_id=order_id)
+
+    async def cancel_all_orders(
+        self,
+        symbol: str | None = None,
+        *,
+        side: Side | None = None,
+        scope: CancelScope = CancelScope.SESSION,
+    ) -> list[Outcome]:
+        """Cancels the orders in `symbol`, or in all instruments with one outcome per partition.
+
+        It is complete only if every outcome is `MassCanceled`. It is safe to repeat.
+        """
+        optional_side = OptionalSide.NONE if side is None else OptionalSide[side.name]
+        symbols = await self._list_wildcards() if symbol is None else [symbol]
+        requests = (
+            self._submit_request(MassCancel, symbol, scope=scope, side=optional_side)
+            for symbol in symbols
+        )
+        return await asyncio.gather(*requests)
+
+    async def set_kill_switch(self, is_engaged: bool) -> list[Outcome]:
+        """Engages or releases the firm's kill switch, with one outcome per partition.
+
+        It is complete only if every outcome is `MassCanceled`. It is safe to repeat.
+        """
+        symbols = await self._list_wildcards()
+        requests = (
+            self._submit_request(KillSwitch, symbol, is_engaged=is_engaged) for symbol in symbols
+        )
+        return await asyncio.gather(*requests)
+
+    async def _list_wildcards(self) -> list[str]:
+        await self._wait_for_login()
+        return [f"*{partition}" for partition in range(len(self._ledger.last_report_numbers))]

@@ -1,0 +1,214 @@
+"""The client and its example against a real cluster, over TLS."""
+
+import asyncio
+import os
+import random
+import signal
+import sys
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from lotus_exchange import (
+    Credentials,
+    Disconnected,
+    FeedSubscriber,
+    Level,
+    LoggedIn,
+    LoggedOutError,
+    LotusError,
+    NotConnectedError,
+    SelfTradePrevention,
+    Session,
+    SessionPosition,
+    Side,
+    TimeInForce,
+    Voided,
+    get_partition,
+    parse_price,
+)
+from lotus_exchange.messages import (
+    Accepted,
+    Executed,
+    Invalid,
+    Refused,
+    RejectReason,
+    ReplayComplete,
+    Report,
+)
+
+PARTITION_COUNT = 3
+PRICE, TICK = parse_price("100"), parse_price("0.01")
+
+
+async def receive_matching(client, event_class):
+    return await anext(event async for event in client if isinstance(event, event_class))
+
+
+async def receive_replay(session):
+    events = []
+    while sum(isinstance(event, ReplayComplete) for event in events) < PARTITION_COUNT:
+        events.append(await session.receive_event())
+    return [event for event in events if isinstance(event, Report)]
+
+
+async def follow_book(feed, condition):
+    while "AAPL" not in feed.books or not condition(feed.books["AAPL"]):
+        await feed.receive_event()
+    return feed.books["AAPL"]
+
+
+async def enter_order(session, side, quantity, price, **options):
+    """Repeats an order that is refused, as it can be while leaders settle."""
+    while True:
+        outcome = await session.enter_order("AAPL", side, quantity=quantity, price=price, **options)
+        if not isinstance(outcome, Refused):
+            return outcome
+        await asyncio.sleep(0.02)
+
+
+async def test_trades_with_every_kind_of_request(venue):
+    async with (
+        Session(venue.create_options(1)) as maker,
+        Session(venue.create_options(2)) as taker,
+        FeedSubscriber(venue.create_options(1, "feed")) as feed,
+    ):
+        options = {"display_quantity": 20, "time_in_force": TimeInForce.GOOD_TILL_CANCEL}
+        iceberg = await enter_order(maker, Side.SELL, 100, PRICE, **options)
+        post_only = await enter_order(taker, Side.BUY, 5, PRICE, is_post_only=True)
+        assert post_only.reason is RejectReason.WOULD_TRADE
+        assert (await enter_order(taker, Side.BUY, 5, None)).price is None
+        fill = await receive_matching(maker, Executed)
+        assert (fill.order_id, fill.price, fill.quantity) == (iceberg.order_id, PRICE, 5)
+        book = await follow_book(feed, lambda book: book.last_sequence == fill.sequence)
+        assert book.list_levels(Side.SELL) == [Level(PRICE, 15, 1)]
+
+        await maker.replace_order(
+            "AAPL", Side.SELL, iceberg.order_id, quantity=50, price=PRICE, new_order_id=7
+        )
+        status = await maker.fetch_order_status("AAPL", 7)
+        assert (status.open_quantity, status.executed_quantity) == (45, 5)
+        assert (await maker.cancel_order("AAPL", Side.SELL, 7)).canceled_quantity == 45
+        assert isinstance(await maker.cancel_order("MISSING", Side.SELL, 7), Invalid)
+
+        for side, price in ((Side.BUY, PRICE), (Side.BUY, PRICE), (Side.SELL, PRICE + TICK)):
+            await enter_order(maker, side, 1, price)
+        outcomes = await maker.cancel_all_orders(side=Side.BUY)
+        assert sorted(outcome.canceled_count for outcome in outcomes) == [0, 0, 2]
+        assert sum(outcome.canceled_count for outcome in await maker.set_kill_switch(True)) == 1
+        assert (await enter_order(maker, Side.BUY, 1, PRICE)).reason is RejectReason.KILL_SWITCH
+        await maker.set_kill_switch(False)
+        assert isinstance(await enter_order(maker, Side.BUY, 1, PRICE), Accepted)
+
+
+async def test_resumes_after_the_last_event_that_the_application_received(venue):
+    future_epoch = time.time_ns() // 1000 + 3600 * 10**6
+    options, position = venue.create_options(1), SessionPosition(login_epoch=future_epoch)
+    async with Session(options, position=position, cancel_on_disconnect=False) as session:
+        first, second = [await enter_order(session, Side.BUY, 1, PRICE) for _ in range(2)]
+        assert await receive_matching(session, Report) == first
+        position = session.get_position()
+
+    async with Session(options, position=position, cancel_on_disconnect=False) as resumed:
+        assert await receive_replay(resumed) == [second]
+        # The new client's clock is an hour behind the epoch in use.
+        async with Session(options) as successor:
+            assert [await receive_matching(successor, Report) for _ in range(2)] == [first, second]
+            with pytest.raises(LoggedOutError, match="SUPERSEDED"):
+                await receive_matching(resumed, Report)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(venue, fault):
+    status = venue.wait_until_trading()
+    leader = status["partitions"][get_partition("AAPL", PARTITION_COUNT)]["leader"]
+    # The session's first gateway is its id modulo their number.
+    options = venue.create_options(3 + leader, response_timeout=1, login_timeout=1)
+    feed_options = replace(options, addresses=venue.list_addresses("feed"))
+    generator, tasks = random.Random(1), []
+    async with (
+        Session(options, cancel_on_disconnect=False) as session,
+        FeedSubscriber(feed_options, ["AAPL"], is_from_start=True) as feed,
+    ):
+        for order_id in range(300):
+            side, price = generator.choice(list(Side)), PRICE + TICK * generator.randrange(8)
+            order = session.enter_order(
+                "AAPL",
+                side,
+                quantity=10 + order_id,
+                price=price,
+                order_id=order_id,
+                self_trade_prevention=SelfTradePrevention.OFF,
+            )
+            tasks.append(asyncio.create_task(order))
+            await asyncio.sleep(0 if 100 <= order_id < 150 else 0.002)
+            if order_id == 140:
+                os.kill(status["nodes"][leader]["pid"], fault)
+        outcomes = await asyncio.gather(*tasks)
+        last = await enter_order(session, Side.BUY, 1, PRICE - TICK, order_id=300)
+        book = await follow_book(feed, lambda book: book.last_sequence == last.sequence)
+    events = [event async for event in session]
+    if fault is signal.SIGSTOP:
+        assert any(isinstance(outcome, Voided) for outcome in outcomes)
+        os.kill(status["nodes"][leader]["pid"], signal.SIGCONT)
+
+    gateways = [event.address for event in events if isinstance(event, LoggedIn | Disconnected)]
+    assert gateways[0] == gateways[1] == options.addresses[leader] != gateways[-1]
+    reports = [event for event in events if isinstance(event, Report)]
+    assert any(isinstance(report, Executed) for report in reports)
+    accepted = [outcome for outcome in [*outcomes, last] if isinstance(outcome, Accepted)]
+    assert accepted == [report for report in reports if isinstance(report, Accepted)]
+    async with Session(options, cancel_on_disconnect=False) as replay:
+        assert await receive_replay(replay) == reports
+    async with FeedSubscriber(feed_options, ["AAPL"]) as late_feed:
+        snapshot = await late_feed.receive_event()
+    assert snapshot.orders == book.list_orders(Side.BUY) + book.list_orders(Side.SELL)
+
+
+async def test_names_the_cause_of_a_failed_login_or_subscription(venue):
+    with pytest.raises(LoggedOutError, match="BAD_CREDENTIALS"):
+        await Session(venue.create_options(1, credentials=Credentials(1, "00" * 32))).__aenter__()
+    # The certificate has the address 127.0.0.1, but not this name.
+    addresses = [venue.list_addresses("order")[0].replace("127.0.0.1", "localhost")]
+    with pytest.raises(NotConnectedError, match="CERTIFICATE_VERIFY_FAILED"):
+        await Session(venue.create_options(1, addresses=addresses, connect_timeout=2)).__aenter__()
+    with pytest.raises(LotusError, match="not listed"):
+        async with FeedSubscriber(venue.create_options(1, "feed"), ["MISSING"]) as feed:
+            await feed.receive_event()
+
+
+async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_exit(venue):
+    def has_quotes(bid, offer):
+        return lambda book: [book.get_best_price(side) for side in Side] == [bid, offer]
+
+    maker = await asyncio.create_subprocess_exec(
+        *(sys.executable, Path(__file__).parents[1] / "examples/market_maker.py", "AAPL", "100"),
+        *("--session=1", f"--ca-file={venue.ca_file}"),
+        *(
+            f"--{port}-addresses={','.join(venue.list_addresses(port))}"
+            for port in ("order", "feed")
+        ),
+        env=os.environ
+        | {
+            "LOTUS_SECRET": venue.get_credentials(1).secret,
+            "PYTHONPATH": str(Path(__file__).parents[1] / "src"),
+        },
+        stdout=asyncio.subprocess.PIPE,
+    )
+    try:
+        async with (
+            Session(venue.create_options(2)) as taker,
+            FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
+        ):
+            await follow_book(feed, has_quotes(PRICE - 5 * TICK, PRICE + 5 * TICK))
+            await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
+            await follow_book(feed, has_quotes(PRICE + TICK, PRICE + 11 * TICK))
+            maker.terminate()
+            assert await maker.communicate() == (b"SELL 100 at 100.05, inventory -100\n", None)
+            assert maker.returncode == 0
+            await follow_book(feed, has_quotes(None, None))
+    finally:
+        if maker.returncode is None:
+            maker.kill()

@@ -1,0 +1,155 @@
+"""The parts of the client that need no cluster."""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+
+import generate_messages
+import pytest
+
+from lotus_exchange import (
+    ConnectionOptions,
+    Credentials,
+    InDoubtError,
+    OrderBook,
+    ProtocolError,
+    SessionPosition,
+    Side,
+    TimeInForce,
+    Voided,
+    format_price,
+    get_partition,
+    messages,
+    parse_price,
+)
+from lotus_exchange.codec import encode_message, take_message
+from lotus_exchange.ledger import Ledger
+
+CREDENTIALS = Credentials(1, "ab" * 32)
+CANCEL = {"request_id": 1, "symbol": "AAPL", "expiry": 0, "order_id": 2, "side": Side.BUY}
+
+
+def test_generated_messages_match_the_schema():
+    is_current = generate_messages.OUTPUT_FILE.read_text() == generate_messages.generate_module()
+    assert is_current, "the schema has changed: run python/generate_messages.py"
+
+
+def test_pip_installs_a_typed_package_that_needs_only_the_standard_library(tmp_path):
+    source = shutil.copytree(generate_messages.DIRECTORY, tmp_path / "source")
+    pip = [sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation"]
+    subprocess.run([*pip, "--target", tmp_path / "site", source], check=True)
+
+    command = [sys.executable, "-E", "-S", "-c", "from lotus_exchange import Session"]
+    subprocess.run(command, cwd=tmp_path / "site", check=True)
+    assert (tmp_path / "site/lotus_exchange/py.typed").exists()
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("symbol", "TOOLONGSYMBOL"),
+        ("order_id", -1),
+        ("order_id", 1.5),
+        ("order_id", None),
+        ("side", TimeInForce.DAY),
+        ("side", 1),
+    ],
+)
+def test_refuses_to_encode_a_value_inexactly(name, value):
+    with pytest.raises(ValueError, match=f"not a valid {name}"):
+        encode_message(messages.Cancel(**CANCEL | {name: value}))
+
+
+def test_decodes_only_complete_frames_and_skips_fields_of_later_versions():
+    expected = messages.Cancel(**CANCEL)
+    frame = bytearray(encode_message(expected) + b"new")
+    frame[0] += 3
+    frame[2] += 3
+
+    assert all(take_message(frame[:length]) is None for length in range(len(frame)))
+    assert (take_message(frame), frame) == (expected, b"")
+
+
+def test_raises_only_protocol_error_for_a_corrupted_frame():
+    entry = messages.ChannelInfoEntry(ip_address=bytes(16), port=1)
+    logout = messages.Logout(value=0, reason=messages.LogoutReason.MOVE, text="é")
+    error_count = 0
+    for message in (logout, messages.ChannelInfo(partition=0, addresses=(entry,))):
+        frame = encode_message(message)
+        for index in range(len(frame)):
+            for byte in range(256):
+                try:
+                    take_message(bytearray([*frame[:index], byte, *frame[index + 1 :]]))
+                except ProtocolError:
+                    error_count += 1
+    assert error_count > 1000
+
+
+def test_converts_prices_exactly():
+    assert [parse_price(text) for text in ("101.25", "7", "0.000100")] == [1012500, 70000, 1]
+    assert [format_price(price) for price in (1012500, 70000, 1)] == ["101.25", "7.00", "0.0001"]
+    with pytest.raises(ValueError, match="at most 4 decimals"):
+        parse_price("1.00001")
+
+
+def test_computes_the_partitions_of_the_specification():
+    symbols = ("A", "AAPL", "BTC/USD", "ZZZZZZZZ", "*12")
+    assert [get_partition(symbol, 1000) for symbol in symbols] == [255, 402, 988, 15, 12]
+
+
+def test_keeps_the_secret_out_of_text_and_off_unencrypted_networks():
+    login = messages.FeedLogin(protocol_version=1, session=1, secret=CREDENTIALS.get_secret_bytes())
+    assert "ab" not in f"{login} {ConnectionOptions(['127.0.0.1:1'], CREDENTIALS)}"
+    with pytest.raises(ValueError, match=r"^a secret must be 64 hexadecimal digits$"):
+        Credentials(1, "ab" * 31)
+    with pytest.raises(ValueError, match="ca_file or is_private_network"):
+        ConnectionOptions(["192.0.2.1:7001"], CREDENTIALS)
+
+
+def test_book_rejects_a_gap_and_an_unknown_order():
+    book = OrderBook("A")
+    header = {"number": 1, "timestamp": 0, "symbol": "A"}
+    with pytest.raises(ProtocolError, match="does not follow"):
+        book.apply_message(messages.FeedUnchanged(**header, sequence=2))
+    with pytest.raises(ProtocolError, match="has no order"):
+        book.apply_message(messages.FeedDeleted(**header, sequence=1, reference=1))
+    assert book.last_sequence == 0
+
+
+def create_report(number, request_id):
+    reason = messages.RejectReason.HALTED
+    return messages.Rejected(
+        number=number, timestamp=0, symbol="*0", request_id=request_id, order_id=1, reason=reason
+    )
+
+
+def create_replay_complete(last_report_number):
+    return messages.ReplayComplete(
+        partition=0, last_report_number=last_report_number, highest_request_id=0
+    )
+
+
+async def test_voids_only_earlier_requests_that_their_partition_did_not_replay():
+    ledger = Ledger(SessionPosition())
+    ledger.accept_login(2)
+    replayed, lost, other_partition, current = (asyncio.Future() for _ in range(4))
+    ledger.add_request(1, "*0", replayed)
+    ledger.add_request(2, "*0", lost)
+    ledger.add_request(3, "*1", other_partition)
+    assert [entry.is_urgent for entry in ledger.begin_login()] == [True, True]
+    ledger.add_request(4, "*0", current)
+
+    ledger.handle_message(create_report(1, request_id=1))
+    for message in (create_report(1, 2), create_report(3, 2), create_replay_complete(2)):
+        with pytest.raises(ProtocolError):
+            ledger.handle_message(message)
+    assert not lost.done()
+    ledger.handle_message(create_report(2, request_id=4))
+    ledger.handle_message(create_replay_complete(2))
+
+    assert (replayed.result(), lost.result()) == (create_report(1, 1), Voided(2))
+    ledger.abandon_requests(OSError())
+    assert all(
+        isinstance(future.exception(), InDoubtError) for future in (other_partition, current)
+    )
