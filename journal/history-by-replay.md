@@ -27,4 +27,5 @@ costs one pass.
 
 Two consequences were not planned. Snapshot positions depend only on the log, so all replicas write
 byte-identical snapshots and `lotus journal verify` can compare them. And replica groups need no Raft
-snapshots: a replica that is behind copies log segments and rebuilds as it would after a restart.
+snapshots: a replica that is behind copies a peer's snapshot file and later entries, and rebuilds as it would
+after a restart (`catch-up-and-backfill.md`).
