@@ -38,11 +38,15 @@ pub(crate) fn check_history(
     options: CheckOptions,
     interrupt: &Interrupt,
 ) -> Result<CheckResult> {
-    let OpenedJournals { journals, errors, empty_nodes } = match open_journals(config) {
+    let OpenedJournals { journals, errors, empty_nodes, .. } = match open_journals(config) {
         Ok(opened) => opened,
         Err(error) => return Ok(create_failure(error)),
     };
     empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
+    anyhow::ensure!(
+        (0..config.partition_count).all(|id| journals.has_whole_history(PartitionId(id))),
+        "the history cannot be checked, because retention has removed its first day"
+    );
     // The largest partition takes longest, so it starts first.
     let mut queue: Vec<_> = (0..).map(PartitionId).zip(recordings).collect();
     queue.sort_by_key(|(_, recording)| recording.get_bytes().len());

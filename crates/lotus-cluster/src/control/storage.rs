@@ -4,9 +4,12 @@ use super::Record;
 use super::message::{decode_value, encode_value};
 use super::records::RecordList;
 use lotus_journal::StateFile;
-use lotus_runtime::{ExitReason, Job, JobQueue, System, Waker};
+use lotus_runtime::{ExitReason, Job, JobQueue, System, Time, Waker};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Storage {
     file: StateFile,
@@ -14,6 +17,8 @@ pub(super) struct Storage {
     saved_records: Arc<Mutex<BTreeMap<String, Record>>>,
     unsaved_records: BTreeMap<String, Record>,
     job: Option<Job<lotus_journal::Result<()>>>,
+    /// When to repeat a write that found the disk full.
+    retry_time: Time,
 }
 
 impl Storage {
@@ -25,7 +30,16 @@ impl Storage {
         });
         let records: RecordList = bytes.and_then(|bytes| decode_value(&bytes)).unwrap_or_default();
         let saved_records = Arc::new(Mutex::new(records.iter().cloned().collect()));
-        (Self { file, saved_records, unsaved_records: BTreeMap::new(), job: None }, records)
+        (
+            Self {
+                file,
+                saved_records,
+                unsaved_records: BTreeMap::new(),
+                job: None,
+                retry_time: Time::MAX,
+            },
+            records,
+        )
     }
 
     pub fn add_records(&mut self, records: &RecordList) {
@@ -36,12 +50,18 @@ impl Storage {
     pub fn save_records(&mut self, system: &System, waker: Waker) {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
             self.job = None;
-            let result = result.map_err(ExitReason::from_error);
-            if let Err(reason) = result.and_then(|result| result.map_err(ExitReason::from_error)) {
-                system.stop_node(reason);
+            match result {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) if error.is_disk_full() => {
+                    self.retry_time = system.get_time() + RETRY_DELAY;
+                }
+                Ok(Err(error)) => system.stop_node(ExitReason::from_error(error)),
+                Err(panic) => system.stop_node(ExitReason::from_error(panic)),
             }
         }
-        if self.job.is_none() && !self.unsaved_records.is_empty() {
+        let is_due = !self.unsaved_records.is_empty() || system.get_time() >= self.retry_time;
+        if self.job.is_none() && is_due {
+            self.retry_time = Time::MAX;
             let (file, saved_records) = (self.file.clone(), self.saved_records.clone());
             let new_records = std::mem::take(&mut self.unsaved_records);
             self.job = Some(system.spawn_job(JobQueue::Write, waker, move || {

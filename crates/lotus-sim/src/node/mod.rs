@@ -53,7 +53,7 @@ struct Incarnation {
     /// Works in true time.
     log_backend: SimulatedLogBackend,
     has_unflushed_output: bool,
-    /// Whether the disk was full or failing at some time during this run.
+    /// Whether the disk was failing at some time during this run. A full disk excuses no exit.
     has_seen_disk_fault: bool,
     injected_crash_count: u32,
 }
@@ -152,7 +152,7 @@ impl SimulatedNode {
             jobs: Jobs::default(),
             log_backend,
             has_unflushed_output: true,
-            has_seen_disk_fault: self.has_disk_fault(),
+            has_seen_disk_fault: self.is_disk_failing,
             injected_crash_count: 0,
         });
         network.wake_host(self.host, now);
@@ -170,7 +170,7 @@ impl SimulatedNode {
         clock.advance_to(now);
         clock.set_wall_offset(self.faults.wall_offset);
         clock.set_reading_cost(plan.activation_cost + self.faults.activation_cost);
-        incarnation.has_seen_disk_fault |= self.has_disk_fault();
+        incarnation.has_seen_disk_fault |= self.is_disk_failing;
         if incarnation.has_unflushed_output {
             self.flush_output(incarnation, plan, network);
         }
@@ -282,9 +282,18 @@ impl SimulatedNode {
         self.disk.files.copy_disk()
     }
 
+    /// Leaves no space, or as much as puts the disk at a random level.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.is_disk_full = is_full;
-        self.disk.files.set_capacity(is_full.then(|| self.disk.files.get_used_bytes()));
+        let free_bytes =
+            is_full.then(|| self.random.choose(&[0, 0, 4 << 10, 200 << 10, 600 << 10]));
+        self.set_free_bytes(free_bytes);
+    }
+
+    /// Limits the space that is left on the disk or, with `None`, removes the limit.
+    pub fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.is_disk_full = free_bytes.is_some();
+        let used_bytes = self.disk.files.get_used_bytes();
+        self.disk.files.set_capacity(free_bytes.map(|free_bytes| used_bytes + free_bytes));
     }
 
     /// Makes the disk fail after `operation_count` operations or, with `None`, not fail.

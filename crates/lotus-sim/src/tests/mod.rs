@@ -6,3 +6,4 @@ mod protection;
 mod regressions;
 mod scenarios;
 mod seeds;
+mod storage;

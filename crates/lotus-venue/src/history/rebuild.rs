@@ -7,7 +7,7 @@ use lotus_types::FeedMessage;
 
 /// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
 /// the share of the disk that snapshots take and the replay that follows one.
-const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
+const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
 
 /// When the next snapshot is due. It depends on the log alone, so all replicas agree.
 #[derive(Clone, Copy, Debug)]

@@ -26,6 +26,8 @@ pub(super) struct Sequencer {
     /// The term in which commands are proposed. While `None` they are dropped, which the next
     /// fence of each gateway resolves.
     term: Option<u64>,
+    /// Whether orders and replaces are refused, which leaves the disks' reserve to cancels.
+    is_low_on_space: bool,
     batch: Vec<u8>,
     batch_command_count: u32,
     window: CommitWindow,
@@ -40,6 +42,7 @@ impl Sequencer {
     pub fn new(partition: Rc<Partition>) -> Self {
         Self {
             term: None,
+            is_low_on_space: false,
             batch: Vec::new(),
             batch_command_count: 0,
             window: CommitWindow::default(),
@@ -57,6 +60,7 @@ impl Sequencer {
 
     pub fn set_term(&mut self, term: Option<u64>) {
         self.term = term;
+        self.is_low_on_space = self.partition.group.is_low_on_space();
         self.batch.clear();
         self.batch_command_count = 0;
         self.window = CommitWindow::default();
@@ -64,6 +68,7 @@ impl Sequencer {
     }
 
     pub fn handle_commit(&mut self, commit_index: u64, now: Time) {
+        self.is_low_on_space = self.partition.group.is_low_on_space();
         self.window.handle_commit(commit_index, now, self.partition.options.order_deadline / 4);
         if !self.is_window_full(now) {
             self.unblock_owners();
@@ -80,6 +85,9 @@ impl Sequencer {
         let Some(order_id) = submission.command.action.get_created_order_id() else {
             return self.enqueue_cancel(submission, now);
         };
+        if self.is_low_on_space {
+            return self.refuse(&submission, RefuseReason::Unavailable);
+        }
         let owner = self.partition.owners.get(submission.command.instrument).clone();
         if !self.queued.has_share(submission.firm, options.mailbox_capacity)
             || owner.get_depth(Lane::Normal) >= options.mailbox_capacity
