@@ -13,7 +13,7 @@ use crate::price_controls::Anchor;
 use crate::store::{OrderKey, OrderStore};
 use lotus_types::{
     Action, CancelReason, Instrument, OrderId, OrderOptions, Origin, Price, Quantity, RejectReason,
-    Sequence, SessionId, Side, TradingPhase, TradingRules,
+    Sequence, SessionId, Side, TimeInForce, TradingPhase, TradingRules,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -112,9 +112,49 @@ impl Book {
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
+        // Each arm inlines `apply_action` with constants, which removes the tests of the options.
+        match *action {
+            Action::Cancel { order_id, side } => {
+                self.apply_action(origin, &Action::Cancel { order_id, side }, events)
+            }
+            Action::New {
+                order_id,
+                side,
+                price: Some(price),
+                quantity,
+                time_in_force: TimeInForce::Day,
+                options: OrderOptions::NONE,
+            } if self.state.phase == TradingPhase::Continuous => {
+                let (price, time_in_force, options) =
+                    (Some(price), TimeInForce::Day, OrderOptions::NONE);
+                let action =
+                    Action::New { order_id, side, price, quantity, time_in_force, options };
+                self.apply_action(origin, &action, events)
+            }
+            _ => self.apply_other_action(origin, action, events),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_other_action(
+        &mut self,
+        origin: Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Result<(), RejectReason> {
         if self.state.phase != TradingPhase::Continuous {
             self.check_phase(action)?;
         }
+        self.apply_action(origin, action, events)
+    }
+
+    #[inline(always)]
+    fn apply_action(
+        &mut self,
+        origin: Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Result<(), RejectReason> {
         let key = self.store.create_key(origin.session, action.get_order_id());
         match *action {
             Action::Protection(_) => unreachable!("the partition answers {action:?} itself"),
@@ -156,10 +196,10 @@ impl Book {
         Ok(())
     }
 
+    /// Checks a new order or a replace outside continuous trading.
     #[cold]
     fn check_phase(&self, action: &Action) -> Result<(), RejectReason> {
         match (*action, self.state.phase) {
-            (Action::Cancel { .. }, _) => Ok(()),
             (_, TradingPhase::Halted) => Err(RejectReason::Halted),
             (_, TradingPhase::Closed) => Err(RejectReason::Closed),
             (Action::New { price, time_in_force, .. }, _)

@@ -1,0 +1,167 @@
+//! The worked examples of `docs/rule-book.md`, which do not depend on the reference book.
+
+#[allow(dead_code, reason = "other tests use the rest")]
+mod common;
+
+use common::{INSTRUMENT, create_order, create_origin};
+use lotus_book::{Book, Event};
+use lotus_types::Side::{Buy, Sell};
+use lotus_types::*;
+
+/// The firm, side, price and quantity of a day order.
+type Order = (u32, Side, u64, u64);
+
+fn apply_control(book: &mut Book, control: BookControl) -> Vec<FeedEvent> {
+    let mut events = Vec::new();
+    book.apply_control(control, &mut events);
+    events.iter().map(Event::get_feed_event).collect()
+}
+
+/// Enters `order`, changed by `adjust`, at `seconds`. Describes what follows its acknowledgement.
+fn enter_order(
+    book: &mut Book,
+    seconds: u64,
+    order: Order,
+    adjust: fn(&mut Option<Price>, &mut OrderOptions),
+) -> String {
+    let (firm, side, price, quantity) = order;
+    let mut action =
+        create_order(book.get_last_sequence().0, side, price, quantity, TimeInForce::Day);
+    let Action::New { price, options, .. } = &mut action else { unreachable!() };
+    adjust(price, options);
+    let (mut events, mut words) = (Vec::new(), Vec::new());
+    if let Err(reason) =
+        book.apply(create_origin(2 * firm, seconds * 1_000_000_000), &action, &mut events)
+    {
+        return format!("{reason:?}");
+    }
+    for event in &events[1..] {
+        match event.get_feed_event() {
+            FeedEvent::Executed { price, quantity, .. } => {
+                words.push(format!("{quantity}@{price}"))
+            }
+            FeedEvent::Added { quantity, .. } => words.push(format!("+{quantity}")),
+            FeedEvent::PhaseChanged { phase } => words.push(phase.to_string()),
+            _ => event.for_each_report(RequestId(1), |_, report| {
+                if let ReportKind::Canceled { side, canceled_quantity, reason, .. } = report {
+                    words.push(format!("{reason:?}({side:?},{canceled_quantity})"));
+                }
+            }),
+        }
+    }
+    words.join(" ")
+}
+
+fn create_book(rules: TradingRules, orders: &[Order]) -> Book {
+    let mut book = Book::new(INSTRUMENT, 1);
+    apply_control(&mut book, BookControl::SetRules(rules));
+    orders.iter().for_each(|&order| _ = enter_order(&mut book, 0, order, |_, _| {}));
+    book
+}
+
+#[test]
+fn refreshes_an_iceberg_behind_the_other_orders_of_its_level() {
+    let mut book = create_book(TradingRules::default(), &[]);
+    enter_order(&mut book, 0, (0, Sell, 100, 25), |_, options| options.display_quantity = 10);
+    enter_order(&mut book, 0, (1, Sell, 100, 7), |_, _| {});
+    let actual = enter_order(&mut book, 0, (2, Buy, 100, 30), |_, _| {});
+    assert_eq!(actual, "10@100 +10 7@100 10@100 +5 3@100");
+}
+
+#[test]
+fn prevents_a_self_trade_in_each_mode() {
+    for (self_trade_prevention, expected) in [
+        (SelfTradePrevention::Off, "1@100 2@100 4@100 +3"),
+        (SelfTradePrevention::CancelIncoming, "1@100 SelfTrade(Buy,9)"),
+        (SelfTradePrevention::CancelResting, "1@100 SelfTrade(Sell,2) 4@100 +5"),
+        (SelfTradePrevention::CancelBoth, "1@100 SelfTrade(Sell,2) SelfTrade(Buy,9)"),
+    ] {
+        let rules = TradingRules { self_trade_prevention, ..TradingRules::default() };
+        let mut book =
+            create_book(rules, &[(1, Sell, 100, 1), (0, Sell, 100, 2), (1, Sell, 100, 4)]);
+        assert_eq!(enter_order(&mut book, 0, (0, Buy, 100, 10), |_, _| {}), expected);
+    }
+}
+
+const CONTROLS: TradingRules = TradingRules {
+    self_trade_prevention: SelfTradePrevention::Off,
+    price_band_bps: 2000,
+    market_protection_bps: 500,
+    volatility_band_bps: 1000,
+    volatility_window_ms: 300_000,
+    reopening_auction_ms: 0,
+};
+const TRADE_AT_100: [Order; 2] = [(0, Buy, 100, 1), (1, Sell, 100, 1)];
+
+#[test]
+fn bands_only_aggressive_prices_and_follows_a_market_that_moves_without_trading() {
+    let mut book = create_book(CONTROLS, &TRADE_AT_100);
+    for (side, price, expected) in [
+        (Buy, 121, "PriceOutOfBand"),
+        (Sell, 79, "PriceOutOfBand"),
+        (Buy, 1, ""),
+        (Sell, 9999, ""),
+        (Buy, 120, ""),
+        (Buy, 145, "PriceOutOfBand"),
+        (Buy, 144, ""),
+    ] {
+        assert_eq!(enter_order(&mut book, 0, (0, side, price, 1), |_, _| {}), expected, "{price}");
+    }
+}
+
+#[test]
+fn stops_a_market_order_at_its_protection_price_and_before_a_stub_quote() {
+    let orders = [
+        &TRADE_AT_100[..],
+        &[(0, Sell, 100, 1), (0, Sell, 105, 1), (0, Sell, 106, 1), (0, Buy, 1, 9)],
+    ];
+    let mut book = create_book(CONTROLS, &orders.concat());
+    let mut enter_market_order =
+        |side| enter_order(&mut book, 0, (1, side, 0, 5), |price, _| *price = None);
+    assert_eq!(enter_market_order(Buy), "1@100 1@105 PriceProtection(Buy,3)");
+    assert_eq!(enter_market_order(Sell), "PriceProtection(Sell,5)");
+}
+
+#[test]
+fn halts_on_a_move_within_the_window_but_not_on_a_slower_one() {
+    for (seconds, expected) in [(299, "volatility-auction +1"), (300, "1@111")] {
+        let orders = [&TRADE_AT_100[..], &[(0, Sell, 110, 1), (1, Buy, 110, 1), (0, Sell, 111, 1)]];
+        let mut book = create_book(CONTROLS, &orders.concat());
+        assert_eq!(enter_order(&mut book, seconds, (1, Buy, 111, 1), |_, _| {}), expected);
+    }
+}
+
+#[test]
+fn sets_the_auction_price_by_volume_imbalance_pressure_and_last_price() {
+    type Levels = &'static [(u64, u64)];
+    let cases: [(Levels, Levels, Option<u64>, (u64, u64)); 7] = [
+        (&[(103, 10), (101, 20)], &[(101, 25), (103, 20)], None, (101, 25)),
+        (&[(103, 10), (101, 5)], &[(101, 10), (103, 2)], None, (103, 10)),
+        (&[(104, 30)], &[(101, 10)], None, (104, 10)),
+        (&[(104, 10)], &[(101, 30)], None, (101, 10)),
+        (&[(104, 10)], &[(101, 10)], Some(103), (103, 10)),
+        (&[(104, 10)], &[(101, 10)], Some(90), (101, 10)),
+        (&[(104, 10)], &[(101, 10)], None, (102, 10)),
+    ];
+    for (bids, offers, last_price, (price, quantity)) in cases {
+        let trade = last_price.map(|price| [(0, Buy, price, 1), (1, Sell, price, 1)]);
+        let mut book = create_book(CONTROLS, trade.as_slice().as_flattened());
+        apply_control(&mut book, BookControl::SetPhase(TradingPhase::OpeningAuction));
+        for (side, levels) in [(Buy, bids), (Sell, offers)] {
+            for &(price, quantity) in levels {
+                assert_eq!(enter_order(&mut book, 0, (0, side, price, quantity), |_, _| {}), "");
+            }
+        }
+        let indicative = apply_control(&mut book, BookControl::PublishImbalance)[0];
+        let events = apply_control(&mut book, BookControl::SetPhase(TradingPhase::Continuous));
+
+        let (price, quantity) = (Price(price), Quantity(quantity));
+        let expected = FeedEvent::Uncrossed { auction: Auction::Opening, price, quantity };
+        assert_eq!(events[events.len() - 2], expected, "{bids:?} {offers:?}");
+        let FeedEvent::Imbalance { price: indicative_price, paired_quantity, .. } = indicative
+        else {
+            panic!("{indicative:?}")
+        };
+        assert_eq!((indicative_price, paired_quantity), (price, quantity));
+    }
+}
