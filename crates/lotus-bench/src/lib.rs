@@ -5,6 +5,7 @@
 //! The calling executable must run nodes as its subcommand `node`, and call [`run_worker`] as its
 //! subcommand [`WORKER_COMMAND`].
 
+mod auction;
 pub mod fault;
 mod history;
 mod load;

@@ -2,6 +2,7 @@
 
 use crate::{
     BenchOptions, Interrupt,
+    auction::{prepare_market, run_with_open},
     fault::{FaultEvent, FaultSchedule, ScheduledFault},
     monitor::{MonitorEvent, Observations, monitor_cluster},
     status::{fetch_status, wait_until_replicated},
@@ -198,6 +199,7 @@ pub(crate) fn apply_load(
     interrupt: &Interrupt,
 ) -> Result<LoadOutcome> {
     let mut schedule = FaultSchedule::new(cluster, &options.faults)?;
+    prepare_market(cluster.get_config(), options)?;
     let status = fetch_status(cluster, |_| true);
     let start = Instant::now() + START_DELAY;
     let start_time = (UNIX_EPOCH.elapsed()? + START_DELAY).as_nanos() as u64;
@@ -208,7 +210,9 @@ pub(crate) fn apply_load(
         let (faults, exits) = Default::default();
         let mut coordinator =
             Coordinator { cluster, options, workers, interrupt, start, monitor, faults, exits };
-        coordinator.run_load(&mut schedule, duration)?;
+        run_with_open(cluster.get_config(), options, (start, duration), || {
+            coordinator.run_load(&mut schedule, duration)
+        })?;
         let Coordinator { monitor, faults, exits, .. } = coordinator;
         drop(monitor);
         let observations = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));

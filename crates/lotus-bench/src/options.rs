@@ -12,6 +12,8 @@ pub enum Scenario {
     Steady,
     /// steady, with one second at five times the rate
     Open,
+    /// open, with an opening auction of every instrument that uncrosses as that second starts
+    Auction,
     /// 40,000 requests/s from 48 sessions, all on S0000
     Hot,
     /// 1,000,000 requests/s from 48 sessions

@@ -134,7 +134,7 @@ fn halts_on_a_move_within_the_window_but_not_on_a_slower_one() {
 #[test]
 fn sets_the_auction_price_by_volume_imbalance_pressure_and_last_price() {
     type Levels = &'static [(u64, u64)];
-    let cases: [(Levels, Levels, Option<u64>, (u64, u64)); 7] = [
+    let cases: [(Levels, Levels, _, _); 7] = [
         (&[(103, 10), (101, 20)], &[(101, 25), (103, 20)], None, (101, 25)),
         (&[(103, 10), (101, 5)], &[(101, 10), (103, 2)], None, (103, 10)),
         (&[(104, 30)], &[(101, 10)], None, (104, 10)),

@@ -6,7 +6,9 @@ use crate::recording::{Event, PartitionRecording};
 use crate::session::SessionHistory;
 use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
-use lotus_types::{AppliedRequest, JournalRecord, PartitionId, RejectReason, SessionId};
+use lotus_types::{
+    AppliedRequest, CancelReason, JournalRecord, PartitionId, RejectReason, ReportKind, SessionId,
+};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -81,6 +83,10 @@ impl PartitionChecker {
             JournalRecord::Listed(instrument) => self.model.list_instrument(*instrument),
             JournalRecord::Request(applied) => self.check_request(applied),
             JournalRecord::Report(session, report) => {
+                if let ReportKind::Canceled { reason: CancelReason::Expired, .. } = report.kind {
+                    self.subscribers.check_snapshots(&self.model, &mut self.violations);
+                    self.model.expire_order(*session, report, &mut self.violations);
+                }
                 self.model.check_report((*session, *report), &mut self.violations);
                 if !self.drop_copies.is_empty()
                     && let Some(firm) = self.model.protection.get_firm(*session)
@@ -100,9 +106,9 @@ impl PartitionChecker {
                     add_violation!(self.violations, "a command was skipped in {symbol}");
                 }
             }
-            JournalRecord::DayEnded(_) => {
-                self.model.check_output_complete(&mut self.violations);
-                self.model.protection.end_day();
+            JournalRecord::MarketPhase(_, phase) => self.model.day.market_phase = *phase,
+            JournalRecord::DayEnded(boundary) => {
+                self.model.check_day_boundary(boundary, &mut self.violations);
             }
             &JournalRecord::Protection(timestamp, event) => {
                 let Self { model, subscribers, options, violations, .. } = self;

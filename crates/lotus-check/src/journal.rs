@@ -5,10 +5,11 @@
 
 use crate::protection::ProtectionModel;
 use crate::reference_book::{ReferenceBook, ReferenceEvent};
+use crate::trading_day::{DayModel, is_accepting_orders};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, Report,
-    ReportKind, SessionId, Symbol, Timestamp,
+    Action, AppliedRequest, BookControl, CancelReason, DayBoundary, FeedMessage, Instrument,
+    Origin, RejectReason, Report, ReportKind, SessionId, Symbol, TimeInForce, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     last_timestamp: Timestamp,
     pub(crate) protection: ProtectionModel,
+    pub(crate) day: DayModel,
     pub(crate) output: ExpectedOutput,
 }
 
@@ -97,6 +99,9 @@ impl JournalModel {
             let Some(book) = self.books.get_mut(&request.symbol) else {
                 return add_violation!(violations, "the symbol is not listed: {applied:?}");
             };
+            if self.day.is_trading_late(request.symbol, book) {
+                add_violation!(violations, "continuous trading has ended: {applied:?}");
+            }
             book.apply(Origin { session, firm, timestamp }, request.request_id, &request.action)
                 .map(|events| {
                     events
@@ -138,8 +143,47 @@ impl JournalModel {
         let Some(book) = self.books.get_mut(&symbol) else {
             return add_violation!(violations, "{symbol} is not listed: {control:?}");
         };
+        if let Some(cause) = self.day.check_control(symbol, control, book) {
+            add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
+        }
         for event in book.apply_control(control) {
             self.output.add_event(timestamp, symbol, event);
+        }
+    }
+
+    /// Expires the order that `report` names, if it may expire. The venue chooses the steps.
+    pub(crate) fn expire_order(
+        &mut self,
+        session: SessionId,
+        report: &Report,
+        violations: &mut Violations,
+    ) {
+        self.check_output_complete(violations);
+        if let ReportKind::Canceled { order_id, .. } = report.kind
+            && let Some(book) = self.books.get_mut(&report.symbol)
+            && !is_accepting_orders(book)
+            && book
+                .get_order(session, order_id)
+                .is_some_and(|order| order.time_in_force == TimeInForce::Day)
+            && let Some(event) = book.cancel_order(session, order_id, CancelReason::Expired)
+        {
+            self.output.add_event(report.timestamp, report.symbol, &event);
+        } else {
+            add_violation!(violations, "the order of session {session} cannot expire: {report:?}");
+        }
+    }
+
+    pub(crate) fn check_day_boundary(
+        &mut self,
+        boundary: &DayBoundary,
+        violations: &mut Violations,
+    ) {
+        self.check_output_complete(violations);
+        self.protection.end_day();
+        if let Some(cause) =
+            self.day.check_boundary(boundary, self.output.last_feed_number, &self.books)
+        {
+            add_violation!(violations, "{boundary:?}: {cause}");
         }
     }
 

@@ -30,6 +30,7 @@ mod recording;
 mod reference_book;
 mod session;
 mod subscriber;
+mod trading_day;
 mod violations;
 
 pub use checker::{CheckOptions, CheckResult, PartitionChecker};

@@ -1,7 +1,8 @@
 //! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
 
 use crate::error::hide_secrets;
-use lotus_types::{RateLimits, RiskLimits};
+use crate::{Schedule, percentage};
+use lotus_types::{RateLimits, RiskLimits, SelfTradePrevention, TradingRules};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 use std::time::Duration;
@@ -50,6 +51,30 @@ pub struct Settings {
     pub firm_rate: u32,
     /// The default of [`RateLimits::mass_cancel_rate`].
     pub mass_cancel_rate: u32,
+    /// Applies to orders that do not choose a mode.
+    pub self_trade_prevention: SelfTradePrevention,
+    /// Whether `price_band`, `market_protection` and `volatility_band` apply.
+    pub price_bands: bool,
+    /// See [`TradingRules::price_band_bps`].
+    #[serde(with = "percentage")]
+    pub price_band: u16,
+    /// See [`TradingRules::market_protection_bps`].
+    #[serde(with = "percentage")]
+    pub market_protection: u16,
+    /// See [`TradingRules::volatility_band_bps`].
+    #[serde(with = "percentage")]
+    pub volatility_band: u16,
+    /// How long the volatility band keeps its anchor price.
+    #[serde(with = "duration_text")]
+    pub volatility_window: Duration,
+    /// Length of the auction after a volatility halt or an operator's resume.
+    #[serde(with = "duration_text")]
+    pub reopening_auction: Duration,
+    /// How often each instrument in an auction publishes its indicative price.
+    #[serde(with = "duration_text")]
+    pub imbalance_interval: Duration,
+    /// When the market opens and closes. Without one, only an operator changes its phase.
+    pub schedule: Option<Schedule>,
     /// Interval of heartbeats between nodes.
     #[serde(with = "duration_text")]
     pub peer_heartbeat_interval: Duration,
@@ -98,6 +123,15 @@ impl Default for Settings {
             session_rate: 10_000,
             firm_rate: 50_000,
             mass_cancel_rate: 250,
+            self_trade_prevention: SelfTradePrevention::CancelIncoming,
+            price_bands: true,
+            price_band: 2000,
+            market_protection: 500,
+            volatility_band: 1000,
+            volatility_window: Duration::from_mins(5),
+            reopening_auction: Duration::from_mins(2),
+            imbalance_interval: Duration::from_secs(1),
+            schedule: None,
             peer_heartbeat_interval: Duration::from_millis(15),
             failure_timeout: Duration::from_millis(60),
             election_timeout: Duration::from_millis(500),
@@ -118,8 +152,9 @@ impl Default for Settings {
 pub struct SettingError(String);
 
 impl Settings {
-    /// Turns off cancel on disconnect, risk limits and throttles.
+    /// Turns off cancel on disconnect, self-trade prevention, price bands, risk limits and throttles.
     pub fn disable_protection(&mut self) {
+        (self.self_trade_prevention, self.price_bands) = (SelfTradePrevention::Off, false);
         self.cancel_on_disconnect = false;
         (self.max_order_quantity, self.max_order_notional) = (0, 0);
         (self.max_open_orders, self.max_traded_notional) = (0, 0);
@@ -142,6 +177,19 @@ impl Settings {
     pub fn get_rate_limits(&self) -> RateLimits {
         let Self { session_rate, firm_rate, mass_cancel_rate, .. } = *self;
         RateLimits { session_rate, firm_rate, mass_cancel_rate }
+    }
+
+    /// Returns the parameters of matching.
+    pub fn get_trading_rules(&self) -> TradingRules {
+        let select = |basis_points| if self.price_bands { basis_points } else { 0 };
+        TradingRules {
+            self_trade_prevention: self.self_trade_prevention,
+            price_band_bps: select(self.price_band),
+            market_protection_bps: select(self.market_protection),
+            volatility_band_bps: select(self.volatility_band),
+            volatility_window_ms: self.volatility_window.as_millis() as u32,
+            reopening_auction_ms: self.reopening_auction.as_millis() as u32,
+        }
     }
 
     /// Sets one value from command-line text, such as `("order_deadline", "20ms")`.

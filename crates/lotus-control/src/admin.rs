@@ -59,6 +59,17 @@ impl AdminClient {
             .with_context(|| format!("GET {path} at {} returned unexpected JSON", self.address))
     }
 
+    /// Calls `POST path` with a JSON body and parses the JSON response.
+    pub fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T> {
+        let body = self.send_request("POST", path, serde_json::to_vec(request)?)?;
+        serde_json::from_slice(&body)
+            .with_context(|| format!("POST {path} at {} returned unexpected JSON", self.address))
+    }
+
     /// Calls `POST /faults`. The cluster must have the setting `fault_injection`.
     pub fn inject_fault(&self, fault: &NodeFault) -> Result<()> {
         self.send_request("POST", "/faults", serde_json::to_vec(fault)?).map(drop)

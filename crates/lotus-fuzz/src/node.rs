@@ -47,6 +47,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let nodes: Vec<_> =
         (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
     let options = NodeOptions {
+        market: Default::default(),
         cluster: ClusterOptions {
             node: NodeId(node),
             cluster_id: identity.cluster_id,

@@ -1,10 +1,12 @@
 //! The faults, and what starting and ending each does. Any faults can overlap.
 
+use crate::market::get_reopening_request;
 use crate::network::HostIndex;
 use crate::node::Damage;
 use crate::random::MILLISECOND;
 use crate::simulation::Simulation;
 use lotus_types::{PartitionId, Symbol};
+use lotus_venue::MarketRequest;
 
 /// A direction of traffic: the sender, then the receiver.
 pub(crate) type Link = (HostIndex, HostIndex);
@@ -94,6 +96,10 @@ pub(crate) enum Fault {
     Operator {
         command: lotus_venue::OperatorCommand,
     },
+    /// An operator interrupts trading, and reopens at the end of the fault.
+    Market {
+        request: MarketRequest,
+    },
     /// A member sends `request_count` requests at once.
     Overload {
         member: usize,
@@ -148,6 +154,9 @@ impl Fault {
                 name.trim_end_matches(|character: char| !character.is_ascii_lowercase())
             }
             Self::CrashConnection { name, .. } => name,
+            Self::Market { request: MarketRequest::EndDay { .. } } => "end of day",
+            Self::Market { request: MarketRequest::Halt { .. } } => "halt",
+            Self::Market { .. } => "phase",
             _ => return variant.to_owned(),
         };
         format!("{variant} {detail}")
@@ -193,6 +202,8 @@ impl Simulation {
             }
             Fault::Operator { command } => _ = self.poll_operator_command(command),
             Fault::SlowDisk { node, delay } => self.nodes[node].faults.disk_delay = select(delay),
+            Fault::Market { request } if is_active => self.submit_market_request(request),
+            Fault::Market { request } => self.submit_market_request(get_reopening_request(request)),
             Fault::HangDisk { node } => self.nodes[node].faults.hang_count += count_change,
             Fault::FillDisk { node } => self.nodes[node].set_disk_full(is_active),
             Fault::FailDisk { node, operation_count } => {

@@ -5,6 +5,7 @@
 //! [`generate_tolerated_fault`] stays within them.
 
 use crate::fault::{Fault, list_links, list_two_way_links};
+use crate::market::draw_market_request;
 use crate::network::HostIndex;
 use crate::node::Damage;
 use crate::protection::generate_operator_command;
@@ -107,6 +108,9 @@ impl FaultGenerator {
         let member = random.draw_index(plan.member_count);
         if plan.protection_percent > 0 && random.draw_chance(10) {
             return Fault::Operator { command: generate_operator_command(plan, random) };
+        }
+        if plan.has_market_features && random.draw_chance(15) {
+            return Fault::Market { request: draw_market_request(&plan.instruments, random) };
         }
         match random.choose(&self.kinds) {
             FaultKind::Kill => Fault::Stop { nodes, is_power_loss: false, damage: None },

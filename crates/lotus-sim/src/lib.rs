@@ -12,6 +12,7 @@ mod diagnostics;
 mod fault;
 mod fault_generator;
 mod fix;
+mod market;
 mod network;
 mod node;
 mod plan;

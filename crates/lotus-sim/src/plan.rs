@@ -9,7 +9,7 @@ use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, Placemen
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
-use lotus_venue::{NodeOptions, VenueOptions};
+use lotus_venue::{MarketOptions, NodeOptions, VenueOptions};
 use std::time::Duration;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
@@ -38,6 +38,9 @@ pub(crate) struct Plan {
     pub traffic: MemberOptions,
     /// The share of requests that are mass cancels, kill switch or status requests.
     pub protection_percent: u32,
+    pub market: MarketOptions,
+    /// Whether members use order options and an operator interrupts trading.
+    pub has_market_features: bool,
     /// If some members use FIX, the share of their reads and writes that lose a message.
     pub fix_garble_percent: Option<u32>,
     pub network: NetworkOptions,
@@ -80,6 +83,8 @@ impl Plan {
                 max_burst_size: random.choose(&[1, 3, 7, 15]),
             },
             protection_percent: 0,
+            market: MarketOptions::default(),
+            has_market_features: false,
             fix_garble_percent: None,
             network: NetworkOptions {
                 latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
@@ -171,6 +176,7 @@ impl Plan {
             control: lotus_cluster::ControlOptions::default(),
             replica: self.replica,
             venue: self.venue,
+            market: self.market.clone(),
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
             fix_address: Some(get_address(node, Service::Fix)),
             feed_addresses: list_addresses(Service::Feed),

@@ -1,6 +1,7 @@
 //! Runs seeds, alone or on several threads.
 
 use crate::diagnostics;
+use crate::market::generate_market_options;
 use crate::plan::Plan;
 use crate::random::Random;
 use crate::schedule::run_schedule;
@@ -39,6 +40,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         }
         if random.draw_chance(40) {
             plan.enable_fix(&mut random);
+        }
+        if random.draw_chance(50) {
+            (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
         }
     };
     run_simulation(seed, adjust_plan, run_schedule)

@@ -171,7 +171,7 @@ impl Simulation {
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
             match simulation.members.iter().find(|member| !member.is_idle()) {
                 Some(member) => Err(format!("session {} awaits a response", member.get_session())),
-                None => simulation.check_replicas(true),
+                None => simulation.settle_market().and_then(|()| simulation.check_replicas(true)),
             }
         })?;
         let journals = self.read_journals().map_err(|error| vec![error.to_string()])?;

@@ -2,7 +2,7 @@
 
 use crate::{
     BookControl, DayBoundary, FeedMessage, FirmId, Instrument, ProtectionEvent, RejectReason,
-    Report, Request, Sequence, SessionId, Symbol, Timestamp,
+    Report, Request, Sequence, SessionId, Symbol, Timestamp, TradingPhase,
 };
 
 /// A member request that was committed and applied.
@@ -45,6 +45,8 @@ pub enum JournalRecord {
     },
     /// A command for this instrument failed on every replica and was skipped. A halt follows.
     Skipped(Symbol),
+    /// The partition's market phase changed at this log timestamp. Its instruments follow.
+    MarketPhase(Timestamp, TradingPhase),
     /// The trading day ended for all of the partition's instruments.
     DayEnded(DayBoundary),
     /// The protection state changed at this log timestamp. The resulting cancels follow.

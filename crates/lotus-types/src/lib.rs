@@ -23,7 +23,9 @@ pub use label::{
     ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
     RequestKind, RequestLabel,
 };
-pub use market::{Auction, BookControl, DayBoundary, TradingPhase, TradingRules};
+pub use market::{
+    Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,
+};
 pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
     RiskLimits,

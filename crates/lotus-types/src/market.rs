@@ -115,3 +115,18 @@ pub struct DayBoundary {
     /// Number of reports that the partition had produced, over all sessions and days.
     pub report_count: u64,
 }
+
+/// What a schedule does at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transition {
+    /// The market enters this phase.
+    EnterPhase(TradingPhase),
+    /// The trading day ends.
+    EndDay,
+}
+
+/// When the market opens and closes. It reads no clock and does no I/O.
+pub trait TradingCalendar: fmt::Debug + Send + Sync {
+    /// Returns the first transition whose time is later than `after`.
+    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)>;
+}

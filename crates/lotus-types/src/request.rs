@@ -70,6 +70,12 @@ pub enum SelfTradePrevention {
     CancelBoth,
 }
 
+impl std::fmt::Display for SelfTradePrevention {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 /// Optional instructions of a new order. A replace keeps them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderOptions {

@@ -9,8 +9,8 @@ use crate::history::{HistoryError, LogView, Replay};
 use crate::ledger::{OutputSink, RoutedReport};
 use lotus_journal::{GroupId, LogPosition, StoreContents};
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, JournalRecord, PartitionId,
-    ProtectionEvent, Symbol, Timestamp,
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, JournalRecord, PartitionId,
+    ProtectionEvent, Symbol, Timestamp, TradingPhase,
 };
 use std::collections::BTreeMap;
 
@@ -242,6 +242,14 @@ impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
 
     fn handle_protection(&mut self, timestamp: Timestamp, event: ProtectionEvent) {
         self.0(JournalRecord::Protection(timestamp, event));
+    }
+
+    fn handle_market_phase(&mut self, timestamp: Timestamp, phase: TradingPhase) {
+        self.0(JournalRecord::MarketPhase(timestamp, phase));
+    }
+
+    fn handle_day_end(&mut self, boundary: &DayBoundary) {
+        self.0(JournalRecord::DayEnded(*boundary));
     }
 
     fn handle_skip(&mut self, symbol: Symbol) {

@@ -21,6 +21,7 @@ pub mod fuzzing;
 mod gateway;
 mod history;
 mod ledger;
+mod market;
 mod node;
 mod operator;
 mod options;
@@ -31,6 +32,7 @@ mod status;
 
 pub use history::HistoryError;
 pub use ledger::{ApplyError, CommandPosition, FirmRisk};
+pub use market::{Interruption, MarketError, MarketOptions, MarketRequest, MarketStatus};
 pub use node::Node;
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, PlantedBug, VenueOptions};

@@ -3,6 +3,7 @@
 use crate::dispatch::Dispatcher;
 use crate::feed::FeedServer;
 use crate::gateway::Gateway;
+use crate::market::{MarketError, MarketRequest, MarketStatus};
 use crate::options::NodeOptions;
 use crate::partition::{Partition, PartitionOptions};
 use crate::presence::{Presence, PresenceOptions};
@@ -36,6 +37,7 @@ impl Node {
             control,
             replica,
             venue,
+            market,
             order_address,
             fix_address,
             feed_addresses,
@@ -59,8 +61,12 @@ impl Node {
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
-        let options =
-            PartitionOptions { peers: peers.clone(), venue, login_count: logins.get_count() };
+        let options = PartitionOptions {
+            peers: peers.clone(),
+            venue,
+            market,
+            login_count: logins.get_count(),
+        };
         let partitions: BTreeMap<_, _> = (peers
             .get_placement()
             .iterate_hosted_groups(peers.get_local_node()))
@@ -136,6 +142,22 @@ impl Node {
                 open_partition_count: gateway.get_open_route_count(),
             }),
         }
+    }
+
+    /// Returns the trading day of each partition that this node leads.
+    pub fn get_market_status(&self) -> Vec<MarketStatus> {
+        let partitions = self.dispatcher.partitions.values();
+        partitions.filter_map(|partition| partition.get_market_status()).collect()
+    }
+
+    /// Sequences `request` in each partition that it applies to and that this node leads. A change
+    /// of leader can drop it, so repeat it until [`MarketRequest::is_complete`].
+    pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
+        let partition_count = self.peers.get_placement().get_group_count() as u16;
+        let target = request.get_symbol().map(|symbol| symbol.get_partition(partition_count));
+        (self.dispatcher.partitions.values())
+            .filter(|partition| target.is_none_or(|id| id == partition.id))
+            .try_for_each(|partition| partition.submit_market_request(request))
     }
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can

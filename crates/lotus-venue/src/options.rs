@@ -1,5 +1,6 @@
 //! What a node needs to know to trade.
 
+use crate::MarketOptions;
 use crate::reference::Logins;
 use lotus_cluster::replica::ReplicaOptions;
 use lotus_cluster::{ClusterOptions, ControlOptions};
@@ -18,6 +19,8 @@ pub struct NodeOptions {
     pub replica: ReplicaOptions,
     /// Deadlines and limits of trading.
     pub venue: VenueOptions,
+    /// The trading rules and the schedule.
+    pub market: MarketOptions,
     /// Where members log in, or `None` if the node is not a gateway.
     pub order_address: Option<SocketAddr>,
     /// Where a gateway accepts FIX sessions, if it does.

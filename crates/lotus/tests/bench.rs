@@ -106,6 +106,20 @@ fn steady_load_is_answered_and_leaves_no_files() {
 }
 
 #[test]
+fn auction_scenario_opens_every_instrument_once_while_a_node_is_killed() {
+    let run = Run::new();
+
+    run.run_bench(
+        "--scenario auction --scale 0.02 --seconds 2 --fault 1.01:kill:owner=S0000 --dir kept \
+         --set price_bands=true --set self_trade_prevention=cancel-resting",
+    );
+
+    let phases = format_output(&run.run_lotus("journal export --dir kept --kind phases"));
+    assert_eq!(phases.matches(",continuous,").count(), 4000);
+    assert!(phases.contains(",opening-uncross,"));
+}
+
+#[test]
 fn script_has_exact_outcomes_and_trades() {
     let run = Run::new();
     run.write_script(

@@ -5,6 +5,7 @@ mod scenario;
 mod script;
 
 pub use roster::find_probe_symbols;
+pub(crate) use scenario::get_open_second;
 pub use script::SCRIPT_COLUMNS;
 #[cfg(feature = "fuzzing")]
 pub use script::check_script;

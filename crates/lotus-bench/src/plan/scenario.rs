@@ -52,16 +52,19 @@ pub(super) fn plan_scenario(
     let duration = options.seconds.unwrap_or(DEFAULT_DURATION);
     ensure!(!duration.is_zero(), "--seconds must be above 0");
     let (default_rate, default_session_count) = match scenario {
-        Scenario::Steady | Scenario::Open | Scenario::Overload => (REQUIRED_RATE, SESSION_COUNT),
+        Scenario::Steady | Scenario::Open | Scenario::Auction | Scenario::Overload => {
+            (REQUIRED_RATE, SESSION_COUNT)
+        }
         Scenario::Hot => (40_000.0, BUSY_SESSION_COUNT),
         Scenario::Throughput => (1_000_000.0, BUSY_SESSION_COUNT),
     };
     let rate = options.rate.unwrap_or(default_rate) * options.scale;
-    let open_second = OPEN_SECOND.min(duration.as_secs() / 2);
+    let open_second = get_open_second(duration);
     let rates = RatePlan {
         duration_ns: duration.as_nanos() as u64,
         rate,
-        peak: (scenario == Scenario::Open).then_some((open_second, rate * OPEN_RATE_FACTOR)),
+        peak: matches!(scenario, Scenario::Open | Scenario::Auction)
+            .then_some((open_second, rate * OPEN_RATE_FACTOR)),
         burst_size: BURST_SIZE * options.scale.min(rate / REQUIRED_RATE),
         burst_seed: options.seed,
     };
@@ -111,6 +114,10 @@ pub(super) fn plan_scenario(
     Ok(Load { duration, symbols, generators, peak_rate })
 }
 
+pub(crate) fn get_open_second(duration: Duration) -> u64 {
+    OPEN_SECOND.min(duration.as_secs() / 2)
+}
+
 /// Returns Zipf shares that add up to 1.
 fn compute_shares(count: usize, exponent: f64) -> Vec<f64> {
     let weights: Vec<f64> = (1..=count).map(|rank| (rank as f64).powf(-exponent)).collect();
@@ -140,6 +147,8 @@ impl Traffic<'_> {
             let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
             now.as_micros() as u64 % (1 << 39)
         });
+        let open = self.rates.peak.filter(|_| options.scenario == Some(Scenario::Auction));
+        let auction_end_ns = open.map_or(0, |(second, _)| second * 1_000_000_000);
         let plan_generator = |index: usize| {
             let logins: Vec<_> =
                 self.logins.iter().skip(index).step_by(self.generator_count).collect();
@@ -154,6 +163,7 @@ impl Traffic<'_> {
                 other_sessions,
                 is_preloaded: options.preload && !self.is_flood,
                 first_order_serial,
+                auction_end_ns,
             };
             GeneratorPlan {
                 sessions: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),

@@ -56,6 +56,8 @@ pub(crate) struct SyntheticPlan {
     pub is_preloaded: bool,
     /// Below 2^39. Differs between runs on one cluster, so that their order ids do.
     pub first_order_serial: u64,
+    /// Until this time, orders that would take liquidity are day orders, which cross the book.
+    pub auction_end_ns: u64,
 }
 
 pub(crate) struct SyntheticWorkload {
@@ -122,8 +124,10 @@ impl SyntheticWorkload {
         };
         let lot_size = self.plan.symbols[symbol_index as usize].lot_size;
         let quantity = Quantity(lot_count * ROUND_LOT.next_multiple_of(lot_size.0));
+        let is_auction = self.next_arrival_ns.is_some_and(|time| time < self.plan.auction_end_ns);
         let (limit, time_in_force) = match is_taker.then(|| self.random.random_range(0..10)) {
             None => (Some(price), TimeInForce::Day),
+            Some(_) if is_auction => (Some(price), TimeInForce::Day),
             Some(0) => (None, TimeInForce::ImmediateOrCancel),
             Some(1) => (Some(price), TimeInForce::FillOrKill),
             Some(_) => (Some(price), TimeInForce::ImmediateOrCancel),

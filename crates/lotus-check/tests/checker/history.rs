@@ -119,6 +119,11 @@ impl History {
         self.apply_control(BookControl::SetPhase(TradingPhase::Halted));
     }
 
+    pub fn expire_order(&mut self, session: SessionId, order_id: u64) {
+        let event = self.book.cancel_order(session, OrderId(order_id), CancelReason::Expired);
+        self.add_events(&[event.unwrap()]);
+    }
+
     pub fn apply_control(&mut self, control: BookControl) {
         self.journal.push(JournalRecord::Control { timestamp: LOG_TIME, symbol: SYMBOL, control });
         let events = self.book.apply_control(control).to_vec();

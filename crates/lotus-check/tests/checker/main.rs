@@ -5,3 +5,4 @@ mod journal;
 mod reference_book;
 mod session;
 mod subscriber;
+mod trading_day;

@@ -3,6 +3,7 @@
 //! The generator ignores outcomes, so it cancels and replaces orders that were filled, refused or
 //! are still in flight. Prices lie within a few ticks, so orders cross and queue priority matters.
 
+use crate::market::draw_prevention;
 use crate::plan::Plan;
 use crate::protection::generate_mass_action;
 use crate::random::Random;
@@ -31,6 +32,7 @@ pub(crate) struct Workload {
     replace_percent: u32,
     protection_percent: u32,
     partition_count: u16,
+    has_order_options: bool,
 }
 
 impl Workload {
@@ -49,6 +51,7 @@ impl Workload {
             replace_percent,
             protection_percent,
             partition_count,
+            has_order_options: plan.has_market_features,
         }
     }
 
@@ -106,7 +109,8 @@ impl Workload {
                 self.targets.remove(0);
             }
             self.targets.push(Target { instrument, order_id, side, price });
-            TimeInForce::Day
+            let is_good_till_cancel = self.has_order_options && self.random.draw_chance(25);
+            if is_good_till_cancel { TimeInForce::GoodTillCancel } else { TimeInForce::Day }
         } else {
             self.random.choose(&[TimeInForce::ImmediateOrCancel, TimeInForce::FillOrKill])
         };
@@ -120,9 +124,21 @@ impl Workload {
                 price,
                 quantity,
                 time_in_force,
-                options: OrderOptions::NONE,
+                options: self.draw_options(instrument),
             },
         )
+    }
+
+    fn draw_options(&mut self, instrument: Instrument) -> OrderOptions {
+        let random = &mut self.random;
+        if !self.has_order_options || random.draw_chance(60) {
+            return OrderOptions::NONE;
+        }
+        OrderOptions {
+            display_quantity: random.choose(&[0, 0, 1, 2]) * instrument.lot_size.0 as u32,
+            is_post_only: random.draw_chance(20),
+            self_trade_prevention: random.draw_chance(50).then(|| draw_prevention(random)),
+        }
     }
 
     fn generate_order_id(&mut self) -> OrderId {

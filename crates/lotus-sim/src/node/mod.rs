@@ -19,7 +19,7 @@ use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_runtime::{ExitReason, ProcessHandle, ProcessTree, Runtime, RuntimeOptions, Time};
 use lotus_types::{PartitionId, Symbol};
-use lotus_venue::{Node, NodeStatus};
+use lotus_venue::{MarketRequest, MarketStatus, Node, NodeStatus};
 use sockets::Sockets;
 use std::path::Path;
 use std::sync::Arc;
@@ -377,6 +377,20 @@ impl SimulatedNode {
     pub fn force_recovery(&mut self, partition: PartitionId, now: u64) -> bool {
         let incarnation = self.get_responsive_incarnation(now);
         incarnation.is_some_and(|incarnation| incarnation.node.force_recovery(partition))
+    }
+
+    pub fn submit_market_request(&mut self, request: MarketRequest, now: u64) {
+        if let Some(incarnation) = self.get_responsive_incarnation(now) {
+            // A new leader does not know a symbol until its listing has committed.
+            let _ = incarnation.node.submit_market_request(request);
+        }
+    }
+
+    pub fn get_market_status(&self) -> Vec<MarketStatus> {
+        self.incarnation
+            .iter()
+            .flat_map(|incarnation| incarnation.node.get_market_status())
+            .collect()
     }
 
     pub fn get_process_tree(&self) -> Option<ProcessTree> {

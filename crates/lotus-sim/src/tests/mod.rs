@@ -7,3 +7,4 @@ mod regressions;
 mod scenarios;
 mod seeds;
 mod storage;
+mod trading_day;

@@ -2,8 +2,7 @@
 //!
 //! The order of fields and variants is part of the journal format. New variants go last.
 
-use super::CheckpointRequest;
-use super::ProtectionCommand;
+use super::{CheckpointRequest, MarketCommand, ProtectionCommand};
 use lotus_cluster::NodeId;
 use lotus_types::{
     Action, FirmId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
@@ -47,6 +46,7 @@ pub(crate) enum Command {
     /// Reads or writes a session's checkpoint for the gateway.
     Checkpoint(NodeId, CheckpointRequest),
     Protection(ProtectionCommand),
+    Market(MarketCommand),
 }
 
 /// A member request. It takes effect only if both epochs are current when it is applied.

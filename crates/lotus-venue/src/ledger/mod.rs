@@ -10,25 +10,29 @@ mod entries;
 mod firm_sessions;
 mod labels;
 mod look_ahead;
+mod market;
 mod output;
 mod protection;
 mod session_map;
 mod sessions;
+mod trading_day;
 
 pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
 pub use command::CommandPosition;
 pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
+pub(crate) use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::FirmRisk;
 pub(crate) use protection::{ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 #[cfg(feature = "planted-bugs")]
 pub(crate) use sessions::PLANTED_BUG;
+pub(crate) use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
 use lotus_book::{Book, Event};
 use lotus_types::{
-    Action, AppliedRequest, BookControl, FeedMessage, Instrument, Origin, RejectReason, ReportKind,
-    Request, RequestId, Symbol, Timestamp, TradingPhase,
+    Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
+    RequestId, Symbol, Timestamp, TradingPhase,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -78,6 +82,7 @@ pub(crate) struct Ledger {
     pub sessions: SessionTable,
     checkpoints: CheckpointTable,
     pub protection: protection::ProtectionState,
+    pub trading_day: TradingDay,
     /// The mass cancel that is being applied.
     #[serde(skip)]
     sweep: Option<Box<protection::Sweep>>,
@@ -102,6 +107,7 @@ impl Ledger {
     pub fn rebuild_indexes(&mut self) {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
+        self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
     }
 
     pub fn get_instruments(&self) -> &[Instrument] {
@@ -110,6 +116,10 @@ impl Ledger {
 
     pub fn find_instrument(&self, symbol: Symbol) -> Option<InstrumentIndex> {
         self.instrument_indexes.get(&symbol).copied()
+    }
+
+    pub fn get_log_time(&self) -> Timestamp {
+        self.log_time
     }
 
     pub fn get_skipped(&self) -> &[CommandPosition] {
@@ -146,6 +156,7 @@ impl Ledger {
             Command::Checkpoint(gateway, request) => {
                 self.checkpoints.apply_request(gateway, request, step.sink);
             }
+            Command::Market(command) => self.apply_market_command(command, step)?,
             Command::List(instrument) => self.apply_listing(instrument, step)?,
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {
@@ -171,6 +182,9 @@ impl Ledger {
             step.access_book(index, |book| book.set_instrument(instrument))?;
         }
         step.sink.handle_listing(instrument);
+        if index == next_index {
+            self.start_instrument_day(index, step)?;
+        }
         Ok(())
     }
 
@@ -187,6 +201,7 @@ impl Ledger {
         }
         let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
         let symbol = self.get_symbol(instrument, step.position)?;
+        self.follow_market_phase(instrument, step)?;
         let origin = Origin { session, firm, timestamp: step.timestamp };
         let is_skipped = self.pending_skips.contains(&step.position);
         self.events.clear();
@@ -222,6 +237,7 @@ impl Ledger {
             step.sink.handle_report(&report);
         }
         self.publish_events(symbol, request_id, step);
+        self.detect_volatility_halt(instrument, step.timestamp);
         if is_skipped {
             self.skip_if_declared(instrument, step)?;
         }
@@ -239,12 +255,8 @@ impl Ledger {
             return Ok(false);
         }
         self.skipped.push(step.position);
-        self.events.clear();
-        let control = BookControl::SetPhase(TradingPhase::Halted);
-        step.access_book(instrument, |book| book.apply_control(control, &mut self.events))?;
         step.sink.handle_skip(symbol);
-        step.sink.handle_control(step.timestamp, symbol, control);
-        self.publish_events(symbol, RequestId(0), step);
+        self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
         Ok(true)
     }
 

@@ -3,8 +3,8 @@
 use super::{CheckpointReply, Login};
 use lotus_cluster::NodeId;
 use lotus_types::{
-    AppliedRequest, BookControl, FeedMessage, Instrument, LabeledReport, ProtectionEvent, Report,
-    ReportLabels, RequestId, SessionId, Symbol, Timestamp,
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport,
+    ProtectionEvent, Report, ReportLabels, RequestId, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub(crate) trait OutputSink {
     fn handle_listing(&mut self, _instrument: Instrument) {}
     fn handle_request(&mut self, _request: &AppliedRequest) {}
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
+    fn handle_market_phase(&mut self, _timestamp: Timestamp, _phase: TradingPhase) {}
+    fn handle_day_end(&mut self, _boundary: &DayBoundary) {}
     fn handle_skip(&mut self, _symbol: Symbol) {}
     fn handle_protection(&mut self, _timestamp: Timestamp, _event: ProtectionEvent) {}
     fn handle_report(&mut self, _report: &RoutedReport) {}

@@ -2,6 +2,7 @@
 
 use super::Partition;
 use super::admission::Submission;
+use super::market::MarketController;
 use super::replays::{ReplayQuery, Replays};
 use super::sequencer::Sequencer;
 use super::skip::{SkipVotes, SkipWait};
@@ -48,6 +49,7 @@ pub(crate) struct Applier {
     /// Until then, replay queries wait in the mailbox.
     next_replay_time: Time,
     skip_votes: SkipVotes,
+    market: MarketController,
 }
 
 impl Applier {
@@ -60,6 +62,7 @@ impl Applier {
             replays: Replays::default(),
             next_replay_time: Time::ZERO,
             skip_votes: SkipVotes::default(),
+            market: MarketController::default(),
             partition,
         }
     }
@@ -260,8 +263,19 @@ impl Applier {
                 }
             });
             self.serving_term = term;
+            // No order is sequenced before the rules and a phase that is overdue.
+            self.market = MarketController::default();
+            self.poll_market(now);
             self.propose_fences();
         }
+    }
+
+    #[inline]
+    fn poll_market(&mut self, now: Time) -> Option<Time> {
+        let (Phase::Running(state), Some(_)) = (&self.phase, self.serving_term) else {
+            return None;
+        };
+        self.market.poll(&state.ledger, &self.partition, now)
     }
 
     fn start_rebuild(&mut self) {
@@ -333,6 +347,9 @@ impl Applier {
                 }
                 queries.into_iter().for_each(|query| self.queue_replay(query));
                 self.update_serving(progress, context.get_time());
+                if let Some(deadline) = self.poll_market(context.get_time()) {
+                    context.set_timer(deadline);
+                }
             }
             Err(ApplyError::BookFailed(position)) => {
                 // The owner has exited, and the supervisor restarts this process with it.

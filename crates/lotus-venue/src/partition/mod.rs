@@ -18,6 +18,7 @@ mod admission;
 mod applier;
 mod barriers;
 mod instrument;
+mod market;
 mod publisher;
 mod replays;
 mod sequencer;
@@ -31,6 +32,7 @@ pub(crate) use publisher::Publisher;
 
 use crate::history::{History, HistoryError};
 use crate::ledger::{Command, CommandPosition, Ledger};
+use crate::market::MarketOptions;
 use crate::options::VenueOptions;
 use crate::status::{PartitionPhase, PartitionStatus};
 use instrument::Owners;
@@ -51,6 +53,7 @@ use std::rc::Rc;
 pub(crate) struct PartitionOptions {
     pub peers: Peers,
     pub venue: VenueOptions,
+    pub market: MarketOptions,
     pub login_count: usize,
 }
 
@@ -65,6 +68,7 @@ pub(crate) struct Partition {
     pub system: System,
     peers: Peers,
     options: VenueOptions,
+    market: MarketOptions,
     login_count: usize,
     hash_seed: u64,
     /// The configured instruments of this partition.
@@ -109,6 +113,7 @@ impl Partition {
             system: system.clone(),
             peers: options.peers,
             options: options.venue,
+            market: options.market,
             login_count: options.login_count,
             hash_seed: system.generate_random(),
             instruments,

@@ -36,7 +36,7 @@ fn builds_the_same_book_from_a_snapshot_with_the_feed_and_from_a_retransmission(
     subscriber.subscribe(partition, Start::Number(next_number)).unwrap();
 
     // These cause events 4 to 7.
-    submit_action(&mut client, create_order(4, Side::Sell, 4, "9.00"));
+    submit_action(&mut venue.connect_client(1, 0), create_order(4, Side::Sell, 4, "9.00"));
     let (order_id, new_order_id, side) = (OrderId(3), OrderId(5), Side::Sell);
     let (price, quantity) = (Price(105_000), Quantity(20));
     submit_action(&mut client, Action::Replace { order_id, new_order_id, side, price, quantity });

@@ -8,4 +8,5 @@ mod python;
 mod quickfix;
 mod sbe;
 mod security;
+mod trading_day;
 mod venue;

@@ -156,7 +156,8 @@ fn halts_only_the_instrument_whose_command_panics_on_every_replica() {
     let text = venue.run_command(&format!("order {RETRIES} new sell AAPL 5 99"), 3);
     assert!(text.contains("halted"), "{text}");
     for symbol in &symbols[1..] {
-        let text = venue.run_command(&format!("order {RETRIES} market sell {symbol} 5 --json"), 0);
+        let text = venue
+            .run_command(&format!("order {RETRIES} market sell {symbol} 5 --stp off --json"), 0);
         assert!(text.contains(r#""executed""#), "{text}");
     }
     let text = venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);

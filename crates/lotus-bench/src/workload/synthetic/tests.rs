@@ -38,6 +38,7 @@ impl Venue {
             other_sessions: (1..100).map(SessionId).collect(),
             is_preloaded,
             first_order_serial: 0,
+            auction_end_ns: 0,
         });
         let instrument = Instrument { symbol: Symbol(*b"TESTTEST"), tick_size, lot_size };
         Self {

@@ -1,5 +1,6 @@
 //! `lotus admin`, with one module per topic.
 
+mod market;
 mod recovery;
 
 use anyhow::Result;
@@ -13,11 +14,14 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Market(market::Command),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
+        Command::Market(command) => market::run(command),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }
 }

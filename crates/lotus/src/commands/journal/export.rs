@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use lotus_types::{
-    Action, AppliedRequest, CancelReason, FirmId, JournalRecord, OrderId, PartitionId,
-    ProtectionAction, ProtectionEvent, Report, ReportKind, SessionId, Side, TimeInForce,
+    Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
+    PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, SessionId, Side,
+    TimeInForce,
 };
 use lotus_venue::audit::ClusterJournals;
 use std::collections::HashMap;
@@ -16,6 +17,10 @@ pub enum Kind {
     Commands,
     /// Every trade, with both orders.
     Trades,
+    /// Every applied member request, with its order options and the reason for a rejection.
+    Requests,
+    /// Every phase change, uncross and closing price.
+    Phases,
 }
 
 pub fn write_rows(
@@ -28,6 +33,11 @@ pub fn write_rows(
         Kind::Commands => {
             "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence"
         }
+        Kind::Requests => {
+            "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence,\
+             post_only,display_quantity,self_trade_prevention,reject_reason"
+        }
+        Kind::Phases => "time_ns,symbol,sequence,event,price,quantity",
         Kind::Trades => {
             "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id"
         }
@@ -40,7 +50,15 @@ pub fn write_rows(
             (Kind::Commands, JournalRecord::Request(applied))
                 if !applied.request.symbol.is_reserved() =>
             {
-                written = write_command(&mut output, &applied);
+                written = write_command(&mut output, &applied).and_then(|()| writeln!(output));
+            }
+            (Kind::Requests, JournalRecord::Request(applied))
+                if !applied.request.symbol.is_reserved() =>
+            {
+                written = write_request(&mut output, &applied);
+            }
+            (Kind::Phases, JournalRecord::Feed(message)) if !message.symbol.is_reserved() => {
+                written = write_phase(&mut output, &message);
             }
             (_, JournalRecord::Protection(_, ProtectionEvent::Attached { session, firm, .. })) => {
                 firms.insert(session, firm);
@@ -97,7 +115,7 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
         TimeInForce::FillOrKill => "fok",
         TimeInForce::GoodTillCancel => "gtc",
     });
-    writeln!(
+    write!(
         output,
         "{timestamp},{session},{firm},{name},{},{},{},{},{},{},{},{}",
         request.action.get_order_id(),
@@ -111,24 +129,53 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
     )
 }
 
+fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
+    write_command(output, applied)?;
+    let options = match applied.request.action {
+        Action::New { options, .. } => Some(options),
+        _ => None,
+    };
+    writeln!(
+        output,
+        ",{},{},{},{}",
+        Field(options.map(|options| options.is_post_only)),
+        Field(options.map(|options| options.display_quantity).filter(|&quantity| quantity > 0)),
+        Field(options.and_then(|options| options.self_trade_prevention)),
+        Field(applied.outcome.err().map(|reason| format!("{reason:?}")))
+    )
+}
+
+fn write_phase(output: &mut impl Write, message: &FeedMessage) -> io::Result<()> {
+    let FeedMessage { timestamp, symbol, sequence, event, .. } = *message;
+    let (name, price, quantity) = match event {
+        FeedEvent::PhaseChanged { phase } => (phase.to_string(), None, None),
+        FeedEvent::Uncrossed { auction, price, quantity } => {
+            (format!("{auction}-uncross"), Some(price), Some(quantity))
+        }
+        FeedEvent::DayEnded { closing_price } => ("end-of-day".to_owned(), closing_price, None),
+        _ => return Ok(()),
+    };
+    writeln!(output, "{timestamp},{symbol},{sequence},{name},{},{}", Field(price), Field(quantity))
+}
+
 fn format_side(side: Side) -> &'static str {
     if side == Side::Buy { "B" } else { "S" }
 }
 
-/// Writes a `cancel` row for an order that a mass cancel, a kill switch or a disconnect removed, so
-/// that the rows still replay in a plain book.
+/// Writes a `cancel` row for an order that a mass cancel, a kill switch, a disconnect or the end of
+/// the day removed, so that the rows still replay in a plain book.
 fn write_protective_cancel(
     output: &mut impl Write,
     session: SessionId,
     firms: &HashMap<SessionId, FirmId>,
     Report { timestamp, symbol, kind, .. }: &Report,
 ) -> io::Result<()> {
-    use CancelReason::{Disconnected, KillSwitch, MassCancel, Operator};
+    use CancelReason::{Disconnected, Expired, KillSwitch, MassCancel, Operator};
     let ReportKind::Canceled {
         sequence,
         order_id,
         side,
-        reason: MassCancel | Disconnected | KillSwitch | Operator,
+        reason: MassCancel | Disconnected | KillSwitch | Operator | Expired,
         ..
     } = *kind
     else {

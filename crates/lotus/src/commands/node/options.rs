@@ -7,7 +7,8 @@ use lotus_driver::{DriverOptions, NodeTls};
 use lotus_journal::StoreOptions;
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
-use lotus_venue::{NodeOptions, VenueOptions};
+use lotus_venue::{MarketOptions, NodeOptions, VenueOptions};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// The log may grow to at least this many segments before the node stops.
@@ -52,6 +53,11 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             risk_limits: settings.get_risk_limits(),
             rate_limits: settings.get_rate_limits(),
             ..VenueOptions::default()
+        },
+        market: MarketOptions {
+            rules: settings.get_trading_rules(),
+            imbalance_interval: settings.imbalance_interval,
+            calendar: settings.schedule.clone().map(|schedule| Arc::new(schedule) as _),
         },
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),
         fix_address: node.fix_address,

@@ -2,6 +2,7 @@
 //! executes one short closure per request, between two turns. Each topic has its own module.
 
 mod faults;
+mod market;
 mod recovery;
 mod status;
 
@@ -84,6 +85,7 @@ pub(super) fn start_server(
     let api = Api { secret: config.admin_secret, allows_faults, requests };
     let router = Router::new()
         .merge(faults::create_routes())
+        .merge(market::create_routes())
         .merge(recovery::create_routes())
         .merge(status::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))

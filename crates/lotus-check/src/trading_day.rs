@@ -1,0 +1,86 @@
+//! Checks that a partition's instruments follow its trading day.
+//!
+//! The reference books check what each phase change does. This checks that the change was due: an
+//! instrument enters no market phase but the market's, so it cannot open or close twice.
+
+use crate::reference_book::ReferenceBook;
+use lotus_types::{BookControl, DayBoundary, Symbol, TimeInForce, TradingPhase};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+#[derive(Default)]
+pub(crate) struct DayModel {
+    pub(crate) market_phase: TradingPhase,
+    /// Instruments with a skipped command, whose day may end without the expiry.
+    pub(crate) skipped_symbols: FxHashSet<Symbol>,
+    last_day_number: u32,
+    /// The instruments whose current day has ended.
+    ended_symbols: FxHashSet<Symbol>,
+}
+
+pub(crate) fn is_accepting_orders(book: &ReferenceBook) -> bool {
+    !matches!(book.get_phase(), TradingPhase::Closed | TradingPhase::Halted)
+}
+
+impl DayModel {
+    /// Returns whether `book` still trades continuously although the market does not.
+    pub(crate) fn is_trading_late(&self, symbol: Symbol, book: &ReferenceBook) -> bool {
+        self.market_phase != TradingPhase::Continuous
+            && book.get_phase() == TradingPhase::Continuous
+            && !symbol.is_reserved()
+    }
+
+    /// Returns the rule that `control` violates. `book` does not include it yet.
+    pub(crate) fn check_control(
+        &mut self,
+        symbol: Symbol,
+        control: BookControl,
+        book: &ReferenceBook,
+    ) -> Option<&'static str> {
+        let has_day_order =
+            || book.iterate_orders().any(|order| order.time_in_force == TimeInForce::Day);
+        match control {
+            _ if symbol.is_reserved() => None,
+            BookControl::SetPhase(phase)
+                if phase.is_market_phase() && phase != self.market_phase =>
+            {
+                Some("the market is in another phase")
+            }
+            BookControl::SetPhase(TradingPhase::Continuous)
+                if book.get_phase() == TradingPhase::Halted =>
+            {
+                Some("a halt ends without an auction")
+            }
+            BookControl::EndDay if is_accepting_orders(book) => {
+                Some("the instrument is not closed")
+            }
+            BookControl::EndDay if has_day_order() => Some("a day order has not expired"),
+            BookControl::EndDay if !self.ended_symbols.insert(symbol) => Some("the day ends twice"),
+            _ => None,
+        }
+    }
+
+    /// Returns the rule that `boundary` violates.
+    pub(crate) fn check_boundary(
+        &mut self,
+        boundary: &DayBoundary,
+        last_feed_number: u64,
+        books: &FxHashMap<Symbol, ReferenceBook>,
+    ) -> Option<&'static str> {
+        let ended_symbols = std::mem::take(&mut self.ended_symbols);
+        let has_ended = |symbol: &Symbol| {
+            symbol.is_reserved()
+                || ended_symbols.contains(symbol)
+                || self.skipped_symbols.contains(symbol)
+        };
+        if std::mem::replace(&mut self.last_day_number, boundary.day_number) >= boundary.day_number
+        {
+            Some("the day number does not increase")
+        } else if boundary.feed_number != last_feed_number {
+            Some("the feed number is not the last one")
+        } else if !books.keys().all(has_ended) {
+            Some("the day has not ended for every instrument")
+        } else {
+            None
+        }
+    }
+}

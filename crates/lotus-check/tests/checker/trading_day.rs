@@ -1,0 +1,75 @@
+//! Each rule of the trading day fails on a planted fault.
+
+use crate::history::*;
+use lotus_types::TradingPhase::{Closed, Continuous, Halted, OpeningAuction};
+use lotus_types::*;
+
+impl History {
+    fn set_market_phase(&mut self, phase: TradingPhase) {
+        self.journal.push(JournalRecord::MarketPhase(LOG_TIME, phase));
+        self.apply_control(BookControl::SetPhase(phase));
+    }
+
+    /// The trade of [`History::with_trade`], the close, and the expiry of `order_ids`.
+    fn with_close(order_ids: &[u64]) -> Self {
+        let mut history = Self::with_trade();
+        history.set_market_phase(Closed);
+        order_ids.iter().for_each(|&order_id| history.expire_order(MAKER, order_id));
+        history
+    }
+
+    fn add_boundary(&mut self, day_number: u32, feed_number: u64) {
+        let boundary =
+            DayBoundary { day_number, index: 1, timestamp: LOG_TIME, feed_number, report_count: 0 };
+        self.journal.push(JournalRecord::DayEnded(boundary));
+    }
+}
+
+#[test]
+fn requires_each_instrument_to_end_each_day_once_after_its_expiry() {
+    let end_day = |order_ids: &[u64], end_count: usize, day_number, feed_number| {
+        let mut history = History::with_close(order_ids);
+        (0..end_count).for_each(|_| history.apply_control(BookControl::EndDay));
+        history.add_boundary(day_number, feed_number);
+        history
+    };
+    end_day(&[1, 2], 1, 1, 8).assert_correct();
+    end_day(&[1], 1, 1, 7).assert_violation("a day order has not expired");
+    end_day(&[1, 2], 2, 1, 9).assert_violation("the day ends twice");
+    end_day(&[1, 2], 0, 1, 7).assert_violation("not ended for every instrument");
+    end_day(&[1, 2], 1, 0, 8).assert_violation("day number does not increase");
+    end_day(&[1, 2], 1, 1, 7).assert_violation("feed number is not the last");
+}
+
+#[test]
+fn detects_an_expiry_during_trading_or_of_a_good_till_cancel_order() {
+    let mut history = History::with_trade();
+    history.expire_order(MAKER, 1);
+    history.assert_violation("cannot expire");
+
+    let (mut history, mut action) = (History::new(), create_order(1, Side::Buy, 100, 50));
+    let Action::New { time_in_force, .. } = &mut action else { unreachable!() };
+    *time_in_force = TimeInForce::GoodTillCancel;
+    history.submit_request(MAKER, action);
+    history.set_market_phase(Closed);
+    history.expire_order(MAKER, 1);
+    history.assert_violation("cannot expire");
+}
+
+#[test]
+fn detects_an_instrument_that_does_not_follow_the_market() {
+    let mut history = History::new();
+    history.set_market_phase(OpeningAuction);
+    history.set_market_phase(Continuous);
+    history.assert_correct();
+    history.apply_control(BookControl::SetPhase(OpeningAuction));
+    history.assert_violation("the market is in another phase");
+    history.apply_control(BookControl::SetPhase(Halted));
+    history.apply_control(BookControl::SetPhase(Continuous));
+    history.assert_violation("a halt ends without an auction");
+    history.apply_control(BookControl::EndDay);
+    history.assert_violation("the instrument is not closed");
+    history.journal.push(JournalRecord::MarketPhase(LOG_TIME, Closed));
+    history.submit_request(MAKER, create_order(1, Side::Buy, 100, 50));
+    history.assert_violation("continuous trading has ended");
+}

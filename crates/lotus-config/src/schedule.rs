@@ -1,0 +1,235 @@
+//! The `[settings.schedule]` table: the local times and the days at which the market trades.
+
+use jiff::civil::{Date, Time, Weekday};
+use jiff::{SignedDuration, tz::TimeZone};
+use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const WEEKDAY_NAMES: [&str; 7] =
+    ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+
+/// The table as written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScheduleTable {
+    time_zone: String,
+    trading_days: Option<Vec<String>>,
+    holidays: Option<Vec<Text>>,
+    pre_open: Option<Text>,
+    opening_auction: Option<Text>,
+    open: Text,
+    closing_auction: Option<Text>,
+    close: Text,
+    end_of_day: Option<Text>,
+}
+
+/// A date or a time of day, with or without quotes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "toml::Value")]
+struct Text(String);
+
+impl From<toml::Value> for Text {
+    fn from(value: toml::Value) -> Self {
+        Self(match value {
+            toml::Value::String(text) => text,
+            toml::Value::Datetime(datetime) => datetime.to_string(),
+            other => other.to_string(),
+        })
+    }
+}
+
+/// A validated schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "ScheduleTable", into = "ScheduleTable")]
+pub struct Schedule {
+    table: ScheduleTable,
+    time_zone: TimeZone,
+    trading_days: Vec<Weekday>,
+    holidays: BTreeSet<Date>,
+    /// By strictly increasing time.
+    transitions: Vec<(Time, Transition)>,
+}
+
+impl From<Schedule> for ScheduleTable {
+    fn from(schedule: Schedule) -> Self {
+        schedule.table
+    }
+}
+
+impl TryFrom<ScheduleTable> for Schedule {
+    type Error = String;
+
+    fn try_from(table: ScheduleTable) -> Result<Self, String> {
+        let name = &table.time_zone;
+        let time_zone = TimeZone::get(name).map_err(|_| {
+            format!("time_zone {name:?} is not an IANA time zone, such as \"America/New_York\"")
+        })?;
+        let trading_days: Vec<_> = match &table.trading_days {
+            Some(names) => {
+                names.iter().map(|name| parse_weekday(name)).collect::<Result<_, _>>()?
+            }
+            None => Weekday::Monday.cycle_forward().take(5).collect(),
+        };
+        if trading_days.is_empty() {
+            return Err("trading_days must name at least one day".to_owned());
+        }
+        let parse_date = |Text(text): &Text| {
+            text.parse().map_err(|_| format!("holiday {text:?} is not a date, such as 2027-12-25"))
+        };
+        let holidays = table.holidays.iter().flatten().map(parse_date).collect::<Result<_, _>>()?;
+        Ok(Self {
+            transitions: list_transitions(&table)?,
+            table,
+            time_zone,
+            trading_days,
+            holidays,
+        })
+    }
+}
+
+fn parse_weekday(text: &str) -> Result<Weekday, String> {
+    let is_match =
+        |name: &str| [name, &name[..3]].iter().any(|form| text.eq_ignore_ascii_case(form));
+    let mut weekdays = WEEKDAY_NAMES.into_iter().zip(Weekday::Monday.cycle_forward());
+    let weekday = weekdays.find_map(|(name, weekday)| is_match(name).then_some(weekday));
+    weekday.ok_or_else(|| format!("trading day {text:?} is not a day of the week, such as \"mon\""))
+}
+
+fn parse_time(key: &str, Text(text): &Text) -> Result<Time, String> {
+    let formats = ["%H:%M", "%H:%M:%S%.f"];
+    let time = formats.into_iter().find_map(|format| Time::strptime(format, text).ok());
+    time.ok_or_else(|| format!("{key} {text:?} is not a 24-hour time, such as \"09:30\""))
+}
+
+fn list_transitions(table: &ScheduleTable) -> Result<Vec<(Time, Transition)>, String> {
+    use {TradingPhase::*, Transition::*};
+    let (open, close) = (parse_time("open", &table.open)?, parse_time("close", &table.close)?);
+    let mut transitions: Vec<(Time, Transition)> = Vec::new();
+    let mut previous_key = "";
+    for (key, text, (base, default_minutes), transition) in [
+        ("pre_open", &table.pre_open, (open, -30), EnterPhase(PreOpen)),
+        ("opening_auction", &table.opening_auction, (open, -5), EnterPhase(OpeningAuction)),
+        ("open", &None, (open, 0), EnterPhase(Continuous)),
+        ("closing_auction", &table.closing_auction, (close, -5), EnterPhase(ClosingAuction)),
+        ("close", &None, (close, 0), EnterPhase(Closed)),
+        ("end_of_day", &table.end_of_day, (close, 15), EndDay),
+    ] {
+        let default_time = base.saturating_add(SignedDuration::from_mins(default_minutes));
+        let time = text.as_ref().map_or(Ok(default_time), |text| parse_time(key, text))?;
+        // A phase of length zero is omitted.
+        transitions.pop_if(|(previous, _)| *previous == time && transition != EndDay);
+        if let Some((previous, _)) = transitions.last().filter(|(previous, _)| *previous >= time) {
+            return Err(format!(
+                "{key} {time} must be after {previous_key} {previous} on the same day"
+            ));
+        }
+        transitions.push((time, transition));
+        previous_key = key;
+    }
+    Ok(transitions)
+}
+
+impl Schedule {
+    /// A local time that a clock change repeats counts at its first occurrence, and one that it
+    /// skips counts at the change.
+    fn convert_time(&self, date: Date, time: Time) -> Option<Timestamp> {
+        let ambiguous = self.time_zone.to_ambiguous_timestamp(date.to_datetime(time));
+        let (earlier, mut instant) = (ambiguous.earlier().ok()?, ambiguous.compatible().ok()?);
+        if instant != earlier {
+            instant = self.time_zone.following(earlier).next()?.timestamp();
+        }
+        instant.as_nanosecond().try_into().ok().map(Timestamp)
+    }
+}
+
+impl TradingCalendar for Schedule {
+    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)> {
+        let instant = jiff::Timestamp::from_nanosecond(after.0.into()).ok()?;
+        let first_date = self.time_zone.to_datetime(instant).date();
+        let dates = std::iter::successors(Some(first_date), |date| date.tomorrow().ok());
+        let is_trading_day = |date: &Date| {
+            self.trading_days.contains(&date.weekday()) && !self.holidays.contains(date)
+        };
+        for date in dates.filter(is_trading_day) {
+            // Skipped local times share one instant. A nanosecond between them keeps their order.
+            let mut previous = Timestamp(0);
+            for &(time, transition) in &self.transitions {
+                previous =
+                    self.convert_time(date, time)?.max(Timestamp(previous.0.checked_add(1)?));
+                if previous > after {
+                    return Some((previous, transition));
+                }
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEW_YORK: &str = "time_zone = 'America/New_York'\nopen = '9:30'\nclose = 16:00:00\n";
+
+    fn list_next(text: &str, after: &str, count: usize) -> Vec<String> {
+        let schedule: Schedule = toml::from_str(text).unwrap();
+        let after = Timestamp(after.parse::<jiff::Timestamp>().unwrap().as_nanosecond() as u64);
+        let first = schedule.find_next_transition(after);
+        std::iter::successors(first, |&(time, _)| schedule.find_next_transition(time))
+            .take(count)
+            .map(|(time, transition)| {
+                format!(
+                    "{:.0} {transition:?}",
+                    jiff::Timestamp::from_nanosecond(time.0.into()).unwrap()
+                )
+            })
+            .collect()
+    }
+
+    #[test]
+    fn skips_weekends_and_holidays_and_follows_daylight_saving_time() {
+        let text = format!("{NEW_YORK}holidays = [2027-03-15, '2027-03-16']");
+        let expected = [
+            "2027-03-12T20:55:00Z EnterPhase(ClosingAuction)",
+            "2027-03-12T21:00:00Z EnterPhase(Closed)",
+            "2027-03-12T21:15:00Z EndDay",
+            "2027-03-17T13:00:00Z EnterPhase(PreOpen)",
+            "2027-03-17T13:25:00Z EnterPhase(OpeningAuction)",
+            "2027-03-17T13:30:00Z EnterPhase(Continuous)",
+        ];
+        assert_eq!(list_next(&text, "2027-03-12T14:30:00Z", 6), expected);
+    }
+
+    #[test]
+    fn keeps_transitions_in_a_skipped_hour_and_omits_phases_of_length_zero() {
+        let text = "time_zone = 'America/New_York'\ntrading_days = ['Sun']\n\
+                    open = '02:45'\nclosing_auction = '03:10'\nclose = '03:10'";
+        let expected = [
+            "2027-03-14T07:00:00Z EnterPhase(PreOpen)",
+            "2027-03-14T07:00:00Z EnterPhase(OpeningAuction)",
+            "2027-03-14T07:00:00Z EnterPhase(Continuous)",
+            "2027-03-14T07:10:00Z EnterPhase(Closed)",
+        ];
+        assert_eq!(list_next(text, "2027-03-10T00:00:00Z", 4), expected);
+    }
+
+    #[test]
+    fn names_the_key_and_value_of_each_error() {
+        for (text, expected) in [
+            (NEW_YORK.replace("America/", ""), "time_zone \"New_York\""),
+            (NEW_YORK.replace("9:30", "9:30 pm"), "open \"9:30 pm\""),
+            (
+                NEW_YORK.replace("9:30", "17:00"),
+                "closing_auction 15:55:00 must be after open 17:00:00",
+            ),
+            (format!("{NEW_YORK}end_of_day = '16:00'"), "end_of_day 16:00:00 must be after close"),
+            (format!("{NEW_YORK}holidays = ['1/2/2027']"), "holiday \"1/2/2027\""),
+            (format!("{NEW_YORK}trading_days = ['mo']"), "trading day \"mo\""),
+            (format!("{NEW_YORK}trading_days = []"), "at least one day"),
+        ] {
+            let actual = toml::from_str::<Schedule>(&text).unwrap_err().to_string();
+            assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
+        }
+    }
+}

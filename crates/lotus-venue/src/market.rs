@@ -1,0 +1,141 @@
+//! The configuration of the trading day, and an operator's view of it and requests to it.
+
+use lotus_types::{PartitionId, Symbol, TradingCalendar, TradingPhase, TradingRules};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// What a leader puts into the log. Replicas apply only what is logged, so nodes whose options
+/// differ still agree.
+#[derive(Clone, Debug)]
+pub struct MarketOptions {
+    /// Logged by a new leader if they differ from the rules in force.
+    pub rules: TradingRules,
+    /// How often each instrument in an auction publishes its indicative price.
+    pub imbalance_interval: Duration,
+    /// Without one, only operators change the market phase, which starts as continuous trading.
+    pub calendar: Option<Arc<dyn TradingCalendar>>,
+}
+
+impl Default for MarketOptions {
+    fn default() -> Self {
+        let imbalance_interval = Duration::from_secs(1);
+        Self { rules: TradingRules::default(), imbalance_interval, calendar: None }
+    }
+}
+
+/// An operator's request, the JSON body of `POST /market`. Repeating one is harmless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum MarketRequest {
+    /// Sets the market phase, until the schedule's next transition.
+    SetPhase {
+        /// A phase for which [`TradingPhase::is_market_phase`] holds.
+        phase: TradingPhase,
+    },
+    /// Closes the market and ends the trading day.
+    EndDay {
+        /// Only a partition whose current day has this number ends it.
+        day_number: u32,
+    },
+    /// Makes an instrument accept only cancels.
+    Halt {
+        /// The instrument.
+        #[serde(with = "symbol_text")]
+        symbol: Symbol,
+    },
+    /// Ends a halt through an auction.
+    Resume {
+        /// The instrument.
+        #[serde(with = "symbol_text")]
+        symbol: Symbol,
+        /// Overrides the length of the auction, or shortens one that is in progress.
+        auction_ms: Option<u32>,
+    },
+}
+
+/// The committed state of one partition's trading day, as one replica has applied it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarketStatus {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Log index of this state. Of several answers, the one with the highest is the newest.
+    pub applied_index: u64,
+    /// The market phase.
+    pub phase: TradingPhase,
+    /// Number of the current trading day, starting at 1.
+    pub day_number: u32,
+    /// Whether that day's orders are expiring.
+    pub is_ending_day: bool,
+    /// The instruments that have yet to take a step that is due, such as their uncross.
+    pub pending_instrument_count: usize,
+    /// The instruments that are halted or reopening.
+    pub interruptions: Vec<Interruption>,
+}
+
+/// An instrument that is halted or reopening.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interruption {
+    /// The instrument.
+    #[serde(with = "symbol_text")]
+    pub symbol: Symbol,
+    /// Its phase.
+    pub phase: TradingPhase,
+    /// Time until its uncross, unless it is halted.
+    pub remaining_ms: Option<u64>,
+}
+
+impl MarketRequest {
+    /// Returns the instrument that the request names.
+    pub fn get_symbol(&self) -> Option<Symbol> {
+        match *self {
+            Self::Halt { symbol } | Self::Resume { symbol, .. } => Some(symbol),
+            Self::SetPhase { .. } | Self::EndDay { .. } => None,
+        }
+    }
+
+    /// Returns whether a partition that the request applies to shows its complete effect.
+    pub fn is_complete(&self, status: &MarketStatus) -> bool {
+        let mut interruptions = status.interruptions.iter();
+        let interruption = interruptions.find(|found| Some(found.symbol) == self.get_symbol());
+        match *self {
+            Self::SetPhase { phase } => {
+                status.phase == phase
+                    && status.pending_instrument_count == 0
+                    && !status.is_ending_day
+            }
+            Self::EndDay { day_number } => status.day_number > day_number,
+            Self::Halt { .. } => {
+                interruption.is_some_and(|found| found.phase == TradingPhase::Halted)
+            }
+            Self::Resume { auction_ms, .. } => interruption.is_none_or(|found| {
+                let limit = auction_ms.map_or(u64::MAX, u64::from);
+                found.remaining_ms.is_some_and(|remaining_ms| remaining_ms < limit)
+            }),
+        }
+    }
+}
+
+/// A [`MarketRequest`] that can never take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MarketError {
+    /// The leader of the symbol's partition does not list it.
+    #[error("the symbol {0} is not listed")]
+    UnknownSymbol(Symbol),
+    /// The phase is not a market phase.
+    #[error("{0} is a phase of one instrument, not of the market")]
+    InvalidPhase(TradingPhase),
+}
+
+mod symbol_text {
+    use lotus_types::Symbol;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(symbol: &Symbol, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(symbol)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Symbol, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(Error::custom)
+    }
+}

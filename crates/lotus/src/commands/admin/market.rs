@@ -1,0 +1,172 @@
+//! The subcommands of `lotus admin` that show and drive the trading day.
+
+use crate::commands::member::parse_seconds;
+use anyhow::{Context, Result, ensure};
+use lotus_control::{LocalCluster, execute_market_request, fetch_market_status};
+use lotus_types::{Symbol, TradingPhase};
+use lotus_venue::{Interruption, MarketRequest, MarketStatus};
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the market phase, the trading day and the halted instruments
+    Market {
+        /// Directory of the cluster
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// Print a JSON array with one object per partition
+        #[arg(long)]
+        json: bool,
+    },
+    /// Set the market phase, until the schedule's next transition
+    Phase {
+        /// The new phase
+        #[arg(ignore_case = true)]
+        phase: PhaseArgument,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make an instrument accept only cancels, until it is resumed
+    Halt {
+        /// The instrument
+        symbol: Symbol,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Reopen a halted instrument through an auction
+    Resume {
+        /// The instrument
+        symbol: Symbol,
+        /// Length of the auction; also shortens one in progress [default: reopening_auction]
+        #[arg(long = "auction", value_name = "SECONDS", value_parser = parse_seconds)]
+        auction_length: Option<Duration>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Close the market, expire all day orders and start the next trading day, still closed
+    EndDay {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// How long to wait until the change is committed and complete
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum PhaseArgument {
+    /// Limit orders queue without trading
+    PreOpen,
+    /// As pre-open, with indicative prices on the feed
+    OpeningAuction,
+    /// Uncross every book, and then trade continuously
+    #[value(alias = "open")]
+    Continuous,
+    /// Limit orders queue for the close, with indicative prices on the feed
+    ClosingAuction,
+    /// Uncross the closing auction, if there is one, and then accept only cancels
+    #[value(alias = "close")]
+    Closed,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let text = match command {
+        Command::Market { directory, json } => {
+            let cluster = LocalCluster::open(&directory)?;
+            let statuses = fetch_market_status(cluster.get_config())?;
+            match json {
+                true => serde_json::to_string(&statuses)?,
+                false => format_market(&statuses, cluster.get_config().partition_count),
+            }
+        }
+        Command::Phase { phase, target } => {
+            let phase = match phase {
+                PhaseArgument::PreOpen => TradingPhase::PreOpen,
+                PhaseArgument::OpeningAuction => TradingPhase::OpeningAuction,
+                PhaseArgument::Continuous => TradingPhase::Continuous,
+                PhaseArgument::ClosingAuction => TradingPhase::ClosingAuction,
+                PhaseArgument::Closed => TradingPhase::Closed,
+            };
+            target.execute_request(MarketRequest::SetPhase { phase })?;
+            format!("The market phase is {phase}.")
+        }
+        Command::Halt { symbol, target } => {
+            format_instrument(symbol, &target.execute_request(MarketRequest::Halt { symbol })?[0])
+        }
+        Command::Resume { symbol, auction_length, target } => {
+            let auction_ms = auction_length.map(|length| length.as_millis().try_into()).transpose();
+            let auction_ms = auction_ms.context("--auction exceeds 49 days")?;
+            let statuses = target.execute_request(MarketRequest::Resume { symbol, auction_ms })?;
+            format_instrument(symbol, &statuses[0])
+        }
+        Command::EndDay { target } => end_day(&target)?,
+    };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+impl Target {
+    fn execute_request(&self, request: MarketRequest) -> Result<Vec<MarketStatus>> {
+        let cluster = LocalCluster::open(&self.directory)?;
+        execute_market_request(cluster.get_config(), request, self.timeout)
+    }
+}
+
+/// Ends the earliest day that any partition is in, which completes an interrupted end of day.
+fn end_day(target: &Target) -> Result<String> {
+    let cluster = LocalCluster::open(&target.directory)?;
+    let statuses = fetch_market_status(cluster.get_config())?;
+    let missing = list_missing_partitions(&statuses, cluster.get_config().partition_count);
+    ensure!(missing.is_empty(), "partitions {missing:?} have no leader; nothing was changed");
+    let day_number = statuses.iter().map(|status| status.day_number).min().unwrap_or_default();
+    target.execute_request(MarketRequest::EndDay { day_number })?;
+    Ok(format!(
+        "Trading day {day_number} has ended. The market is closed until the schedule or \
+         `lotus admin phase` opens it."
+    ))
+}
+
+fn list_missing_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {
+    let is_missing = |id: &u16| statuses.iter().all(|status| status.partition.0 != *id);
+    (0..partition_count).filter(is_missing).collect()
+}
+
+fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
+    let mut groups = BTreeMap::<String, Vec<u16>>::new();
+    for status in statuses {
+        let suffix = if status.is_ending_day { ", expiring day orders" } else { "" };
+        let state = format!("day {}: {}{suffix}", status.day_number, status.phase);
+        groups.entry(state).or_default().push(status.partition.0);
+    }
+    let missing = list_missing_partitions(statuses, partition_count);
+    groups.extend((!missing.is_empty()).then(|| ("no leader".to_owned(), missing)));
+    let states = groups.iter().map(|(state, partitions)| match groups.len() {
+        1 => state.clone(),
+        _ => format!("{state} (partitions {partitions:?})"),
+    });
+    let interruptions = statuses.iter().flat_map(|status| &status.interruptions);
+    states.chain(interruptions.map(format_interruption)).collect::<Vec<_>>().join("\n")
+}
+
+fn format_instrument(symbol: Symbol, status: &MarketStatus) -> String {
+    let interruption = status.interruptions.iter().find(|found| found.symbol == symbol);
+    interruption.map_or_else(|| format!("{symbol}: {}", status.phase), format_interruption)
+}
+
+fn format_interruption(&Interruption { symbol, phase, remaining_ms }: &Interruption) -> String {
+    match remaining_ms {
+        Some(remaining_ms) => {
+            format!("{symbol}: {phase}, uncross in {} s", remaining_ms.div_ceil(1000))
+        }
+        None => format!("{symbol}: {phase}"),
+    }
+}

@@ -1,0 +1,115 @@
+//! Order options, price controls and the trading day, through the commands.
+
+use crate::venue::*;
+use std::process::Command;
+use std::time::{Instant, UNIX_EPOCH};
+
+impl Venue {
+    /// Runs each command, and checks its exit status and a part of its output.
+    fn run_steps(&self, steps: &[(&str, i32, &str)]) {
+        for (arguments, status, expected) in steps {
+            let text = self.run_command(arguments, *status);
+            assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
+        }
+    }
+
+    /// Runs a command that has no `--timeout`.
+    fn read_output(&self, arguments: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+        let output = command.args(arguments.split(' ')).arg("--dir").arg(self.directory.path());
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn wait_for_market(&self, expected: &str) {
+        let start = Instant::now();
+        while self.read_output("admin market") != expected {
+            assert!(start.elapsed() < TIMEOUT, "{}", self.read_output("admin market"));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    }
+}
+
+#[test]
+fn applies_order_options_and_the_default_price_controls() {
+    let venue = Venue::start();
+    venue.run_steps(&[
+        ("order new sell AAPL 30 100 --display 10", 0, "accepted"),
+        ("order new buy AAPL 5 100 --post-only --session 1", 3, "post-only order crosses"),
+        ("order new buy AAPL 5 100 --tif ioc", 0, "5 removed (self-trade)"),
+        ("order new buy AAPL 15 100 --tif ioc --stp off", 0, "5 at 100.00 as taker, 0 open"),
+        ("feed AAPL --from 1 --count 6", 0, "sequence 6 added: sell 10 at 100.00"),
+        ("order new buy AAPL 1 120.01 --session 1", 3, "outside the price band"),
+        ("order new sell AAPL 10 111", 0, "accepted"),
+        ("order market buy AAPL 20 --session 1", 0, "5 removed (price-protection)"),
+        ("order new buy AAPL 4 112 --session 1", 0, "accepted"),
+        ("order market buy AAPL 1 --session 1", 3, "an auction is in progress"),
+        ("feed AAPL --count 1", 0, "reopening auction, 4 paired at 111.00, 6 more to sell"),
+        ("book AAPL", 0, "volatility-auction"),
+        ("admin resume AAPL --auction 0", 0, "AAPL: continuous"),
+        ("order market buy AAPL 7 --session 1", 0, "6 at 111.00 as taker, 1 open"),
+    ]);
+}
+
+#[test]
+fn runs_a_day_by_hand_and_exports_it() {
+    let venue = Venue::start();
+    venue.run_steps(&[
+        ("admin phase pre-open", 0, "The market phase is pre-open."),
+        ("order new buy AAPL 30 10.02 --order-id 1", 0, "accepted"),
+        ("order new buy AAPL 5 9 --tif gtc --post-only --order-id 2", 0, "accepted"),
+        ("order new sell AAPL 20 10 --session 1 --order-id 3", 0, "accepted"),
+        ("admin phase continuous", 0, "continuous"),
+        ("admin halt MSFT", 1, "the symbol MSFT is not listed"),
+        ("admin halt AAPL", 0, "AAPL: halted"),
+        ("order new buy AAPL 1 10", 3, "halted"),
+        ("admin resume AAPL", 0, "AAPL: reopening-auction, uncross in"),
+        ("admin phase closing-auction", 0, "closing-auction"),
+        ("order new sell AAPL 4 10.02 --session 1 --order-id 4", 0, "accepted"),
+        ("admin end-day", 0, "Trading day 1 has ended."),
+    ]);
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    venue.wait_for_market("day 2: closed\n");
+    venue.run_steps(&[
+        ("order new buy AAPL 1 10", 3, "the market is closed"),
+        ("order cancel buy AAPL 1", 3, "no live order"),
+        ("order cancel buy AAPL 2", 0, "5 removed"),
+    ]);
+    venue.cluster.stop().unwrap();
+
+    venue.read_output("journal verify");
+    let phases = venue.read_output("journal export --kind phases");
+    let events: Vec<_> = phases.lines().map(|row| row.splitn(4, ',').last().unwrap()).collect();
+    let expected = "event,price,quantity pre-open,, opening-uncross,100200,20 continuous,, halted,, \
+                    reopening-auction,, closing-auction,, closing-uncross,100200,4 closed,, \
+                    end-of-day,100200,";
+    assert_eq!(events.join(" "), expected);
+    assert!(venue.read_output("journal export --kind trades").contains(",100200,20,0,1,1,3\n"));
+    let requests = venue.read_output("journal export --kind requests");
+    assert!(requests.contains(",gtc,3,true,,,\n") && requests.contains(",Closed\n"), "{requests}");
+}
+
+#[test]
+fn opens_on_schedule() {
+    // A zone in which it is about noon, so that the day neither starts nor ends during the test.
+    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (offset_hours, open) = (12 - (now / 3600 % 24) as i64, 12 * 3600 + now % 3600 + 6);
+    let schedule = format!(
+        "{{ time_zone = 'Etc/GMT{:+}', open = '{}:{:02}:{:02}', close = '18:00', \
+         trading_days = ['mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun'] }}",
+        -offset_hours,
+        open / 3600,
+        open / 60 % 60,
+        open % 60
+    );
+    let venue =
+        Venue::start_with(&[SYMBOL], |settings| settings.set("schedule", &schedule).unwrap());
+
+    venue.wait_for_market("day 1: continuous\n");
+
+    assert!(UNIX_EPOCH.elapsed().unwrap().as_secs() >= now + 6, "the market opened early");
+    venue.run_steps(&[("order new buy AAPL 1 10", 0, "accepted")]);
+}
