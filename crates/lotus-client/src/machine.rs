@@ -92,13 +92,17 @@ pub enum DisconnectReason {
     /// Reports were missing. The next login asks for them.
     #[error("the node skipped reports")]
     ReportGap,
+    /// The venue no longer retains a subscriber's next message, or reports that may answer a
+    /// session's requests in doubt. Those requests get no outcome.
+    #[error("the venue no longer retains the messages that are missing from partition {0}")]
+    Expired(lotus_types::PartitionId),
 }
 
 impl DisconnectReason {
     /// Returns whether another node would end the connection for the same reason.
     pub(crate) fn is_permanent(&self) -> bool {
         use LogoutReason::*;
-        let Self::Logout { reason, .. } = self else { return false };
+        let Self::Logout { reason, .. } = self else { return matches!(self, Self::Expired(_)) };
         match reason {
             BadCredentials | UnsupportedVersion | ProtocolError | Superseded | InvalidEpoch
             | InvalidReportNumber | Revoked => true,

@@ -15,6 +15,7 @@ pub const NEW_ORDER_SINGLE: &str = "D";
 pub const ORDER_CANCEL_REQUEST: &str = "F";
 pub const ORDER_CANCEL_REPLACE_REQUEST: &str = "G";
 pub const ORDER_STATUS_REQUEST: &str = "H";
+pub const NEWS: &str = "B";
 pub const BUSINESS_MESSAGE_REJECT: &str = "j";
 pub const ORDER_MASS_CANCEL_REQUEST: &str = "q";
 pub const ORDER_MASS_CANCEL_REPORT: &str = "r";

@@ -136,6 +136,7 @@
     <enum name="SubscribeRejectReason" encodingType="uint8">
       <validValue name="NotHosted">1</validValue>
       <validValue name="Unavailable">2</validValue>
+      <validValue name="Expired">3</validValue>
     </enum>
   </types>
 
@@ -275,6 +276,11 @@
     <field name="value" id="32" type="uint64" offset="0"/>
     <field name="reason" id="33" type="LogoutReason" offset="8"/>
     <data name="text" id="34" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="ReportsExpired" id="108" blockLength="10" description="The replay continues after reports that are no longer retained">
+    <field name="last_report_number" id="7" type="uint64" offset="0"/>
+    <field name="partition" id="6" type="uint16" offset="8"/>
   </sbe:message>
 
   <sbe:message name="Accepted" id="111" blockLength="72" description="Report: a new order was sequenced">

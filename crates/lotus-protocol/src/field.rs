@@ -206,5 +206,6 @@ define_enumerations! {
     SubscribeRejectReason as "SubscribeRejectReason" {
         1 => [Self::NotHosted],
         2 => [Self::Unavailable],
+        3 => [Self::Expired],
     }
 }

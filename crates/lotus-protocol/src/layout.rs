@@ -203,6 +203,9 @@ define_codec! { ServerMessage:
     107 Logout { value: u64, reason: LogoutReason } + { text: String }
     = [Self::Logout { reason, value, text }]
 
+    108 ReportsExpired { last_report_number: u64, partition: PartitionId }
+    = [Self::ReportsExpired { partition, last_report_number }]
+
     111 Accepted {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
         request_id: RequestId, order_id: OrderId, price: Option<Price>, quantity: Quantity,

@@ -115,6 +115,14 @@ pub enum ServerMessage {
         /// Highest request id of the session in the partition's journal, or 0.
         highest_request_id: RequestId,
     },
+    /// The session's reports up to `last_report_number` are no longer retained, and the replay
+    /// continues after them. `ReplayComplete` then says nothing about requests that they answered.
+    ReportsExpired {
+        /// The partition.
+        partition: PartitionId,
+        /// Number of the last report that cannot be sent.
+        last_report_number: u64,
+    },
     /// The request has had no effect and never will. Not numbered and never replayed.
     Refused {
         /// The request.
@@ -276,4 +284,7 @@ pub enum SubscribeRejectReason {
     /// Try another replica, or this one later.
     #[error("the node's replica cannot serve the request now")]
     Unavailable,
+    /// Start from a snapshot or a later number.
+    #[error("the message is no longer retained")]
+    Expired,
 }

@@ -232,6 +232,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 reason: RefuseReason::Overloaded,
                 retry_after_us: numbers[1] as u32,
             },
+            ReportsExpired { partition, last_report_number: numbers[1] },
             Pending { request_id },
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
             Heartbeat { client_time: numbers[0], gateway_time },

@@ -99,6 +99,11 @@ pub(crate) enum Downstream {
         session: SessionId,
         reports: Vec<LabeledReport>,
     },
+    /// Answers [`Upstream::Replay`] if the next report is no longer retained.
+    ReportsExpired {
+        session: SessionId,
+        last_report_number: u64,
+    },
     /// The fence is applied. If `is_complete`, every report up to `stream_number` has been sent;
     /// otherwise each session must attach again to learn what it missed.
     Opened {

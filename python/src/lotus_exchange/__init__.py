@@ -7,7 +7,14 @@ All three move to another node by themselves. `lotus_exchange.messages` has the 
 from .book import Level, OrderBook, RestingOrder
 from .connection import ConnectionOptions, Credentials
 from .drop_copy import DropCopyReport, DropCopySubscriber
-from .errors import InDoubtError, LoggedOutError, LotusError, NotConnectedError, ProtocolError
+from .errors import (
+    ExpiredError,
+    InDoubtError,
+    LoggedOutError,
+    LotusError,
+    NotConnectedError,
+    ProtocolError,
+)
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition, Voided
 from .feed import FeedSubscriber, Snapshot
 from .messages import CancelScope, SelfTradePrevention, Side, TimeInForce
@@ -21,6 +28,7 @@ __all__ = [
     "Disconnected",
     "DropCopyReport",
     "DropCopySubscriber",
+    "ExpiredError",
     "FeedSubscriber",
     "InDoubtError",
     "Level",

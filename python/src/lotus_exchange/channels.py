@@ -14,6 +14,7 @@ from ipaddress import IPv6Address
 from .client import Client, Event
 from .codec import Message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
+from .errors import ExpiredError
 from .messages import (
     PROTOCOL_VERSION,
     ChannelHeartbeat,
@@ -188,6 +189,8 @@ class ChannelSubscriber(Client[Event]):
 
     async def _receive_message(self, address: str, connection: Connection) -> None:
         match message := await connection.receive_message():
+            case SubscribeRejected(reason=SubscribeRejectReason.EXPIRED):
+                raise ExpiredError(f"the next message of channel {message.partition} has expired")
             case SubscribeRejected() | ChannelHeartbeat(is_current=False):
                 if getattr(message, "reason", None) is SubscribeRejectReason.NOT_HOSTED:
                     self._refresh_replicas()

@@ -29,3 +29,7 @@ class InDoubtError(LotusError):
     def __init__(self, request_id: int) -> None:
         super().__init__(f"request {request_id} was sent, but its outcome is unknown")
         self.request_id = request_id
+
+
+class ExpiredError(LotusError):
+    """The venue no longer retains the next message of a subscription."""

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from .codec import Message
 from .errors import InDoubtError, ProtocolError
 from .events import Outcome, SessionPosition, Voided
-from .messages import Invalid, LoginEntry, Pending, Refused, ReplayComplete, Report
+from .messages import Invalid, LoginEntry, Pending, Refused, ReplayComplete, Report, ReportsExpired
 from .values import get_partition
 
 
@@ -67,13 +67,16 @@ class Ledger:
         self.last_request_id = request_id
         self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
 
-    def handle_message(self, message: Message) -> Report | ReplayComplete | None:
+    def handle_message(self, message: Message) -> Report | ReplayComplete | ReportsExpired | None:
         """Applies `message`, and returns it if it is an event for the application."""
         if isinstance(message, Report):
             self._handle_report(message)
             return message
         if isinstance(message, ReplayComplete):
             self._complete_replay(message)
+            return message
+        if isinstance(message, ReportsExpired):
+            self._skip_reports(message)
             return message
         if isinstance(message, Refused | Invalid) and message.request_id in self._requests:
             self._resolve_request(message.request_id, message)
@@ -105,6 +108,18 @@ class Ledger:
             and (request.is_in_doubt or partition in self._replayed_partitions)
         ):
             self._resolve_request(request_id, report)
+
+    def _skip_reports(self, message: ReportsExpired) -> None:
+        partition, numbers = message.partition, self.last_report_numbers
+        if partition >= len(numbers) or partition in self._replayed_partitions:
+            raise ProtocolError(f"unexpected {message}")
+        numbers[partition] = max(numbers[partition], message.last_report_number)
+        # The skipped reports may answer these requests, so they must not be voided.
+        for request_id, request in list(self._requests.items()):
+            if request.is_in_doubt and request.partition == partition:
+                del self._requests[request_id]
+                if not request.outcome.done():
+                    request.outcome.set_exception(InDoubtError(request_id))
 
     def _complete_replay(self, message: ReplayComplete) -> None:
         partition, numbers = message.partition, self.last_report_numbers

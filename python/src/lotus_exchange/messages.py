@@ -146,6 +146,7 @@ class LogoutReason(Enum):
 class SubscribeRejectReason(Enum):
     NOT_HOSTED = 1
     UNAVAILABLE = 2
+    EXPIRED = 3
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -368,6 +369,15 @@ class Logout:
     value: Uint64
     reason: LogoutReason
     text: str
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ReportsExpired:
+    """The replay continues after reports that are no longer retained."""
+
+    TEMPLATE_ID: ClassVar[int] = 108
+    last_report_number: Uint64
+    partition: Uint16
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -754,6 +764,7 @@ ServerMessage = (
     | Invalid
     | Heartbeat
     | Logout
+    | ReportsExpired
     | Accepted
     | Replaced
     | Canceled

@@ -120,6 +120,18 @@ impl Ledger {
                     self.position.last_request_id.max(highest_request_id);
                 return self.complete_replay(partition, last_report_number, events);
             }
+            ServerMessage::ReportsExpired { partition, last_report_number }
+                if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
+            {
+                let is_in_doubt =
+                    |entry: &Entry| entry.partition == partition && entry.status == Status::InDoubt;
+                if self.outstanding.iterate().any(is_in_doubt) {
+                    return Err(DisconnectReason::Expired(partition));
+                }
+                let last_number = &mut self.position.last_report_numbers[usize::from(partition.0)];
+                *last_number = last_report_number.max(*last_number);
+                Ok(SessionEvent::ReportsExpired { partition, last_report_number })
+            }
             _ => return Err(DisconnectReason::UnexpectedMessage(message.get_name())),
         };
         events.push(event.unwrap_or_else(SessionEvent::Anomaly));

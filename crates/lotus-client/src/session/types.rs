@@ -186,6 +186,13 @@ pub enum SessionEvent {
     },
     /// Every report of the partition from before this login has been passed on.
     ReplayComplete(PartitionId),
+    /// The venue no longer retains some of the reports that this login asked for.
+    ReportsExpired {
+        /// The partition.
+        partition: PartitionId,
+        /// The replay continues after this number.
+        last_report_number: u64,
+    },
     /// The gateway broke the protocol. A correct venue never causes this.
     Anomaly(SessionAnomaly),
 }

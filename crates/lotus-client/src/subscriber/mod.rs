@@ -244,6 +244,13 @@ impl SubscriberState {
             return Ok(());
         }
         if channel.get_link_index() == Some(link_index) {
+            if let ServerMessage::SubscribeRejected {
+                reason: lotus_protocol::SubscribeRejectReason::Expired,
+                ..
+            } = message
+            {
+                return Err(DisconnectReason::Expired(partition));
+            }
             let address = self.links[link_index].address;
             match channel.handle_message(address, &message, copy_header, events) {
                 Reaction::None => {}

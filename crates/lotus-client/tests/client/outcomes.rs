@@ -54,6 +54,29 @@ fn voids_nothing_when_replay_complete_reveals_a_gap() {
 }
 
 #[test]
+fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
+    let mut harness = Harness::log_in();
+    harness.send_order(1);
+    harness.close();
+    harness.wait_for_login();
+    harness.deliver(create_login_accepted(0));
+    harness.take_events();
+
+    let (partition, last_report_number) = (PartitionId(0), 7);
+    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
+    harness.deliver(create_replay_complete(0, 7, 0));
+    let expired = SessionEvent::ReportsExpired { partition, last_report_number };
+    assert_eq!(harness.take_events(), [expired, SessionEvent::ReplayComplete(partition)]);
+
+    let partition = PartitionId(1);
+    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
+    assert_eq!(
+        harness.take_events(),
+        [SessionEvent::Stopped(DisconnectReason::Expired(partition))]
+    );
+}
+
+#[test]
 fn surfaces_duplicate_and_skipped_reports_without_passing_them_on() {
     let mut harness = Harness::log_in();
     let [first, second] = [0, 0].map(|index| harness.send_order(index).request_id);

@@ -26,7 +26,7 @@ pub(super) struct InDoubt {
     pub numbers: Range<u32>,
     journaled: BTreeSet<RequestKey>,
     /// Whether `journaled` is incomplete.
-    pub has_overflowed: bool,
+    pub is_incomplete: bool,
     /// Resent requests, in order, each with the partition that it waits for, or `None` for all.
     waiting: Vec<(Option<PartitionId>, RequestLabel)>,
 }
@@ -38,8 +38,8 @@ impl InDoubt {
 
     pub fn record_outcome(&mut self, label: &RequestLabel) {
         if self.numbers.contains(&label.message_number) {
-            self.has_overflowed |= self.journaled.len() == MAX_JOURNALED_COUNT;
-            if !self.has_overflowed {
+            self.is_incomplete |= self.journaled.len() == MAX_JOURNALED_COUNT;
+            if !self.is_incomplete {
                 self.journaled.insert(get_request_key(label));
             }
         }

@@ -4,8 +4,10 @@ use super::application::{Application, Delivery, PartitionProgress, is_replayed};
 use super::in_doubt::get_request_key;
 use super::responses::{Response, ResponseId, get_rejection_type, write_business_reject};
 use super::{Acceptor, AcceptorContext, REPLAY_COMPLETE_ID, Sender};
-use crate::ReportId;
-use crate::message_type::{BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, ORDER_MASS_CANCEL_REPORT};
+use crate::message_type::{
+    BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
+};
+use crate::{ReportId, tag};
 use lotus_types::{
     LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels, RequestKind,
     RequestLabel, Symbol,
@@ -32,6 +34,24 @@ impl Acceptor {
     /// Sends the next report of a partition.
     pub fn handle_report(&mut self, context: &mut AcceptorContext, report: &LabeledReport) {
         self.application.send_report(&mut context.create_sender(&mut self.link), report);
+    }
+
+    /// Tells the member that the replay omits the reports up to `last_report_number`. A resent
+    /// request is then never refused, because one of them may have answered it.
+    pub fn handle_expiry(
+        &mut self,
+        context: &mut AcceptorContext,
+        partition: PartitionId,
+        last_report_number: u64,
+    ) {
+        self.application.in_doubt.is_incomplete = true;
+        let sender = &mut context.create_sender(&mut self.link);
+        self.application.send(sender, (NEWS, Delivery::default()), |writer| {
+            writer.put_text(tag::HEADLINE, "Reports expired");
+            writer.put(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(format_args!(
+                "the reports of partition {partition} up to number {last_report_number} are no longer retained"
+            ));
+        });
     }
 
     /// Sends the outcome of a submitted request that has no report.
@@ -210,13 +230,17 @@ impl Application {
 
     /// Answers a resent request from before the `Logon`, once its partitions are replayed.
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
-        match (self.in_doubt.has_outcome(request), self.in_doubt.has_overflowed) {
+        match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
             (true, _) => {}
             (false, false) => {
                 self.refuse(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }
             (false, true) => {
-                self.reject_without_outcome(sender, request, "too many requests are unconfirmed");
+                self.reject_without_outcome(
+                    sender,
+                    request,
+                    "the outcome of this request is not known",
+                );
             }
         }
     }

@@ -21,6 +21,8 @@ pub(super) enum MemberEvent {
     },
     /// Holds the number of the last report.
     ReplayComplete(PartitionId, u64),
+    /// Holds the number of the last report that is no longer retained.
+    ReportsExpired(PartitionId, u64),
     Checkpoint(PartitionId, CheckpointReply),
 }
 
@@ -50,6 +52,11 @@ impl Adapter {
                 return self
                     .events
                     .push_back(MemberEvent::ReplayComplete(partition, last_report_number));
+            }
+            ServerMessage::ReportsExpired { partition, last_report_number } => {
+                return self
+                    .events
+                    .push_back(MemberEvent::ReportsExpired(partition, last_report_number));
             }
             _ => return,
         };

@@ -242,6 +242,28 @@ impl Member {
         Ok(())
     }
 
+    /// Skips the reports up to `last_report_number`, which are no longer retained.
+    pub fn handle_expiry(
+        &mut self,
+        partition: PartitionId,
+        last_report_number: u64,
+    ) -> Result<(), Logout> {
+        let attachment = self.get_attachment(partition);
+        let State::Replaying(generation, _) = attachment.state else { return Ok(()) };
+        attachment.state = State::Attached(generation);
+        if attachment.delivered < last_report_number {
+            // They may answer requests of this connection, which must not be declared void.
+            if attachment.is_announced {
+                return Err(LogoutReason::SlowConsumer.into());
+            }
+            attachment.delivered = last_report_number;
+            attachment.known = attachment.known.max(last_report_number);
+            self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
+        }
+        self.advance(partition);
+        Ok(())
+    }
+
     /// Delivers those of `reports` that are next. `is_replay` marks the answer to a replay request.
     #[inline]
     pub fn handle_reports(

@@ -71,6 +71,11 @@ impl Router {
                     member.handle_reports(partition, reports, true)
                 });
             }
+            Downstream::ReportsExpired { session, last_report_number } => {
+                self.call_member(session, |member| {
+                    member.handle_expiry(partition, last_report_number)
+                });
+            }
             Downstream::Declined { session, session_epoch, request_id, reason } => {
                 self.visit_member(session, |member| {
                     member.handle_decline(partition, session_epoch, request_id, reason)

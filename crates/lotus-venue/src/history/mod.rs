@@ -10,7 +10,7 @@ mod replay;
 mod ring;
 
 pub(crate) use log_view::{LogView, get_skipped_position};
-pub(crate) use queries::{History, ReplayRequest};
+pub(crate) use queries::{FoundReports, History, ReplayRequest};
 pub(crate) use rebuild::{Rebuilt, SnapshotSchedule, rebuild_partition, write_due_snapshots};
 pub(crate) use replay::Replay;
 pub(crate) use ring::Ring;
@@ -33,6 +33,9 @@ pub enum HistoryError {
     /// Neither the archive nor memory holds this entry, and no snapshot replaces it.
     #[error("entry {0} is missing from the archive")]
     MissingEntry(u64),
+    /// The requested output precedes the retained history.
+    #[error("the history before entry {0} is no longer retained")]
+    Expired(u64),
 }
 
 impl HistoryError {
@@ -40,7 +43,7 @@ impl HistoryError {
     pub(crate) fn is_temporary(&self) -> bool {
         match self {
             Self::Storage(error) => error.is_unavailable(),
-            Self::Apply(_) => false,
+            Self::Apply(_) | Self::Expired(_) => false,
             Self::MissingEntry(_) => true,
         }
     }

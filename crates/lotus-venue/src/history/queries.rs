@@ -18,6 +18,13 @@ pub(crate) struct ReplayRequest {
     pub last_number: u64,
 }
 
+/// The answer to a list of [`ReplayRequest`]s.
+pub(crate) enum FoundReports {
+    Reports(FxHashMap<SessionId, Vec<LabeledReport>>),
+    /// The last report number that is no longer retained, for each session that asked for one.
+    Expired(FxHashMap<SessionId, u64>),
+}
+
 /// A partition's applied log, captured for one query.
 pub(crate) struct History {
     pub log: LogView,
@@ -35,13 +42,20 @@ impl History {
         Ok(replay)
     }
 
+    /// Returns why no replay can start before `earliest`.
+    fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
+        let (index, first_index) =
+            (earliest.ledger.applied_index, self.log.archive.get_coverage().first_index);
+        match first_index > 1 && index <= first_index {
+            true => HistoryError::Expired(first_index),
+            false => HistoryError::MissingEntry(index),
+        }
+    }
+
     /// Recomputes the requested reports in one pass over the log. If the result is cut short, it
     /// holds a prefix, possibly empty, of each session's reports. It omits the sessions whose next
     /// report lies before a gap, and fails if that leaves none.
-    pub fn find_reports(
-        &self,
-        requests: &[ReplayRequest],
-    ) -> Result<FxHashMap<SessionId, Vec<LabeledReport>>, HistoryError> {
+    pub fn find_reports(&self, requests: &[ReplayRequest]) -> Result<FoundReports, HistoryError> {
         struct Collector {
             reports: FxHashMap<SessionId, (u64, Vec<LabeledReport>)>,
             remaining_count: usize,
@@ -63,11 +77,15 @@ impl History {
             self.start_replay(|ledger| requests.iter().all(|request| precedes(ledger, request)))?;
         let mut answerable = requests.to_vec();
         answerable.retain(|request| precedes(&replay.ledger, request));
-        if answerable.is_empty() {
-            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
-        } else if answerable.len() < requests.len() {
-            drop(replay);
-            return self.find_reports(&answerable);
+        if answerable.len() < requests.len() {
+            let sessions = &replay.ledger.sessions;
+            let expired = (requests.iter().filter(|request| !precedes(&replay.ledger, request)))
+                .map(|request| (request.session, sessions.get_last_report_number(request.session)));
+            return match self.explain_late_start(&replay) {
+                HistoryError::Expired(_) => Ok(FoundReports::Expired(expired.collect())),
+                error if answerable.is_empty() => Err(error),
+                _ => self.find_reports(&answerable),
+            };
         }
         let missing_count: u64 =
             requests.iter().map(|request| request.last_number - request.after_number).sum();
@@ -79,11 +97,9 @@ impl History {
             remaining_count: MAX_RESULT_COUNT.min(missing_count as usize),
         };
         replay.run(&self.log, &mut collector, |_, collector| Ok(collector.remaining_count > 0))?;
-        Ok(collector
-            .reports
-            .into_iter()
-            .map(|(session, (_, reports))| (session, reports))
-            .collect())
+        let reports =
+            collector.reports.into_iter().map(|(session, (_, reports))| (session, reports));
+        Ok(FoundReports::Reports(reports.collect()))
     }
 
     /// Recomputes a prefix of the feed messages numbered in `numbers`.

@@ -372,8 +372,13 @@ impl Process for Applier {
     }
 
     fn handle_message(&mut self, query: ReplayQuery, context: &mut Context<Self>) -> Outcome {
-        if let Phase::Running(state) = &self.phase
-            && self.streams.get_gateway_epoch(query.gateway, query.nonce).is_some()
+        if self.streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
+            return Ok(());
+        }
+        if let Some(expiry) = self.replays.find_expiry(query) {
+            self.streams.send(query.gateway, &expiry);
+            self.streams.flush();
+        } else if let Phase::Running(state) = &self.phase
             && let Some(reports) = self.replays.find_chunk(query, state, &self.partition)
         {
             let now = context.get_time();

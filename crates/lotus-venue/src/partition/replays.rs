@@ -2,8 +2,8 @@
 
 use super::Partition;
 use super::state::PartitionState;
-use crate::frames::REPLAY_CHUNK_LENGTH;
-use crate::history::{HistoryError, RETRY_DELAY, ReplayRequest, Ring};
+use crate::frames::{Downstream, REPLAY_CHUNK_LENGTH};
+use crate::history::{FoundReports, HistoryError, RETRY_DELAY, ReplayRequest, Ring};
 use crate::ledger::RoutedReport;
 use lotus_cluster::NodeId;
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
@@ -23,13 +23,13 @@ pub(crate) struct ReplayQuery {
     pub after_number: u64,
 }
 
-type FoundReports = FxHashMap<SessionId, Vec<LabeledReport>>;
-
 #[derive(Default)]
 pub(super) struct Replays {
     /// Consecutive reports of each session.
-    cache: FoundReports,
+    cache: FxHashMap<SessionId, Vec<LabeledReport>>,
     cached_count: usize,
+    /// The last report number that is no longer retained, of the sessions that have asked for one.
+    expired_numbers: FxHashMap<SessionId, u64>,
     waiting: BTreeMap<(SessionId, NodeId), ReplayQuery>,
     job: Option<Job<Result<FoundReports, HistoryError>>>,
     /// When to poll again, after a job found a gap in the history.
@@ -37,6 +37,16 @@ pub(super) struct Replays {
 }
 
 impl Replays {
+    /// Returns the answer to `query` if a job has found that its next report is no longer retained.
+    pub fn find_expiry(
+        &self,
+        ReplayQuery { session, after_number, .. }: ReplayQuery,
+    ) -> Option<Downstream> {
+        let last_report_number = *self.expired_numbers.get(&session)?;
+        (after_number < last_report_number)
+            .then_some(Downstream::ReportsExpired { session, last_report_number })
+    }
+
     /// Returns the next reports, or `None` if the query waits for a job.
     pub fn find_chunk(
         &mut self,
@@ -75,7 +85,10 @@ impl Replays {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
             self.job = None;
             if let Some(found) = partition.unwrap_history_result(result)? {
-                self.insert_into_cache(found);
+                match found {
+                    FoundReports::Reports(reports) => self.insert_into_cache(reports),
+                    FoundReports::Expired(numbers) => self.expired_numbers.extend(numbers),
+                }
                 return Ok(std::mem::take(&mut self.waiting).into_values().collect());
             }
             self.retry_time = Some(partition.system.get_time() + RETRY_DELAY);

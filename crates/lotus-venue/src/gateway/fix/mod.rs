@@ -148,6 +148,9 @@ fn handle_event(
         MemberEvent::ReplayComplete(partition, last_report_number) => {
             acceptor.handle_replay_complete(shared, partition, last_report_number);
         }
+        MemberEvent::ReportsExpired(partition, last_report_number) => {
+            acceptor.handle_expiry(shared, partition, last_report_number);
+        }
         MemberEvent::Checkpoint(partition, reply) => {
             if let Some(Completion::Write) = register.handle_reply(partition, reply) {
                 acceptor.handle_checkpoint_stored(shared)?;
