@@ -60,7 +60,7 @@ impl JobThreads {
     }
 
     pub fn submit_job(&mut self, request: JobRequest) {
-        let worker = &mut self.0[request.queue as usize];
+        let worker = &mut self.0[request.queue.get_index()];
         worker.tasks.send(request.task).expect("a job thread catches panics, so it is running");
         worker.completions.push_back(request.completion);
     }

@@ -19,12 +19,27 @@ pub enum JobQueue {
     Query,
     /// Short steps of long copies and scans of files, at low CPU priority.
     Bulk,
+    /// Computations that a start waits for, at low CPU priority. The value selects one of four queues.
+    Rebuild(u16),
 }
 
 impl JobQueue {
-    /// All queues, in the order of their discriminants.
-    pub const ALL: [JobQueue; 4] =
-        [JobQueue::Write, JobQueue::Compute, JobQueue::Query, JobQueue::Bulk];
+    /// All queues, in the order of their indexes.
+    pub const ALL: [JobQueue; 8] = {
+        use JobQueue::*;
+        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3)]
+    };
+
+    /// Returns the queue's index in [`ALL`](Self::ALL).
+    pub fn get_index(self) -> usize {
+        match self {
+            Self::Write => 0,
+            Self::Compute => 1,
+            Self::Query => 2,
+            Self::Bulk => 3,
+            Self::Rebuild(key) => 4 + usize::from(key % 4),
+        }
+    }
 }
 
 /// The message of a panic inside a job.

@@ -47,7 +47,8 @@ fn all_but_write_jobs_have_lower_priority_than_the_scheduler() {
     });
 
     let lowered = (base + 10).min(19);
-    assert_eq!((get_nice_value(), actual), (base, [base, lowered, lowered, lowered]));
+    let expected = JobQueue::ALL.map(|queue| if queue == JobQueue::Write { base } else { lowered });
+    assert_eq!((get_nice_value(), actual), (base, expected));
 }
 
 /// Writes to its socket when its timer fires and when it terminates.

@@ -19,7 +19,7 @@ pub(super) struct Jobs {
 
 impl Jobs {
     pub fn add_job(&mut self, job: JobRequest, now: u64, mut draw_delay: impl FnMut() -> u64) {
-        let queue = &mut self.queues[job.queue as usize];
+        let queue = &mut self.queues[job.queue.get_index()];
         for step in [Step::Run(job.task), Step::Complete(job.completion)] {
             let start_time = queue.back().map_or(now, |(time, _)| now.max(*time));
             queue.push_back((start_time + draw_delay(), step));

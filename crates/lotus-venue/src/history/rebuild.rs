@@ -41,7 +41,7 @@ impl OutputSink for (Ring<RoutedReport>, Ring<FeedMessage>) {
     }
 }
 
-/// Computes the state at the end of `log`, and writes the snapshots that fall due on the way.
+/// Computes the state at the end of `log`.
 pub(crate) fn rebuild_partition(
     log: &LogView,
     options: &VenueOptions,
@@ -58,7 +58,9 @@ pub(crate) fn rebuild_partition(
     let mut rings = (Ring::new(options.ring_capacity), Ring::new(options.ring_capacity));
     rings.0.reset(replay.ledger.sessions.get_report_count() + 1);
     rings.1.reset(replay.ledger.feed_number + 1);
-    let schedule = run_with_snapshots(&mut replay, log, options, &mut rings)?;
+    let schedule =
+        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    replay.run(log, &mut rings, |_, _| Ok(true))?;
     replay.ledger.sessions.reserve(login_count);
     Ok(Rebuilt { replay, reports: rings.0, feed: rings.1, schedule })
 }
@@ -73,18 +75,9 @@ pub(crate) fn write_due_snapshots(
 ) -> Result<SnapshotSchedule, HistoryError> {
     let mut replay = Replay::load_latest(log, hash_seed, |_| true)?;
     replay.ledger.set_skips(skips)?;
-    run_with_snapshots(&mut replay, log, options, &mut ())
-}
-
-fn run_with_snapshots<S: OutputSink>(
-    replay: &mut Replay,
-    log: &LogView,
-    options: &VenueOptions,
-    sink: &mut S,
-) -> Result<SnapshotSchedule, HistoryError> {
     let mut schedule =
         SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
-    replay.run(log, sink, |replay, _| {
+    replay.run(log, &mut (), |replay, _| {
         let ledger = &replay.ledger;
         // A snapshot beyond the archive could outlive the entries that it needs to be verified.
         if ledger.applied_bytes >= schedule.due_bytes && ledger.applied_index <= log.archived_index

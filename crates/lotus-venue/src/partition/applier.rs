@@ -294,10 +294,14 @@ impl Applier {
             Phase::Running(state) => Some((state.ledger, state.reports)),
             _ => None,
         };
-        let job = system.spawn_job(JobQueue::Compute, applier.get_waker(), move || {
-            drop(discarded);
-            rebuild_partition(&log, &options, hash_seed, login_count)
-        });
+        let job = system.spawn_job(
+            JobQueue::Rebuild(self.partition.id.0),
+            applier.get_waker(),
+            move || {
+                drop(discarded);
+                rebuild_partition(&log, &options, hash_seed, login_count)
+            },
+        );
         self.phase = Phase::Rebuilding(job, last_index);
     }
 
