@@ -171,7 +171,7 @@ impl<M: StateMachine> Poller<M> {
         self.wait_for_sockets(timeout)?;
         // Input comes before timers, so that a response that has arrived does not time out.
         let mut readable_keys = std::mem::take(&mut self.readable_keys);
-        // A TLS handshake takes about 0.3 ms, so only one per iteration delays the other machines.
+        // A TLS handshake takes about 0.4 ms, so only one per iteration delays the other machines.
         let mut has_run_handshake = false;
         readable_keys.retain(|&key| {
             let is_deferred = self.connections[key].socket.is_handshaking()

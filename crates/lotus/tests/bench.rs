@@ -182,6 +182,17 @@ fn bad_neighbours_leave_the_history_intact() {
 }
 
 #[test]
+fn history_survives_a_wiped_owner_and_a_stalled_subscriber_with_tls() {
+    let report = Run::new().run_bench(
+        "--scenario hot --scale 0.005 --seconds 3 --stalled-subscriber --set force_tls=true \
+         --fault 0.5:wipe:owner=S0000:0.5",
+    );
+
+    assert!(report["accepted"].as_u64() > Some(0), "{report}");
+    assert!(report["catch_up_seconds"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn history_survives_a_killed_owner() {
     let report = run_faults(&["0.5:kill:owner=S0000:1"]);
     assert!(report["leader_changes"].as_u64() > Some(0), "{report}");

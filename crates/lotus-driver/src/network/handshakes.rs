@@ -1,4 +1,4 @@
-//! Runs TLS handshakes on background threads, because each takes about as long as 100 orders.
+//! Runs TLS handshakes on background threads, because each takes 150 µs or more (`journal/tls.md`).
 //!
 //! When a connection in its handshake becomes ready, its stream moves to a thread for one step:
 //! a read, the cryptography and a write. The socket stays registered with the scheduler's poller,

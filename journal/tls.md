@@ -1,0 +1,54 @@
+# TLS and connection limits
+
+## Problem
+
+Logins carry a secret, so a listener could leave loopback only on a private network. TLS had to cover five
+protocols without touching the simulator, stalling the scheduler or making input look newer than it is.
+Separately, a full node closed every new connection, so idle connections renewed every 5 s locked members
+out, and the admin API could use up the journal's descriptors.
+
+## Where TLS goes
+
+It is in the driver, below the socket port, so no protocol knows about it. A session never keeps decrypted
+input: each read delivers every record that it completes, even up to two records beyond the process's input
+limit. Otherwise there would be input that no readiness event announces and that needs its own arrival time.
+
+## Handshakes
+
+A handshake costs a node 145 µs in memory, and about 380 µs of thread time on an oversubscribed host (3.2 to
+3.5 s for 9,000). So 30,000 logins in 2 s would take 14 to 36% of each of 16 schedulers.
+
+| Option | Result |
+|---|---|
+| On the scheduler, one per iteration | not built: it adds that time to every order during a login storm |
+| A thread with its own poller owns the socket until the end | not built: it needs a second way to date input, and a login arrives with the last handshake message |
+| The stream moves to a thread for one non-blocking step | chosen: the socket stays in the scheduler's poller, and the process's login timeout covers the handshake |
+
+Peers have their own thread. While 128 steps wait for a client thread, the node stops accepting clients;
+otherwise a storm would reach the limit of unauthenticated connections and evict those about to finish.
+Resumption is off, because a client that reconnects goes to another node.
+
+## What went wrong
+
+- The first provider was `ring`, which rustls deprecates. `aws-lc-rs` also needs only a C compiler. It spends
+  about 420 million instructions once per process, which we attribute to seeding its generator.
+- We assumed that `rcgen::KeyPair::generate` makes P-256 keys. Callgrind showed P-384. Naming the curve took a
+  handshake from 9.2 to 4.7 million instructions: 255 to 145 µs for the node, 840 to 390 µs for the client.
+- The client was the bottleneck, not the node. After a gateway kill, one generator ran 400 handshakes in a row
+  and fell 112 to 116 ms behind schedule at p99 (0.1 to 0.4 ms without TLS; debug build, P-384). One handshake
+  per poller iteration, together with spreading idle sessions' logins 1 ms apart, gave 1.0 to 1.1 ms; the two were
+  not measured separately. Requests due while disconnected rose from 34–39 to 78–95.
+
+Three runs each with 3,000 sessions per node peaked at 187 to 191 MB without TLS and 228 to 234 MB with it.
+Half of a small record's 2,850 instructions are in the cipher, so a record layer of our own could save at most
+0.2 µs per record. It was not built.
+
+## Eviction
+
+Closing the oldest unauthenticated connection lets a fast flood evict a member between its connect and its login.
+A fixed limit per host breaks a firm that logs in thousands of sessions from one address. Evicting from the host
+with the most needs no such limit. The same table bounds one session's connections, because feed logins were
+unlimited and one member could have filled a node.
+
+The first limits for the peer and admin listeners were constants, 320 together. With an open file limit of 1,024
+that exceeds the reserve of 256, so they are now fractions of it.
