@@ -22,7 +22,9 @@ pub use node::{MAX_NODE_COUNT, NodeId, NodeSet};
 pub use placement::{
     CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,
 };
-pub use replica::{Group, GroupStatus, NotLeader, RecoveryPhase, ReplicaOptions, Replicas};
+pub use replica::{
+    Group, GroupStatus, NotLeader, RecoveryPhase, ReplicaOptions, Replicas, create_configuration,
+};
 pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, handshake, wire};
 
 /// Checks of the private parsers, for the fuzz targets.

@@ -25,7 +25,7 @@ impl fmt::Display for NodeId {
 
 /// A set of nodes whose ids are below [`MAX_NODE_COUNT`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeSet(u128);
+pub struct NodeSet(pub(crate) u128);
 
 impl NodeSet {
     /// Returns whether `node` is a member.

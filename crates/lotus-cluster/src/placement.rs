@@ -181,6 +181,15 @@ impl Placement {
     pub fn iterate_hosted_groups(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
         self.iterate_all_groups().filter(move |&group| self.get_voters(group).contains(&node))
     }
+
+    /// Returns the groups with which a new cluster creates the store of `node`.
+    pub fn list_founded_groups(
+        &self,
+        node: NodeId,
+    ) -> Vec<(GroupId, lotus_journal::Configuration)> {
+        let configure = |group| (group, crate::create_configuration(self.get_voters(group)));
+        self.iterate_hosted_groups(node).map(configure).collect()
+    }
 }
 
 /// Lays the replicas out with McNaughton's wrap-around rule: zone after zone and node after node,

@@ -65,7 +65,7 @@ pub fn compute_placement(config: &ClusterConfig) -> Placement {
 fn create_stores(config: &ClusterConfig) -> Result<()> {
     let placement = compute_placement(config);
     config.nodes.iter().try_for_each(|node| {
-        let groups: Vec<_> = placement.iterate_hosted_groups(NodeId(node.id)).collect();
+        let groups = placement.list_founded_groups(NodeId(node.id));
         let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: node.id };
         create_store(Arc::new(OsFileSystem), &node.data_directory, identity, &groups)
             .with_context(|| format!("cannot create the journal of node {}", node.id))

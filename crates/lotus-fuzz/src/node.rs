@@ -35,7 +35,8 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let index = harness.add_node();
     let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: node };
     let (disk, directory) = (Arc::new(MemoryFileSystem::new()), Path::new("/data"));
-    create_store(disk.clone(), directory, identity, &[GroupId(0)]).unwrap();
+    let configuration = lotus_cluster::create_configuration(&[0, 1, 2].map(NodeId));
+    create_store(disk.clone(), directory, identity, &[(GroupId(0), configuration)]).unwrap();
     let mut store = open_store(disk, directory, identity, StoreOptions::for_simulation()).unwrap();
     let (mut backend, system) =
         (SimulatedLogBackend::new(store.get_log_device()), harness.get_system(index));

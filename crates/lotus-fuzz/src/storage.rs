@@ -141,7 +141,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn create_entry(index: u64) -> Entry {
-    Entry { index, term: 1, kind: 0, data: "data".into() }
+    Entry { index, term: 1, configuration: Default::default(), data: "data".into() }
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {

@@ -111,7 +111,12 @@ fn run_node(
             let group = GroupId((append_count % u32::from(GROUP_COUNT)) as u16);
             let replica = &mut replicas[group.0 as usize];
             replica.last_index += 1;
-            let entry = Entry { index: replica.last_index, term: 1, kind: 0, data: data.clone() };
+            let entry = Entry {
+                index: replica.last_index,
+                term: 1,
+                configuration: Default::default(),
+                data: data.clone(),
+            };
             pending.push_back((
                 journal.append(group, None, std::slice::from_ref(&entry)),
                 start + TICK * append_count,
@@ -182,7 +187,8 @@ fn measure_archive(directory: &Path, arguments: &Arguments, barrier: &Barrier) -
     let archive = store?.get_archive(GroupId(0));
     let data = Bytes::from(vec![7; COMMANDS_PER_ENTRY * COMMAND_SIZE]);
     let entry_count = (arguments.catch_up / COMMANDS_PER_ENTRY as u64).next_multiple_of(BATCH_SIZE);
-    let create_entry = |index| Entry { index, term: 1, kind: 0, data: data.clone() };
+    let create_entry =
+        |index| Entry { index, term: 1, configuration: Default::default(), data: data.clone() };
     let start = Instant::now();
     for first_index in (1..entry_count).step_by(BATCH_SIZE as usize) {
         archive

@@ -26,7 +26,7 @@ mod state_file;
 mod store;
 mod types;
 
-pub use archive::{Archive, ArchiveCopy, Coverage, SnapshotPart};
+pub use archive::{Archive, ArchiveCopy, ArchiveEnd, Archives, Coverage, SnapshotPart};
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};
 pub use error::{Error, Result};
@@ -36,5 +36,6 @@ pub use options::StoreOptions;
 pub use state_file::StateFile;
 pub use store::{Store, StoreContents, create_store, open_store, read_store, restore_store};
 pub use types::{
-    ClusterId, Durability, Entry, GroupId, HardState, Identity, LogPosition, StoredGroup, Ticket,
+    ClusterId, Configuration, Durability, Entry, GroupId, HardState, Identity, LogPosition,
+    StoredGroup, Ticket,
 };

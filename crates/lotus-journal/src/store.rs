@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use crate::archive::{ArchiveScan, scan_archive};
 use crate::directory::Directory;
@@ -16,8 +16,8 @@ use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
 use crate::log::writer::LogWriter;
 use crate::{
-    Archive, ArchiveCopy, DirectoryLock, Durability, Error, FileSystem, GroupId, Identity,
-    LogDevice, Result, StoreOptions, StoredGroup,
+    Archive, ArchiveCopy, Archives, Configuration, DirectoryLock, Durability, Error, FileSystem,
+    GroupId, Identity, LogDevice, Result, StoreOptions, StoredGroup,
 };
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
@@ -27,17 +27,20 @@ pub(crate) fn get_group_directory(root: &Directory, group: GroupId) -> Directory
     root.get_child(&format!("{GROUP_PREFIX}{group}"))
 }
 
-/// Writes the first state of a node of a new cluster: each of `groups` is empty and `is_created`.
+/// Writes the first state of a node of a new cluster: each of `groups` is empty and `is_created`,
+/// and has its founding configuration.
 /// Never call it to replace a lost disk, which must recover from its peers.
 pub fn create_store(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
     identity: Identity,
-    groups: &[GroupId],
+    groups: &[(GroupId, Configuration)],
 ) -> Result<()> {
-    let created = StoredGroup { is_created: true, ..StoredGroup::default() };
+    let create_group = |&(group, base_configuration)| {
+        (group, StoredGroup { base_configuration, is_created: true, ..StoredGroup::default() })
+    };
     initialize_store(Directory::new(file_system, directory, identity), |_| {
-        Ok(groups.iter().map(|group| (*group, created.clone())).collect())
+        Ok(groups.iter().map(create_group).collect())
     })
 }
 
@@ -47,15 +50,18 @@ pub fn restore_store(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
     identity: Identity,
-    groups: &[(GroupId, Archive)],
+    groups: &[(GroupId, Configuration, Archive)],
 ) -> Result<()> {
     initialize_store(Directory::new(file_system, directory, identity), |root| {
-        let restore_group = |(group, archive): &(GroupId, Archive)| {
-            let indexes = archive.get_coverage().first_index..=archive.get_last_position().index;
-            let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, Vec::new())?;
-            while copy.copy_part()? {}
-            Ok((*group, copy.get_stored_group()))
-        };
+        let restore_group =
+            |(group, configuration, archive): &(GroupId, Configuration, Archive)| {
+                let indexes =
+                    archive.get_coverage().first_index..=archive.get_last_position().index;
+                let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, Vec::new())?;
+                copy.configuration = Some(*configuration);
+                while copy.copy_part()? {}
+                Ok((*group, copy.get_stored_group()))
+            };
         groups.iter().map(restore_group).collect()
     })
 }
@@ -175,7 +181,7 @@ impl StoreScan {
         }
         for (group, stored) in &mut manifest.groups {
             let archive = archives.get_mut(group);
-            let base = archive.as_ref().map(|scan| scan.get_last_position()).unwrap_or_default();
+            let base = archive.as_ref().map(|scan| scan.get_end()).unwrap_or_default();
             let path = get_group_directory(root, *group).path;
             let loss =
                 rebase_group(stored, base).err().map(|detail| Error::new_damage(&path, detail));
@@ -195,15 +201,12 @@ pub struct StoreContents {
     root: Directory,
     options: Option<StoreOptions>,
     manifest: Manifest,
-    archives: Mutex<BTreeMap<GroupId, Archive>>,
+    archives: Archives,
 }
 
 impl StoreContents {
     fn new(root: Directory, scan: StoreScan, options: Option<StoreOptions>) -> Self {
-        let archives = scan.archives.iter().map(|(&group, archive)| {
-            (group, Archive::new(get_group_directory(&root, group), group, options, Some(archive)))
-        });
-        let archives = Mutex::new(archives.collect());
+        let archives = Archives::new(root.clone(), options, &scan.archives);
         Self { root, options, manifest: scan.manifest, archives }
     }
 
@@ -228,10 +231,12 @@ impl StoreContents {
 
     /// Returns the archive of `group`. Does not block on the disk.
     pub fn get_archive(&self, group: GroupId) -> Archive {
-        let mut archives = self.archives.lock().unwrap_or_else(PoisonError::into_inner);
-        let new_archive =
-            || Archive::new(get_group_directory(&self.root, group), group, self.options, None);
-        archives.entry(group).or_insert_with(new_archive).clone()
+        self.archives.get_archive(group)
+    }
+
+    /// Returns a handle to the archives that outlives the store.
+    pub fn get_archives(&self) -> Archives {
+        self.archives.clone()
     }
 }
 

@@ -42,6 +42,17 @@ impl fmt::Display for Identity {
     }
 }
 
+/// The members of a group. Each set has one bit per node id. The replication layer interprets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The nodes that count towards a quorum.
+    pub voters: u128,
+    /// The members that are joining or leaving.
+    pub nonvoters: u128,
+    /// The index at which an operator last replaced the voters without a quorum, or 0.
+    pub forced_index: u64,
+}
+
 /// One entry of a group's log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -49,8 +60,8 @@ pub struct Entry {
     pub index: u64,
     /// Term of the leader that created the entry.
     pub term: u64,
-    /// Entry type, defined by the replication layer.
-    pub kind: u8,
+    /// The configuration of a log that ends with this entry.
+    pub configuration: Configuration,
     /// Opaque payload.
     pub data: Bytes,
 }
@@ -91,6 +102,9 @@ pub struct StoredGroup {
     pub hard_state: HardState,
     /// The last entry of the group's archive.
     pub base: LogPosition,
+    /// The configuration at `base`: the founding one in a created group without archived entries,
+    /// and the default if it is unknown.
+    pub base_configuration: Configuration,
     /// The consecutive entries after `base`.
     pub entries: Vec<Entry>,
     /// Whether explicit cluster creation wrote this group to this disk.

@@ -152,8 +152,11 @@ impl Plan {
         Placement::new(&nodes, self.partition_count).expect("a plan has three matching zones")
     }
 
-    pub fn list_hosted_groups(&self, node: HostIndex) -> Vec<GroupId> {
-        self.compute_placement().iterate_hosted_groups(NodeId(node as u16)).collect()
+    pub fn list_hosted_groups(
+        &self,
+        node: HostIndex,
+    ) -> Vec<(GroupId, lotus_journal::Configuration)> {
+        self.compute_placement().list_founded_groups(NodeId(node as u16))
     }
 
     pub fn create_node_options(&self, node: HostIndex, random: &mut Random) -> NodeOptions {

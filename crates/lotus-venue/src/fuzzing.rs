@@ -123,7 +123,8 @@ impl OutputSink for Output {
 fn apply_entries(replay: &mut Replay, entries: &[&[u8]], output: &mut Output) -> bool {
     entries.iter().all(|data| {
         let index = replay.ledger.applied_index + 1;
-        let entry = Entry { index, term: 1, kind: 0, data: data.to_vec().into() };
+        let entry =
+            Entry { index, term: 1, configuration: Default::default(), data: data.to_vec().into() };
         let result = replay.ledger.apply_entry(&entry, &mut replay.books, output);
         assert!(!matches!(result, Err(ApplyError::BookFailed(_))), "{result:?}");
         result.is_ok()

@@ -55,7 +55,7 @@ impl Node {
             &root.start_supervisor("cluster", SupervisorOptions::default()),
             cluster,
         );
-        let replicas = Replicas::new(system, peers.clone(), journal.clone(), replica);
+        let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
         let supervisor = root.start_supervisor("control-group", SupervisorOptions::default());
         let control = Control::start(&supervisor, &peers, &replicas, store, control);
 
@@ -75,8 +75,7 @@ impl Node {
             let id = PartitionId(group.0);
             let mut instruments = instruments.clone();
             instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
-            let stored = (store.get_group(group), store.get_archive(group));
-            (id, Partition::start(&supervisor, &replicas, id, stored, instruments, options.clone()))
+            (id, Partition::start(&supervisor, &replicas, id, instruments, options.clone()))
         })
         .collect();
 

@@ -87,9 +87,7 @@ impl Control {
         let is_voter =
             peers.get_placement().get_voters(CONTROL_GROUP).contains(&peers.get_local_node());
         let group = is_voter.then(|| {
-            let (stored, archive) =
-                (store.get_group(CONTROL_GROUP), store.get_archive(CONTROL_GROUP));
-            let group = replicas.start_group(supervisor, CONTROL_GROUP, stored, archive);
+            let group = replicas.start_group(supervisor, CONTROL_GROUP);
             group.subscribe(address.get_waker());
             group
         });

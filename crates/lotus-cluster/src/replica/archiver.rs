@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lotus_journal::{Archive, Entry, LogPosition};
+use lotus_journal::{Archive, ArchiveEnd, Entry};
 use lotus_runtime::{ExitReason, Job, JobQueue, Time, Waker};
 
 use super::chunk::{
@@ -55,7 +55,7 @@ impl TransferPacer {
 
 enum BatchOutcome {
     /// The archive ends at this position.
-    Archived(LogPosition),
+    Archived(ArchiveEnd),
     DiskFull(Vec<Entry>),
 }
 
@@ -66,7 +66,7 @@ struct ReadJob {
 }
 
 /// Yields the archive's last position, and whether the update is complete.
-type UpdateJob = Job<Result<(LogPosition, bool), UpdateError>>;
+type UpdateJob = Job<Result<(ArchiveEnd, bool), UpdateError>>;
 
 pub(super) struct Archiver {
     services: Rc<Services>,
@@ -117,7 +117,7 @@ impl Archiver {
 
     pub fn start_batch(&mut self, entries: Vec<Entry>, waker: Waker) {
         let append = move |archive: &Archive| match archive.append(&entries) {
-            Ok(()) => Ok(BatchOutcome::Archived(archive.get_last_position())),
+            Ok(()) => Ok(BatchOutcome::Archived(archive.get_end())),
             Err(error) if error.is_disk_full() => Ok(BatchOutcome::DiskFull(entries)),
             Err(error) => Err(error),
         };
@@ -185,7 +185,7 @@ impl Archiver {
                         false
                     }
                 };
-                Ok((archive.get_last_position(), is_complete))
+                Ok((archive.get_end(), is_complete))
             });
             self.update_jobs.push_back(job);
         }

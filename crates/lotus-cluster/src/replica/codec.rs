@@ -1,16 +1,16 @@
 //! The wire encoding of replica messages.
 //!
 //! A frame is the group id and the message in `postcard` encoding, followed by entries if the
-//! message has any. Each entry is its term, its length and its data; indexes are implied. Decoding
-//! copies the entries of a frame once, into one buffer that they share. It rejects whatever could
+//! message has any. Each entry is its term, configuration, length and data; indexes are implied.
+//! Decoding copies the entries of a frame once, into one buffer that they share. It rejects whatever could
 //! not be part of a Raft log, so that no frame reaches an assertion by its shape alone.
 
 use bytes::Bytes;
-use lotus_journal::{Entry, GroupId, LogPosition};
+use lotus_journal::{Configuration, Entry, GroupId, LogPosition};
 use serde::Serialize;
 
 use super::chunk::{ArchiveQuery, ChunkContent};
-use super::message::{CopyChunk, Message, RaftBody, create_entry};
+use super::message::{CopyChunk, Message, RaftBody};
 
 /// The largest valid term or index. It leaves room for arithmetic.
 const MAX_COUNTER: u64 = 1 << 62;
@@ -40,7 +40,7 @@ pub(super) fn encode_frame(group: GroupId, message: &Message, output: &mut Vec<u
 /// Appends consecutive `entries` to `output`.
 pub(super) fn encode_entries(entries: &[Entry], output: &mut Vec<u8>) {
     for entry in entries {
-        encode_value(&(entry.term, entry.data.len()), output);
+        encode_value(&(entry.term, entry.configuration, entry.data.len()), output);
         output.extend_from_slice(&entry.data);
     }
 }
@@ -77,13 +77,18 @@ pub(super) fn decode_entries(
     let mut entries = Vec::new();
     let mut rest = &buffer[..];
     while !rest.is_empty() {
-        let (term, data): (u64, &[u8]);
-        ((term, data), rest) = postcard::take_from_bytes(rest)?;
+        let (term, configuration, data): (u64, Configuration, &[u8]);
+        ((term, configuration, data), rest) = postcard::take_from_bytes(rest)?;
         if !(previous.term.max(1)..=max_term).contains(&term) {
             return Err(DecodeError::InvalidPosition);
         }
         previous = LogPosition { term, index: previous.index + 1 };
-        entries.push(create_entry(previous.index, term, buffer.slice_ref(data)));
+        entries.push(Entry {
+            index: previous.index,
+            term,
+            configuration,
+            data: buffer.slice_ref(data),
+        });
     }
     Ok(entries)
 }
@@ -132,6 +137,8 @@ fn has_valid_counters(message: &Message) -> bool {
         }
         Message::Readiness(_)
         | Message::Resync
+        | Message::ReadinessRequest
+        | Message::Forced { .. }
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
         | Message::Behind { .. } => true,
@@ -143,6 +150,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::replica::message::create_entry;
 
     fn create_append(term: u64, previous: LogPosition, terms: &[u64]) -> Message {
         let create = |(index, &term)| create_entry(index, term, vec![7; term as usize].into());
@@ -157,10 +165,10 @@ mod tests {
     }
 
     #[test]
-    fn encodes_append_with_two_bytes_for_each_entry() {
+    fn encodes_append_with_five_bytes_for_each_entry() {
         let message = create_append(3, LogPosition { term: 1, index: 41 }, &[1, 3]);
         let frame = encode(&message);
-        assert_eq!(frame, [9, 0, 3, 0, 1, 41, 40, 1, 1, 7, 3, 3, 7, 7, 7]);
+        assert_eq!(frame, [9, 0, 3, 0, 1, 41, 40, 1, 0, 0, 0, 1, 7, 3, 0, 0, 0, 3, 7, 7, 7]);
         assert_eq!(decode_frame(&frame), Ok((GroupId(9), message)));
     }
 

@@ -57,7 +57,11 @@ fn assert_entries_follow(mut previous: LogPosition, entries: &[Entry], max_term:
 /// Returns one frame of every kind of message.
 pub fn create_replica_frames() -> Vec<Vec<u8>> {
     let (previous, last) = (LogPosition { term: 1, index: 7 }, LogPosition { term: 3, index: 9 });
-    let entries = vec![create_entry(8, 1, Bytes::new()), create_entry(9, 3, "data".into())];
+    let configuration = super::create_configuration(&[NodeId(0), NodeId(1), NodeId(127)]);
+    let entries = vec![
+        Entry { configuration, ..create_entry(8, 1, Bytes::new()) },
+        create_entry(9, 3, "data".into()),
+    ];
     let mut payload = Vec::new();
     encode_entries(&entries, &mut payload);
     let bodies = [
@@ -73,8 +77,16 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
     let others = [
         Message::Readiness(Readiness::Stalled),
         Message::Resync,
+        Message::ReadinessRequest,
+        Message::Forced { index: 8 },
         Message::Probe { nonce: 5 },
-        Message::ProbeAnswer(ProbeAnswer { nonce: 5, term: 3, last, has_lost_data: false }),
+        Message::ProbeAnswer(ProbeAnswer {
+            nonce: 5,
+            term: 3,
+            last,
+            configuration,
+            ..ProbeAnswer::default()
+        }),
         Message::CopyRequest { nonce: 5, floor: last, previous },
         Message::CopyChunk(CopyChunk { nonce: 5, source_last: last, previous, entries }),
         Message::Behind { base_index: 7, is_urgent: true },

@@ -20,7 +20,6 @@ pub struct NotLeader;
 /// The state of a replica that outlives its process.
 pub(super) struct GroupState {
     pub id: GroupId,
-    pub voters: Vec<NodeId>,
     pub consensus: RefCell<Consensus>,
     pub archive: Archive,
     pub subscribers: RefCell<Vec<Waker>>,
@@ -52,9 +51,32 @@ impl Group {
         self.state.id
     }
 
-    /// Returns the voters, in order of preference.
-    pub fn get_voters(&self) -> &[NodeId] {
-        &self.state.voters
+    /// Returns the voters at the end of this replica's log, in order of preference. A replica
+    /// that has received nothing yet knows none.
+    pub fn get_voters(&self) -> Vec<NodeId> {
+        self.get_consensus().list_voters()
+    }
+
+    /// Declares the voters that the group should have; the first is the preferred leader. Give it
+    /// to every replica. The leader converges on its own copy, so a stale one is safe.
+    ///
+    /// # Panics
+    /// If `voters` is empty or names a node twice.
+    pub fn set_target_voters(&self, voters: &[NodeId]) {
+        self.state.consensus.borrow_mut().set_target_voters(voters);
+        self.address.wake();
+    }
+
+    /// Returns whether this replica leads and has committed that its target voters are the only
+    /// members. Every other node may then stop its replica. A change wakes the subscribers.
+    pub fn is_settled(&self) -> bool {
+        self.get_consensus().is_settled()
+    }
+
+    /// Makes this replica hand over and, from now on, lead only if no other can.
+    pub fn prepare_to_stop(&self) {
+        self.state.consensus.borrow_mut().prepare_to_stop();
+        self.address.wake();
     }
 
     /// Fires `waker` whenever the commit index, the archived index, the term, the leader, the
@@ -165,6 +187,14 @@ impl Group {
     /// nothing, unless [`GroupStatus::can_force_recovery`].
     pub fn force_recovery(&self) -> bool {
         self.call(Consensus::force_recovery) == Some(true)
+    }
+
+    /// An operator's override after the permanent loss of a majority: makes this replica the only
+    /// voter. Acknowledged entries that it lacks are lost, and new entries have one copy until the
+    /// other target voters have joined. Returns false, and changes nothing, unless
+    /// [`GroupStatus::can_force_sole_voter`].
+    pub fn force_sole_voter(&self) -> bool {
+        self.call(Consensus::force_sole_voter) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

@@ -7,10 +7,11 @@
 
 use std::collections::VecDeque;
 
-use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
+use lotus_journal::{ArchiveEnd, Configuration, Entry, HardState, LogPosition, StoredGroup};
 use raft::eraftpb::{self, ConfState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use super::configuration::ConfigurationExt;
 use super::message::convert_to_raft_entry;
 
 struct Slot {
@@ -26,9 +27,10 @@ pub(super) struct Log {
     /// Raft can read only entries that start before this offset. Raft reads entries only to send
     /// them, so this gives each standby a window in bytes.
     pub send_limit: u64,
-    voters: Vec<u64>,
+    has_group: bool,
     /// The position before the first entry in memory.
     base: LogPosition,
+    base_configuration: Configuration,
     base_offset: u64,
     slots: VecDeque<Slot>,
 }
@@ -37,9 +39,15 @@ impl Log {
     /// The bytes that each entry counts in addition to its data.
     pub const ENTRY_OVERHEAD: u64 = size_of::<Slot>() as u64;
 
-    pub fn new(voters: Vec<u64>, stored: StoredGroup) -> Self {
-        let StoredGroup { hard_state, base, entries, .. } = stored;
-        let mut log = Self { voters, base, archived_index: base.index, ..Self::default() };
+    pub fn new(stored: StoredGroup) -> Self {
+        let StoredGroup { hard_state, base, base_configuration, entries, .. } = stored;
+        let mut log = Self {
+            has_group: true,
+            base,
+            base_configuration,
+            archived_index: base.index,
+            ..Self::default()
+        };
         entries.into_iter().for_each(|entry| log.append_entry(entry));
         log.hard_state = hard_state;
         log
@@ -47,7 +55,7 @@ impl Log {
 
     /// Returns whether this is the default value, which belongs to no group.
     pub fn is_placeholder(&self) -> bool {
-        self.voters.is_empty()
+        !self.has_group
     }
 
     pub fn get_base(&self) -> LogPosition {
@@ -60,6 +68,26 @@ impl Log {
 
     pub fn get_last_position(&self) -> LogPosition {
         self.get_position(self.get_last_index())
+    }
+
+    /// Returns the configuration of the last entry, which is in effect whether committed or not.
+    pub fn get_configuration(&self) -> Configuration {
+        self.slots.back().map_or(self.base_configuration, |slot| slot.entry.configuration)
+    }
+
+    pub fn get_committed_configuration(&self) -> Configuration {
+        self.get_configuration_at(self.hard_state.commit)
+    }
+
+    /// Returns the configuration at `index`, which must be the base or in memory.
+    pub fn get_configuration_at(&self, index: u64) -> Configuration {
+        self.get_entry(index).map_or(self.base_configuration, |entry| entry.configuration)
+    }
+
+    /// Founds a group whose log is empty.
+    pub fn set_founding_configuration(&mut self, configuration: Configuration) {
+        assert_eq!(self.get_last_index(), 0, "the log is not empty");
+        self.base_configuration = configuration;
     }
 
     fn get_slot(&self, index: u64) -> Option<&Slot> {
@@ -125,8 +153,9 @@ impl Log {
             .map_while(|index| self.get_entry(index).cloned())
     }
 
-    /// Appends `entry`, replacing any entries from its index on.
-    pub fn append_entry(&mut self, entry: Entry) {
+    /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
+    /// it takes its predecessor's.
+    pub fn append_entry(&mut self, mut entry: Entry) {
         let (commit, last_index) = (self.hard_state.commit, self.get_last_index());
         assert!(
             commit.max(self.base.index) < entry.index && entry.index <= last_index + 1,
@@ -134,6 +163,9 @@ impl Log {
             entry.index,
         );
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
+        if !entry.configuration.is_known() {
+            entry.configuration = self.get_configuration();
+        }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
         self.slots.push_back(Slot { end_offset: self.get_end_offset(u64::MAX) + size, entry });
     }
@@ -143,15 +175,17 @@ impl Log {
         let Slot { entry, end_offset } = self.slots.pop_front().expect("the log has an entry");
         assert!(entry.index <= self.archived_index, "entry {} is not archived", entry.index);
         self.base = entry.get_position();
+        self.base_configuration = entry.configuration;
         self.base_offset = end_offset;
     }
 
-    /// Drops every entry and continues after `base`, the end of the archive.
-    pub fn reset_entries(&mut self, base: LogPosition) {
+    /// Drops every entry and continues after the end of the archive.
+    pub fn reset_entries(&mut self, ArchiveEnd { position: base, configuration }: ArchiveEnd) {
         let commit = self.hard_state.commit;
         assert!(base.index > commit, "the archive's {base:?} conflicts with commit index {commit}");
         self.slots.clear();
         self.base = base;
+        self.base_configuration = configuration;
         self.archived_index = base.index;
         self.hard_state.commit = base.index;
     }
@@ -162,7 +196,7 @@ impl Storage for Log {
         let HardState { term, vote, commit } = self.hard_state;
         Ok(RaftState {
             hard_state: eraftpb::HardState { term, vote, commit, ..Default::default() },
-            conf_state: ConfState { voters: self.voters.clone(), ..Default::default() },
+            conf_state: ConfState::default(),
         })
     }
 
@@ -178,7 +212,11 @@ impl Storage for Log {
         }
         let window = self.send_limit.saturating_sub(self.get_end_offset(low - 1));
         let max_bytes = max_size.into().map_or(window, |max_size| max_size.min(window));
-        Ok(self.iterate_entries(low, high - 1, max_bytes).map(convert_to_raft_entry).collect())
+        // Only an entry without data can change the configuration, and its sender adds that.
+        let convert_entry = |entry| {
+            convert_to_raft_entry(Entry { configuration: Configuration::default(), ..entry })
+        };
+        Ok(self.iterate_entries(low, high - 1, max_bytes).map(convert_entry).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

@@ -1,12 +1,13 @@
 //! The messages between the replicas of a group, and their mapping to the `raft` crate's.
 
 use bytes::Bytes;
-use lotus_journal::{Entry, LogPosition};
+use lotus_journal::{Configuration, Entry, LogPosition};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::Readiness;
 use super::chunk::{ArchiveQuery, ChunkContent};
+use super::configuration::ConfigurationExt;
 use crate::NodeId;
 
 /// A message of one group. The codec appends the fields that serde skips without copying twice.
@@ -20,6 +21,12 @@ pub(super) enum Message {
     Readiness(Readiness),
     /// The sender does not lead and may have dropped messages: repeat what it needs.
     Resync,
+    /// The sender leads and may have dropped the receiver's readiness.
+    ReadinessRequest,
+    /// The sender's log has an entry at `index` that an operator forced without a quorum.
+    Forced {
+        index: u64,
+    },
     Probe {
         nonce: u64,
     },
@@ -106,13 +113,17 @@ pub(super) enum VoteKind {
     Handover,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ProbeAnswer {
     pub nonce: u64,
     pub term: u64,
     pub last: LogPosition,
     /// The answerer started with an empty or damaged disk and has not reached its floor since.
     pub has_lost_data: bool,
+    /// The answerer's log holds everything that it has ever acknowledged.
+    pub has_reached_floor: bool,
+    /// The configuration at `last`.
+    pub configuration: Configuration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,17 +152,29 @@ pub(super) fn get_node_id(raft_id: u64) -> Option<NodeId> {
     u16::try_from(raft_id.checked_sub(1)?).ok().map(NodeId)
 }
 
+/// Allocates only if the entry states its configuration.
 pub(super) fn convert_to_raft_entry(entry: Entry) -> eraftpb::Entry {
-    eraftpb::Entry { index: entry.index, term: entry.term, data: entry.data, ..Default::default() }
+    let Entry { index, term, configuration, data } = entry;
+    let mut context = Bytes::new();
+    if configuration.is_known() {
+        let encoded = postcard::to_io(&configuration, Vec::new());
+        context = encoded.expect("writing to a vector cannot fail").into();
+    }
+    eraftpb::Entry { index, term, data, context, ..Default::default() }
 }
 
 pub(super) fn convert_from_raft_entry(entry: eraftpb::Entry) -> Entry {
-    create_entry(entry.index, entry.term, entry.data)
+    let mut converted = create_entry(entry.index, entry.term, entry.data);
+    if !entry.context.is_empty() {
+        converted.configuration =
+            postcard::from_bytes(&entry.context).expect("this process encoded the context");
+    }
+    converted
 }
 
-/// Creates an entry of the only kind in use: membership is fixed.
+/// Creates an entry that takes its predecessor's configuration when a log appends it.
 pub(super) fn create_entry(index: u64, term: u64, data: Bytes) -> Entry {
-    Entry { index, term, kind: 0, data }
+    Entry { index, term, configuration: Configuration::default(), data }
 }
 
 impl RaftBody {

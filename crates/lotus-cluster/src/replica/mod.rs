@@ -7,6 +7,7 @@
 mod archiver;
 mod chunk;
 mod codec;
+mod configuration;
 mod consensus;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
@@ -20,7 +21,9 @@ mod process;
 mod replicas;
 pub mod simulation;
 mod status;
+mod tombstones;
 
+pub use configuration::create_configuration;
 pub use group::{Group, NotLeader};
 pub use options::ReplicaOptions;
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -105,4 +105,40 @@ define_planted_bugs! {
     SkipOwnEntries,
     /// The gaps of an archive are never filled.
     SkipBackfill,
+    /// A leader changes the configuration before it has committed an entry of its term.
+    ChangeBeforeFirstCommit,
+    /// A leader changes the configuration before the previous change has committed.
+    OverlapChanges,
+    /// A learner becomes a voter without first being a member.
+    SkipJoiningStep,
+    /// A voter stops being a member in the entry that takes its vote.
+    SkipLeavingStep,
+    /// A learner joins although it has not caught up.
+    PromoteLaggingLearner,
+    /// A nonvoter receives uncommitted entries.
+    SendUncommittedToNonvoter,
+    /// A replica campaigns although its own configuration gives it no vote.
+    CampaignAsNonvoter,
+    /// A replica with an empty log takes its target for the configuration.
+    TrustTargetVoters,
+    /// A catch-up keeps the configuration of the log that it replaces.
+    KeepConfigurationAfterCatchUp,
+    /// A replica that has left its group deletes all its data.
+    DeleteTombstone,
+    /// Clause 2: a round requires the members of the replica's own configuration, if it has one.
+    ProbeOwnConfiguration,
+    /// Clause 2: a round does not require the members that are joining or leaving.
+    ProbeVotersOnly,
+    /// Clause 2: an incomplete round never repeats a probe that was answered.
+    KeepFirstAnswers,
+    /// Clause 2: a replica that is not a member also waits for every member.
+    ProbeAllAsNonmember,
+    /// Clause 2: a member is content with a majority too.
+    ProbeMajorityAsMember,
+    /// Clause 2: voters below their floors count towards a nonmember's majority.
+    TrustRecoveringVoters,
+    /// Half of an even number of voters may lose data without an operator.
+    IgnoreLossOfHalf,
+    /// A replica takes part although a forced recovery discarded entries that it has committed.
+    IgnoreDivergence,
 }

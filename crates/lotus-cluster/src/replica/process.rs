@@ -16,7 +16,7 @@ use super::consensus::{Consensus, Effect, PeerView, Write};
 use super::group::GroupState;
 use super::message::Message;
 use super::replicas::Services;
-use crate::{NodeId, Service};
+use crate::{NodeId, NodeSet, Service};
 
 /// The unsent bytes on a link above which no entries are added, so that it never overflows.
 const CONGESTION_BYTES: usize = 8 << 20;
@@ -31,6 +31,7 @@ struct Published {
     serving_term: Option<u64>,
     claimed_term: Option<u64>,
     is_recovering: bool,
+    is_settled: bool,
     is_low_on_space: bool,
 }
 
@@ -58,16 +59,17 @@ impl ReplicaProcess {
 
     pub fn handle_frame(&mut self, from: NodeId, message: Message, context: &mut Context<Self>) {
         let (now, mut consensus) = (context.get_time(), self.state.consensus.borrow_mut());
-        self.update_peers(&mut consensus, now);
+        let nodes = consensus.get_peer_nodes() | from.into();
+        self.update_peers(&mut consensus, now, nodes);
         consensus.handle_message(now, from, message);
         context.wake();
     }
 
     /// Reads the state of every link. Polling it before each input and each flush guarantees that
     /// no message is attributed to, or sent on, a link other than its own.
-    fn update_peers(&self, consensus: &mut Consensus, now: Time) {
+    fn update_peers(&self, consensus: &mut Consensus, now: Time, nodes: NodeSet) {
         let peers = &self.services.peers;
-        for &node in self.state.voters.iter().filter(|&&node| node != peers.get_local_node()) {
+        for node in nodes.iter() {
             let view = PeerView {
                 link: peers.get_link(node).map(|link| link.0),
                 is_suspected: peers.is_suspected(node),
@@ -141,7 +143,8 @@ impl ReplicaProcess {
     fn advance_replica(&mut self, context: &mut Context<Self>) -> Outcome {
         let (now, state) = (context.get_time(), self.state.clone());
         let mut consensus = state.consensus.borrow_mut();
-        self.update_peers(&mut consensus, now);
+        let nodes = consensus.get_peer_nodes();
+        self.update_peers(&mut consensus, now, nodes);
         self.poll_journal(&mut consensus, now);
         self.archiver.poll_jobs(&mut consensus, now);
         let mut effects = std::mem::take(&mut self.effects);
@@ -162,6 +165,7 @@ impl ReplicaProcess {
             serving_term: consensus.get_serving_term(),
             claimed_term: consensus.get_claimed_term(),
             is_recovering: consensus.is_recovering(),
+            is_settled: consensus.is_settled(),
             is_low_on_space: consensus.is_low_on_space(),
         });
         Ok(())

@@ -38,7 +38,7 @@ pub enum Readiness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryPhase {
-    /// It waits for every other voter to answer a probe.
+    /// It waits for every other member to answer a probe.
     Probing,
     /// A majority has lost data, so it waits for an operator.
     MajorityLostData,
@@ -46,6 +46,9 @@ pub enum RecoveryPhase {
     CatchingUp,
     /// It votes, and waits for a leader to commit an entry.
     AwaitingLeader,
+    /// It has committed entries that a forced recovery discarded, and takes no part in its group
+    /// until its disk is erased.
+    Diverged,
 }
 
 /// A standby as its leader sees it.
@@ -87,8 +90,14 @@ pub struct GroupStatus {
     pub is_serving: bool,
     /// How suitable this replica is as leader.
     pub readiness: Readiness,
-    /// The voters, in order of preference.
+    /// The voters at the end of the log, in order of preference; none if the log is empty.
     pub voters: Vec<NodeId>,
+    /// The voters at `commit_index`, in order of preference.
+    pub committed_voters: Vec<NodeId>,
+    /// The voters that the group should have, in order of preference.
+    pub target_voters: Vec<NodeId>,
+    /// Whether this replica leads, and has committed that `target_voters` are the only members.
+    pub is_settled: bool,
     /// The first index in memory.
     pub first_index: u64,
     /// The last index in the archive.
@@ -101,7 +110,9 @@ pub struct GroupStatus {
     pub durable_index: u64,
     /// The last index of the log.
     pub last_index: u64,
-    /// The standbys; empty unless this replica leads.
+    /// The term of the entry at `last_index`.
+    pub last_term: u64,
+    /// The standbys, including learners; empty unless this replica leads.
     pub followers: Vec<FollowerStatus>,
     /// The step of Recovery, or `None` once it has ended.
     pub recovery: Option<RecoveryPhase>,
@@ -109,6 +120,8 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// Whether Recovery waits for something that an operator can override.
     pub can_force_recovery: bool,
+    /// Whether this replica has data but cannot reach a majority of its voters.
+    pub can_force_sole_voter: bool,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,
     /// What its archive holds.

@@ -62,9 +62,9 @@ impl Fixture {
             start_count: 0,
         };
         fixture.harness.set_latency(Duration::from_micros(50));
-        let groups: Vec<_> = fixture.placement.iterate_groups().collect();
         for node in 0..node_count.into() {
             let disk = Arc::new(MemoryFileSystem::new());
+            let groups = fixture.placement.list_founded_groups(NodeId(node as u16));
             create_store(disk.clone(), Path::new(DIRECTORY), get_identity(node), &groups).unwrap();
             fixture.disks.push(disk);
             fixture.harness.add_node();
@@ -108,9 +108,8 @@ impl Fixture {
             catch_up_bytes_per_second: CATCH_UP_BYTES_PER_SECOND,
             ..ReplicaOptions::default()
         };
-        let replicas = Replicas::new(&system, peers.clone(), journal, options);
-        let start_group =
-            |id| replicas.start_group(&supervisor, id, store.get_group(id), store.get_archive(id));
+        let replicas = Replicas::new(&system, &supervisor, peers.clone(), journal, &store, options);
+        let start_group = |id| replicas.start_group(&supervisor, id);
         Node { peers, groups: self.placement.iterate_groups().map(start_group).collect() }
     }
 

@@ -134,14 +134,15 @@ fn journal_append_reaches_the_disk_with_either_durability() {
         let (file_system, path) = (Arc::new(OsFileSystem), directory.path());
         let (identity, group) =
             (Identity { cluster_id: ClusterId([1; 16]), node_id: 0 }, GroupId(0));
-        create_store(file_system.clone(), path, identity, &[group]).unwrap();
+        create_store(file_system.clone(), path, identity, &[(group, Default::default())]).unwrap();
         let options = StoreOptions { durability, segment_size: 64 << 10, ..Default::default() };
         let mut store = open_store(file_system.clone(), path, identity, options).unwrap();
         let mut fixture = Fixture::new();
         fixture.driver.attach_log_device(store.get_log_device()).unwrap();
         let root = fixture.driver.get_runtime().get_root_supervisor();
         let journal = Journal::start(&fixture.system, root, &mut store);
-        let entries = [Entry { index: 1, term: 1, kind: 0, data: "order".into() }];
+        let entries =
+            [Entry { index: 1, term: 1, configuration: Default::default(), data: "order".into() }];
 
         let ticket = journal.append(group, None, &entries);
         fixture.run_until(|| journal.get_durable_ticket() >= ticket);

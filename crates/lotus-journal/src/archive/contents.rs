@@ -4,7 +4,22 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::file::EntriesFile;
-use crate::LogPosition;
+use crate::{Configuration, Entry, LogPosition};
+
+/// The last entry of an archive, without its data. The default belongs to an empty archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveEnd {
+    /// The entry's term and index.
+    pub position: LogPosition,
+    /// The entry's configuration.
+    pub configuration: Configuration,
+}
+
+impl From<&Entry> for ArchiveEnd {
+    fn from(entry: &Entry) -> Self {
+        Self { position: entry.get_position(), configuration: entry.configuration }
+    }
+}
 
 /// Which part of its group's history an archive holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +44,7 @@ pub(super) struct Contents {
     pub expired_index: u64,
     /// Not empty, ascending and disjoint. Only the last may be open.
     pub files: Vec<EntriesFile>,
-    pub last_position: LogPosition,
+    pub end: ArchiveEnd,
     pub snapshots: BTreeSet<u64>,
     /// Snapshots that failed a read. Their files stay until they are replaced.
     pub damaged_snapshots: BTreeSet<u64>,
@@ -56,7 +71,7 @@ impl Contents {
     }
 
     pub fn list_entry_gaps(&self) -> Vec<RangeInclusive<u64>> {
-        let end_index = self.last_position.index + 1;
+        let end_index = self.end.position.index + 1;
         let ranges = self.files.iter().map(|file| (file.first_index, file.last_index));
         let (mut gaps, mut next_index) = (Vec::new(), self.expired_index + 1);
         for (first_index, last_index) in ranges.chain([(end_index, end_index)]) {

@@ -8,7 +8,7 @@ use crate::directory::Directory;
 use crate::log::manifest::Manifest;
 use crate::read_window::WINDOW_SIZE;
 use crate::store::{LOG_DIRECTORY, get_group_directory};
-use crate::{Entry, Error, Result, StoredGroup};
+use crate::{Configuration, Entry, Error, Result, StoredGroup};
 
 /// The bytes that one step copies and syncs.
 const STEP_BYTES: usize = 512 << 10;
@@ -23,6 +23,8 @@ pub struct ArchiveCopy {
     indexes: RangeInclusive<u64>,
     /// The next offset in the snapshot at the first index, while it is incomplete.
     snapshot_offset: Option<u64>,
+    /// Replaces the configuration of every entry, when the copy founds a group on other nodes.
+    pub(crate) configuration: Option<Configuration>,
 }
 
 impl Archive {
@@ -60,7 +62,15 @@ impl ArchiveCopy {
         let options = Some(source.0.options.unwrap_or_default());
         let target = Archive::new(directory, group, options, Some(&scan));
         let snapshot_offset = (*indexes.start() > 1).then_some(0);
-        Ok(Self { source: source.clone(), tail, root, target, indexes, snapshot_offset })
+        Ok(Self {
+            source: source.clone(),
+            tail,
+            root,
+            target,
+            indexes,
+            snapshot_offset,
+            configuration: None,
+        })
     }
 
     /// Copies the next part, and returns whether more remain.
@@ -87,6 +97,9 @@ impl ArchiveCopy {
         if entries.is_empty() {
             return Err(Error::Missing { path: self.source.0.directory.path.clone(), index });
         }
+        if let Some(configuration) = self.configuration {
+            entries.iter_mut().for_each(|entry| entry.configuration = configuration);
+        }
         self.target.append(&entries)?;
         // Reading the part back verifies its checksums and evicts it from the page cache.
         self.target.visit_entries(index, |_| ControlFlow::Continue(()))?;
@@ -96,6 +109,7 @@ impl ArchiveCopy {
     pub(crate) fn get_stored_group(&self) -> StoredGroup {
         StoredGroup {
             base: self.target.get_last_position(),
+            base_configuration: self.configuration.unwrap_or_default(),
             is_created: true,
             ..Default::default()
         }

@@ -14,7 +14,7 @@ use crate::format::{
     FrameHeader, decode_file, encode_value,
 };
 use crate::read_window::ReadWindow;
-use crate::{Entry, Error, GroupId, Result};
+use crate::{Configuration, Entry, Error, GroupId, Result};
 
 /// A frame ends after this many bytes.
 const FRAME_SIZE: usize = 32 << 10;
@@ -146,12 +146,12 @@ pub(super) fn decode_entries(frame: &Frame) -> Option<Vec<Entry>> {
     let buffer = Bytes::copy_from_slice(frame.payload);
     let (mut input, mut entries) = (&buffer[..], Vec::new());
     for expected_index in frame.header.position..=MAX_INDEX {
-        let (index, term, kind, data): (u64, u64, u8, &[u8]);
-        ((index, term, kind, data), input) = postcard::take_from_bytes(input).ok()?;
+        let (index, term, configuration, data): (u64, u64, Configuration, &[u8]);
+        ((index, term, configuration, data), input) = postcard::take_from_bytes(input).ok()?;
         if index != expected_index {
             break;
         }
-        entries.push(Entry { index, term, kind, data: buffer.slice_ref(data) });
+        entries.push(Entry { index, term, configuration, data: buffer.slice_ref(data) });
         if input.is_empty() {
             return Some(entries);
         }

@@ -56,7 +56,7 @@ impl Archive {
     fn find_gap_end(&self, index: u64) -> Option<u64> {
         let contents = lock(&self.0.contents);
         let next_file = contents.find_next_file(index);
-        let end_index = next_file.map_or(contents.last_position.index + 1, |file| file.first_index);
+        let end_index = next_file.map_or(contents.end.position.index + 1, |file| file.first_index);
         (contents.expired_index < index && index < end_index).then_some(end_index)
     }
 

@@ -12,6 +12,7 @@ mod open;
 mod read;
 mod retention;
 mod scrub;
+mod set;
 mod snapshots;
 
 use std::collections::VecDeque;
@@ -20,11 +21,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use contents::Contents;
-pub use contents::Coverage;
+pub use contents::{ArchiveEnd, Coverage};
 pub use copy::ArchiveCopy;
 use file::EntriesFile;
 pub(crate) use open::{ArchiveScan, scan_archive};
 use read::ReadCursor;
+pub use set::Archives;
 pub use snapshots::SnapshotPart;
 
 use crate::directory::Directory;
@@ -82,7 +84,12 @@ impl Archive {
 
     /// Returns the position of the last synced entry.
     pub fn get_last_position(&self) -> LogPosition {
-        lock(&self.0.contents).last_position
+        self.get_end().position
+    }
+
+    /// Returns the position and the configuration of the last synced entry.
+    pub fn get_end(&self) -> ArchiveEnd {
+        lock(&self.0.contents).end
     }
 
     /// Returns whether a file holds the entry at `index`.
@@ -124,7 +131,7 @@ impl Archive {
     /// last entry, or the snapshot at `index` stands in for the entries in between.
     pub fn can_append_from(&self, index: u64) -> bool {
         let contents = lock(&self.0.contents);
-        index <= contents.last_position.index + 1
+        index <= contents.end.position.index + 1
             || contents.snapshots.contains(&index)
             || contents.damaged_snapshots.contains(&index)
     }
@@ -209,7 +216,7 @@ impl Archive {
         let has_gap = first_index > self.get_last_position().index + 1;
         let publish = |contents: &mut Contents| {
             contents.insert_file(file);
-            contents.last_position = entries[entries.len() - rest.len() - 1].get_position();
+            contents.end = ArchiveEnd::from(&entries[entries.len() - rest.len() - 1]);
         };
         if has_gap {
             self.change_coverage(publish)

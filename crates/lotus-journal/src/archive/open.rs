@@ -11,7 +11,7 @@ use super::file::{
 use super::retention::START_MARKER_PREFIX;
 use super::snapshots::SNAPSHOT_PREFIX;
 use crate::directory::Directory;
-use crate::{Error, GroupId, LogPosition, OpenMode, Result};
+use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result};
 
 pub(crate) struct ArchiveScan {
     pub(super) contents: Contents,
@@ -42,9 +42,9 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     while let Some(file) = contents.files.pop() {
         let scan = scan_file(directory, group, file)?;
         damage = scan.damage.or(damage);
-        if let Some(last_position) = scan.last_position {
+        if let Some(end) = scan.end {
             contents.files.push(scan.intact);
-            (contents.last_position, last_name) = (last_position, Some(file.get_name()));
+            (contents.end, last_name) = (end, Some(file.get_name()));
             break;
         }
         empty_files.push(file);
@@ -61,13 +61,13 @@ struct FileScan {
     /// The intact prefix, which is sealed only if it is all of a sealed file.
     intact: EntriesFile,
     /// The last entry of the intact prefix.
-    last_position: Option<LogPosition>,
+    end: Option<ArchiveEnd>,
     /// Evidence within the file or its name that synced entries follow the intact prefix.
     damage: Option<Error>,
 }
 
 fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result<FileScan> {
-    let (mut intact, mut last_position) = (EntriesFile::new(file.first_index), None);
+    let (mut intact, mut end) = (EntriesFile::new(file.first_index), None);
     let label = file.get_label(directory, group);
     let result = directory.open_file(&file.get_name(), OpenMode::Read).and_then(|handle| {
         verify_header(&handle, label)?;
@@ -77,7 +77,7 @@ fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result
             if let Some(last) = entries.as_ref().and_then(|entries| entries.last()) {
                 (intact.last_index, intact.open_length) =
                     (last.index, Some(frame.get_end_offset()));
-                last_position = Some(last.get_position());
+                end = Some(last.into());
             } else if frame.header.synced_position > next_index {
                 return Err(new_unreadable_entry(&handle.path, next_index));
             }
@@ -92,13 +92,13 @@ fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result
     });
     match result {
         Err(error) if !error.is_damage() => Err(error),
-        result => Ok(FileScan { intact, last_position, damage: result.err() }),
+        result => Ok(FileScan { intact, end, damage: result.err() }),
     }
 }
 
 impl ArchiveScan {
-    pub fn get_last_position(&self) -> LogPosition {
-        self.contents.last_position
+    pub fn get_end(&self) -> ArchiveEnd {
+        self.contents.end
     }
 
     /// Returns the damage that the scan found, or else `loss`: evidence from the write-ahead log

@@ -47,4 +47,27 @@ impl Archive {
         }
         Ok(true)
     }
+
+    /// Removes one snapshot, or one entries file other than the last, and returns whether there was
+    /// one. This frees the space of a replica that has left its group. Unlike expiry it leaves a
+    /// gap, which the replica fills if it joins again.
+    pub fn discard_file(&self) -> Result<bool> {
+        let mut gap_file = lock(&self.0.gap_file);
+        *gap_file = None;
+        let contents = lock(&self.0.contents);
+        let snapshot = contents.snapshots.union(&contents.damaged_snapshots).next().copied();
+        let file_count = contents.files.len();
+        drop(contents);
+        if let Some(index) = snapshot {
+            self.remove_snapshot(index)?;
+        } else if file_count > 1 {
+            self.prepare_write()?;
+            let file = self.change_coverage(|contents| {
+                contents.damaged_files.remove(&contents.files[0].first_index);
+                contents.files.remove(0)
+            });
+            self.0.directory.remove_file(&file.get_name())?;
+        }
+        Ok(snapshot.is_some() || file_count > 1)
+    }
 }

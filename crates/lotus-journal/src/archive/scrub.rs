@@ -15,7 +15,7 @@ impl Archive {
         let Some(file) = contents.find_next_file(index) else { return Ok(None) };
         let mut next_index = index.max(file.first_index);
         let snapshot = contents.snapshots.range(next_index..).next().copied();
-        let last_index = contents.last_position.index;
+        let last_index = contents.end.position.index;
         drop(contents);
 
         let mut result = self.visit_entries(next_index, |entry| {

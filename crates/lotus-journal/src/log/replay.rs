@@ -9,7 +9,7 @@ use super::manifest::{MANIFEST_NAME, Manifest};
 use super::segments::{get_segment_label, get_segment_name, list_generations};
 use crate::directory::Directory;
 use crate::format::{FrameCodec, FrameHeader, Record, RecordKind, decode_file, decode_value};
-use crate::{Error, GroupId, LogPosition, Result, StoredGroup};
+use crate::{ArchiveEnd, Error, GroupId, Result, StoredGroup};
 
 pub(crate) struct LogReplay {
     /// The manifest with the stream's records applied.
@@ -151,7 +151,12 @@ fn apply_record(group: &mut StoredGroup, record: Record) {
 
 /// Makes `group` continue from the last entry of its archive, which wins every conflict. Returns
 /// a description if entries that the log counted on are missing from the archive.
-pub(crate) fn rebase_group(group: &mut StoredGroup, archived: LogPosition) -> Result<(), String> {
+pub(crate) fn rebase_group(group: &mut StoredGroup, end: ArchiveEnd) -> Result<(), String> {
+    let archived = end.position;
+    // The founding configuration holds until the first entry is archived.
+    if archived.index.max(group.base.index) > 0 {
+        group.base_configuration = end.configuration;
+    }
     let (old_base, entries) = (group.base, &mut group.entries);
     let archived_count = entries.partition_point(|entry| entry.index <= archived.index);
     let overlap = entries[..archived_count].last().map_or(old_base, |entry| entry.get_position());

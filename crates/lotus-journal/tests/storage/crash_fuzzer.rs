@@ -107,7 +107,8 @@ impl Fuzzer {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let disk = MemoryFileSystem::new();
         let group_ids: Vec<GroupId> = (0..random.random_range(1..4)).map(GroupId).collect();
-        create_store(Arc::new(disk.clone()), Path::new(DIRECTORY), IDENTITY, &group_ids).unwrap();
+        let groups: Vec<_> = group_ids.iter().map(|&group| (group, Default::default())).collect();
+        create_store(Arc::new(disk.clone()), Path::new(DIRECTORY), IDENTITY, &groups).unwrap();
         let new_model = |_| GroupModel { history: vec![Default::default()], ..Default::default() };
         let file_system: Arc<dyn FileSystem> = match fault {
             Some(fault) => Arc::new(Faulty(disk.clone(), fault)),

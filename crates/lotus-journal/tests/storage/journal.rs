@@ -21,7 +21,12 @@ fn opens_a_missing_directory_as_empty_and_not_created() {
 
 #[test]
 fn refuses_to_create_over_an_existing_store() {
-    let result = create_store(Arc::new(create_disk()), Path::new(DIRECTORY), IDENTITY, &[GROUP]);
+    let result = create_store(
+        Arc::new(create_disk()),
+        Path::new(DIRECTORY),
+        IDENTITY,
+        &[(GROUP, Default::default())],
+    );
 
     assert!(matches!(result, Err(Error::AlreadyExists { .. })), "{result:?}");
 }

@@ -16,7 +16,9 @@ pub const WRITE_LATENCY: Duration = Duration::from_micros(500);
 /// Returns an entry whose data depends on its position.
 pub fn create_entry(index: u64, term: u64, length: usize) -> Entry {
     let data = (0..length as u64).map(|offset| (offset * 31 + index * 7 + term) as u8).collect();
-    Entry { index, term, kind: index as u8 % 3, data }
+    let configuration =
+        lotus_journal::Configuration { voters: (index % 3).into(), ..Default::default() };
+    Entry { index, term, configuration, data }
 }
 
 pub fn create_entries(indexes: impl IntoIterator<Item = u64>, term: u64) -> Vec<Entry> {
@@ -38,7 +40,13 @@ pub fn read(disk: &MemoryFileSystem) -> Result<StoreContents> {
 
 pub fn create_disk() -> MemoryFileSystem {
     let disk = MemoryFileSystem::new();
-    create_store(Arc::new(disk.clone()), Path::new(DIRECTORY), IDENTITY, &[GROUP]).unwrap();
+    create_store(
+        Arc::new(disk.clone()),
+        Path::new(DIRECTORY),
+        IDENTITY,
+        &[(GROUP, Default::default())],
+    )
+    .unwrap();
     disk
 }
 

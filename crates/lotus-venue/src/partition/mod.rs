@@ -38,7 +38,6 @@ use crate::status::{PartitionPhase, PartitionStatus};
 use instrument::Owners;
 use lotus_cluster::replica::{Group, Replicas};
 use lotus_cluster::{GroupId, Peers};
-use lotus_journal::{Archive, StoredGroup};
 use lotus_runtime::{
     Address, Class, ExitReason, JobPanic, ProcessOptions, Restart, Strategy, Supervisor,
     SupervisorOptions, System,
@@ -82,7 +81,6 @@ impl Partition {
         parent: &Supervisor,
         replicas: &Replicas,
         id: PartitionId,
-        (stored, archive): (StoredGroup, Archive),
         instruments: Vec<Instrument>,
         options: PartitionOptions,
     ) -> Rc<Self> {
@@ -94,7 +92,7 @@ impl Partition {
             )
         };
         let supervisor = start_supervisor(parent, "partition", Strategy::RestForOne);
-        let group = replicas.start_group(&supervisor, GroupId(id.0), stored, archive);
+        let group = replicas.start_group(&supervisor, GroupId(id.0));
         let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
         let applier_options = ProcessOptions {
             // Replay requests. A gateway has at most one for each of its sessions.

@@ -25,9 +25,10 @@ impl Consensus {
         self.recovery.as_mut()?.copy.as_mut()
     }
 
-    /// Returns whether the log is below the floor and no leader or archive is filling it.
+    /// Returns whether a voter's log is below the floor and no leader or archive is filling it.
     fn needs_copy(&self) -> bool {
-        self.get_floor().is_some_and(|floor| self.get_log().get_last_position() < floor.position)
+        let last = self.get_log().get_last_position();
+        self.get_floor().is_some_and(|floor| floor.is_voter && last < floor.position)
             && self.get_leader().is_none()
             && self.is_leader_silent()
             && !self.is_catching_up()

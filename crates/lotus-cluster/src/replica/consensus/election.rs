@@ -12,11 +12,12 @@ use lotus_runtime::Time;
 use raft::StateRole;
 
 use super::Consensus;
-use super::handover::Handover;
+use super::handover::{Handover, ReturnBackoff};
 use super::peer::Standby;
 use crate::NodeId;
 use crate::replica::message::{Message, RaftBody, VoteKind, VoteRequest, get_node_id, get_raft_id};
 use crate::replica::options::TICKS_PER_TIMEOUT;
+use crate::replica::planted_bug::is_planted;
 
 /// The most doublings of the election timeout after consecutive failed elections.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -27,6 +28,7 @@ pub(super) struct LeaderHistory {
     /// The last known leader and its term.
     last: Option<(NodeId, u64)>,
     pub change_count: u64,
+    pub return_backoff: ReturnBackoff,
 }
 
 #[derive(Default)]
@@ -61,10 +63,6 @@ impl Consensus {
         get_node_id(self.raft.leader_id)
     }
 
-    pub(super) fn get_preference(&self, node: NodeId) -> usize {
-        self.voters.iter().position(|&voter| voter == node).expect("the node is a voter")
-    }
-
     /// Returns how many voters should campaign before this one.
     fn get_rank(&self) -> u32 {
         let get_key = |node, readiness| (Reverse(readiness), self.get_preference(node));
@@ -75,9 +73,9 @@ impl Consensus {
                 && Some(peer.node) != lost_leader
                 && get_key(peer.node, peer.readiness) < own_key
         };
-        let rank = self.peers.iter().filter(is_ahead).count() as u32;
+        let rank = self.iterate_voting_peers().filter(is_ahead).count() as u32;
         // Before the first election the preferred leader may only be slower to finish its probe.
-        rank + u32::from(lost_leader.is_none() && self.node != self.voters[0])
+        rank + u32::from(lost_leader.is_none() && self.node != self.get_preferred_leader())
     }
 
     fn get_staggered_time(&self, delay: Duration) -> Time {
@@ -115,16 +113,23 @@ impl Consensus {
         self.election.vote_count = 0;
         self.election.silent_ticks = 0;
         let current = (leader, self.raft.term);
+        let is_preferred = leader == self.get_preferred_leader();
         let history = &mut self.election.history;
+        history.return_backoff.record_leader(
+            self.now,
+            is_preferred,
+            self.options.leader_return_delay,
+        );
         if let Some(previous) = history.last.replace(current).filter(|last| *last != current) {
             history.change_count += 1;
-            if previous.0 != leader && previous.0 != self.node {
+            if previous.0 != leader && self.find_peer(previous.0).is_some() {
                 self.get_peer_mut(previous.0).record_failure();
             }
         }
         if leader == self.node {
             // Raft broadcasts every commit until it has ruled out a pending configuration change.
             self.raft.pending_conf_index = 0;
+            self.membership.change_index = self.get_log().get_last_index();
             self.peers.iter_mut().for_each(|peer| peer.standby = Standby::default());
         }
     }
@@ -196,12 +201,10 @@ impl Consensus {
 
     pub(super) fn tick_election(&mut self) {
         if self.is_leader() {
-            let mut active_count = 0;
             for peer in &mut self.peers {
                 peer.standby.silent_ticks = peer.standby.silent_ticks.saturating_add(1);
-                active_count += usize::from(peer.standby.silent_ticks <= TICKS_PER_TIMEOUT);
             }
-            if !self.has_quorum_with(active_count) {
+            if !self.has_quorum_with(|peer| peer.standby.silent_ticks <= TICKS_PER_TIMEOUT) {
                 self.step_down();
             }
             return;
@@ -252,13 +255,15 @@ impl Consensus {
     fn campaign(&mut self) {
         // A sole voter wins at once, and Raft requires a new leader's log to be durable. A
         // candidate that awaits its disk has not sent its requests yet.
-        let must_be_durable = self.peers.is_empty() || self.raft.state == StateRole::Candidate;
+        let must_be_durable =
+            self.membership.voters.len() == 1 || self.raft.state == StateRole::Candidate;
         if must_be_durable && !self.is_state_durable() {
             self.election.campaign_deadline = Some(self.now + self.options.get_stagger() / 8);
             return;
         }
         self.schedule_campaign(self.options.election_timeout / 2);
-        if self.may_campaign() && self.can_reach_quorum() && !self.is_backlogged() {
+        let is_voter = self.is_voter() || is_planted!(self, CampaignAsNonvoter);
+        if is_voter && self.may_campaign() && self.can_reach_quorum() && !self.is_backlogged() {
             self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
             self.collect_raft_output();
         }

@@ -15,6 +15,37 @@ use crate::NodeId;
 use crate::replica::Readiness;
 use crate::replica::message::get_raft_id;
 
+/// The most doublings of `leader_return_delay`.
+const MAX_RETURN_EXPONENT: u32 = 4;
+
+/// Doubles the delay of the preferred leader's return each time it loses a short leadership. Every
+/// replica keeps its own count, because any of them can be the one that hands leadership back.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReturnBackoff {
+    /// Since when the preferred leader has led, if it does.
+    leadership_start: Option<Time>,
+    loss_count: u32,
+}
+
+impl ReturnBackoff {
+    pub fn record_leader(&mut self, now: Time, is_preferred: bool, base_delay: Duration) {
+        if is_preferred {
+            self.leadership_start.get_or_insert(now);
+        } else if let Some(start) = self.leadership_start.take() {
+            let was_stable = now - start >= base_delay * (1 << MAX_RETURN_EXPONENT);
+            self.loss_count = if was_stable { 1 } else { self.loss_count.saturating_add(1) };
+        }
+    }
+
+    pub fn reset(&mut self) {
+        *self = Self::default();
+    }
+
+    fn get_delay(&self, base_delay: Duration) -> Duration {
+        base_delay * (1 << self.loss_count.saturating_sub(1).min(MAX_RETURN_EXPONENT))
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Attempt {
     target: NodeId,
@@ -92,12 +123,13 @@ impl Consensus {
         peer.standby.lag.is_some_and(|lag| lag <= self.options.handover_timeout)
     }
 
-    /// Returns the best standby that is more ready than this leader, or as ready if requested.
+    /// Returns the best standby that is more ready than this leader, or as ready if a hand-over
+    /// was requested or this leader is leaving.
     fn find_replacement(&self) -> Option<&Peer> {
-        let is_requested = self.now < self.handover.request_expiry;
+        let is_requested =
+            self.now < self.handover.request_expiry || self.find_leaving_voter() == Some(self.node);
         let own = self.announced_readiness;
-        self.peers
-            .iter()
+        self.iterate_voting_peers()
             .filter(|peer| peer.is_caught_up() && peer.readiness > Readiness::Stalled)
             .filter(|peer| peer.readiness > own || (is_requested && peer.readiness == own))
             .min_by_key(|peer| Reverse((peer.readiness, self.is_prompt(peer))))
@@ -105,8 +137,14 @@ impl Consensus {
 
     /// Returns the preferred leader once it has been stable for long enough.
     fn find_returning_leader(&self) -> Option<&Peer> {
-        let peer = self.find_peer(self.voters[0])?;
-        let delay = if peer.has_failed { self.options.leader_return_delay } else { Duration::ZERO };
+        let peer =
+            self.iterate_voting_peers().find(|peer| peer.node == self.get_preferred_leader())?;
+        let backoff = &self.election.history.return_backoff;
+        let delay = if peer.has_failed {
+            backoff.get_delay(self.options.leader_return_delay)
+        } else {
+            Duration::ZERO
+        };
         (self.now - peer.standby.stable_since? >= delay && self.is_prompt(peer)).then_some(peer)
     }
 }

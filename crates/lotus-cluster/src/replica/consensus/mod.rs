@@ -11,9 +11,12 @@ mod backfill;
 mod catch_up;
 mod copy;
 mod election;
+mod forcing;
 mod handover;
+mod membership;
 mod peer;
 mod persistence;
+mod probe;
 mod recovery;
 mod replication;
 mod reporting;
@@ -28,6 +31,7 @@ use raft::{Raft, StateRole};
 use self::backfill::Backfill;
 use self::election::Election;
 use self::handover::Handover;
+use self::membership::Membership;
 use self::peer::Peer;
 pub(super) use self::peer::PeerView;
 use self::persistence::Persistence;
@@ -37,7 +41,8 @@ use self::transfer::Transfer;
 use super::chunk::{ArchiveQuery, ArchiveUpdate};
 use super::log::Log;
 use super::message::{Message, get_raft_id};
-use super::{Readiness, ReplicaOptions};
+use super::planted_bug::is_planted;
+use super::{Readiness, ReplicaOptions, create_configuration};
 use crate::NodeId;
 
 /// The most unacknowledged appends per standby. The window in bytes is normally reached first.
@@ -72,9 +77,8 @@ pub(super) struct Write {
 pub(super) struct Consensus {
     options: ReplicaOptions,
     node: NodeId,
-    /// All voters, in order of preference.
-    voters: Vec<NodeId>,
-    /// The other voters, in order of preference.
+    membership: Membership,
+    /// The other nodes that this replica exchanges messages with, in order of preference.
     peers: Vec<Peer>,
     raft: Raft<Log>,
     effects: Vec<Effect>,
@@ -97,7 +101,10 @@ pub(super) struct Consensus {
     announced_readiness: Readiness,
     /// Whether the disk was empty or damaged and the log has not reached a floor since.
     has_lost_data: bool,
+    /// Whether a forced recovery has discarded entries that this replica has committed.
+    has_diverged: bool,
     is_eligible: bool,
+    is_stopping: bool,
     applied_index: u64,
 }
 
@@ -107,16 +114,17 @@ impl Consensus {
     pub fn new(
         now: Time,
         node: NodeId,
-        voters: &[NodeId],
+        target: &[NodeId],
         stored: StoredGroup,
         options: ReplicaOptions,
         random: u64,
     ) -> Self {
-        assert!(voters.contains(&node), "node {node} is not among the voters {voters:?}");
         let has_lost_data = recovery::detect_data_loss(&stored);
-        let raft_ids = voters.iter().copied().map(get_raft_id).collect();
-        let log = Log::new(raft_ids, stored);
-        let mut consensus = Self::create(now, node, voters, log, options, random);
+        let mut consensus = Self::create(now, node, target, Log::new(stored), options, random);
+        if is_planted!(consensus, TrustTargetVoters) && consensus.get_log().get_last_index() == 0 {
+            consensus.raft.mut_store().set_founding_configuration(create_configuration(target));
+            consensus.collect_raft_output();
+        }
         consensus.has_lost_data = has_lost_data;
         consensus.start_recovery();
         consensus
@@ -131,11 +139,19 @@ impl Consensus {
         let log = std::mem::take(self.raft.mut_store());
         // Failing again escalates to a restart of the node, which reads the log from the disk.
         assert!(!log.is_placeholder(), "an earlier restart panicked while it held the log");
-        let restarted =
-            Self::create(now, self.node, &self.voters, log, self.options, self.last_nonce);
+        let restarted = Self::create(
+            now,
+            self.node,
+            &self.membership.target,
+            log,
+            self.options,
+            self.last_nonce,
+        );
         let old = std::mem::replace(self, restarted);
         self.has_lost_data = old.has_lost_data;
+        self.has_diverged = old.has_diverged;
         self.is_eligible = old.is_eligible;
+        self.is_stopping = old.is_stopping;
         self.applied_index = old.applied_index;
         self.election.history = old.election.history;
         // The first write is a checkpoint; until it completes, only the archive counts as durable.
@@ -148,7 +164,7 @@ impl Consensus {
     fn create(
         now: Time,
         node: NodeId,
-        voters: &[NodeId],
+        target: &[NodeId],
         log: Log,
         options: ReplicaOptions,
         random: u64,
@@ -164,18 +180,18 @@ impl Consensus {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let tick_phase = options.get_tick_interval() * (random % 64) as u32 / 64;
-        Self {
+        let mut consensus = Self {
             options,
             node,
-            voters: voters.to_vec(),
-            peers: voters.iter().filter(|&&voter| voter != node).copied().map(Peer::new).collect(),
+            membership: Membership::default(),
+            peers: Vec::new(),
             raft: Raft::new(&configuration, log, &logger).expect("the Raft configuration is valid"),
             effects: Vec::new(),
             now,
             next_tick: now + tick_phase,
             last_nonce: random,
             persistence: Persistence::new(),
-            election: Election::new(now),
+            election: Election::default(),
             handover: Handover::default(),
             recovery: None,
             transfer: None,
@@ -185,21 +201,31 @@ impl Consensus {
             commit_notice_deadline: None,
             announced_readiness: Readiness::Unavailable,
             has_lost_data: false,
+            has_diverged: false,
             is_eligible: true,
+            is_stopping: false,
             applied_index: 0,
-        }
+        };
+        consensus.set_target_voters(target);
+        consensus.election = Election::new(now);
+        consensus
     }
 
     /// Handles a message that arrived on the link last reported for `from`.
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         self.now = now;
-        if self.find_peer(from).is_none() {
-            return;
+        match self.peers.iter_mut().find(|peer| peer.node == from) {
+            Some(peer) if !self.has_diverged => peer.idle_ticks = 0,
+            _ => return,
         }
         match message {
             Message::Raft { term, body } => self.handle_raft_message(from, term, body),
             Message::Readiness(readiness) => self.handle_readiness(from, readiness),
             Message::Resync => self.handle_resync(from),
+            Message::ReadinessRequest => {
+                self.send(from, Message::Readiness(self.announced_readiness));
+            }
+            Message::Forced { index } => self.handle_forced(index),
             Message::Probe { nonce } => self.answer_probe(from, nonce),
             Message::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
             Message::CopyRequest { nonce, floor, previous } => {
@@ -225,11 +251,13 @@ impl Consensus {
             self.tick_replication();
             self.tick_recovery();
             self.tick_transfer();
+            self.tick_peers();
         }
         self.advance_transfer();
         self.advance_recovery();
         self.announce_readiness();
         self.advance_election();
+        self.advance_membership();
         self.advance_handover();
         self.advance_replication();
         self.advance_persistence();
@@ -252,17 +280,16 @@ impl Consensus {
         self.is_eligible = is_eligible;
     }
 
+    pub fn prepare_to_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
     pub fn set_applied_index(&mut self, index: u64) {
         self.applied_index = index;
     }
 
     fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
-    }
-
-    /// Returns whether this replica and `peer_count` others form a majority.
-    fn has_quorum_with(&self, peer_count: usize) -> bool {
-        peer_count + 1 >= raft::majority(self.voters.len())
     }
 
     fn send(&mut self, to: NodeId, message: Message) {

@@ -1,4 +1,4 @@
-//! What a replica knows about each other voter, and how it reacts when that changes.
+//! What a replica knows about each other node, and how it reacts when that changes.
 
 use std::time::Duration;
 
@@ -6,10 +6,11 @@ use lotus_journal::DiskLevel;
 use lotus_runtime::Time;
 
 use super::{Consensus, Effect};
-use crate::NodeId;
 use crate::replica::Readiness;
 use crate::replica::message::{Message, VoteRequest};
+use crate::replica::options::TICKS_PER_TIMEOUT;
 use crate::replica::planted_bug::is_planted;
+use crate::{NodeId, NodeSet};
 
 /// The transport's and the failure detector's view of a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,8 +30,20 @@ impl PeerView {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PeerRole {
+    Voter,
+    /// Joining or leaving. A leader sends it committed entries only.
+    Learner,
+    /// Neither in this replica's configuration nor in its target. One of the two is out of date.
+    External,
+}
+
 pub(super) struct Peer {
     pub node: NodeId,
+    pub role: PeerRole,
+    /// The ticks since the peer's last message.
+    pub idle_ticks: u32,
     pub view: PeerView,
     pub readiness: Readiness,
     /// Whether the peer stopped being ready, reachable or leader after it had been ready.
@@ -58,6 +71,8 @@ impl Peer {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
+            role: PeerRole::External,
+            idle_ticks: 0,
             view: PeerView::default(),
             readiness: Readiness::Unavailable,
             has_failed: false,
@@ -89,7 +104,66 @@ impl Consensus {
 
     pub(super) fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
         let peer = self.peers.iter_mut().find(|peer| peer.node == node);
-        peer.unwrap_or_else(|| panic!("node {node} is not another voter"))
+        peer.unwrap_or_else(|| panic!("node {node} is not a peer"))
+    }
+
+    /// Returns the nodes whose views the driver must report before each input and each flush.
+    pub fn get_peer_nodes(&self) -> NodeSet {
+        self.peers.iter().map(|peer| peer.node).collect()
+    }
+
+    pub(super) fn iterate_voting_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.role == PeerRole::Voter)
+    }
+
+    /// Returns the peers that this replica replicates to: none unless it leads.
+    pub(super) fn iterate_standbys(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| self.is_leader() && peer.role != PeerRole::External)
+    }
+
+    pub(super) fn is_standby(&self, node: NodeId) -> bool {
+        self.iterate_standbys().any(|peer| peer.node == node)
+    }
+
+    /// Returns this node and the peers that satisfy `predicate`.
+    pub(super) fn select_nodes(&self, predicate: impl Fn(&Peer) -> bool) -> NodeSet {
+        let peers = self.peers.iter().filter(|peer| predicate(peer));
+        peers.map(|peer| peer.node).chain([self.node]).collect()
+    }
+
+    /// Returns whether this node and the peers that satisfy `predicate` include a quorum.
+    pub(super) fn has_quorum_with(&self, predicate: impl Fn(&Peer) -> bool) -> bool {
+        self.select_nodes(predicate).is_quorum_of(self.membership.voters)
+    }
+
+    pub(super) fn add_peers(&mut self, nodes: NodeSet) {
+        let new_nodes = nodes - self.get_peer_nodes() - self.node.into();
+        self.peers.extend(new_nodes.iter().map(Peer::new));
+        self.sort_peers();
+    }
+
+    pub(super) fn sort_peers(&mut self) {
+        let mut peers = std::mem::take(&mut self.peers);
+        peers.sort_by_key(|peer| self.get_preference(peer.node));
+        self.peers = peers;
+    }
+
+    /// Forgets the external peers that have been silent for two election timeouts.
+    pub(super) fn tick_peers(&mut self) {
+        let may_forget = self.recovery.is_none() && self.transfer.is_none();
+        let leader = self.get_leader();
+        self.peers.retain_mut(|peer| {
+            peer.idle_ticks = peer.idle_ticks.saturating_add(1);
+            let is_forgotten = may_forget
+                && peer.role == PeerRole::External
+                && peer.idle_ticks > 2 * TICKS_PER_TIMEOUT
+                && Some(peer.node) != leader;
+            if is_forgotten {
+                // Nothing would discard them if the link changed.
+                self.persistence.discard_messages(peer.node);
+            }
+            !is_forgotten
+        });
     }
 
     /// Returns the peer after `node` in order of preference, wrapping around.
@@ -99,17 +173,20 @@ impl Consensus {
     }
 
     pub(super) fn can_reach_quorum(&self) -> bool {
-        self.has_quorum_with(self.peers.iter().filter(|peer| peer.view.is_reachable()).count())
+        self.has_quorum_with(|peer| peer.view.is_reachable())
     }
 
     pub(super) fn has_available_quorum(&self) -> bool {
-        self.has_quorum_with(self.peers.iter().filter(|peer| peer.is_available()).count())
+        self.has_quorum_with(Peer::is_available)
     }
 
-    /// Reports the current view of the voter `node`. A new link must be reported before any
+    /// Reports the current view of any other `node`. A new link must be reported before any
     /// message that arrives on it and before any effect is sent on it.
     pub fn update_peer(&mut self, now: Time, node: NodeId, view: PeerView) {
         self.now = now;
+        if self.find_peer(node).is_none() {
+            self.add_peers(node.into());
+        }
         let peer = self.get_peer_mut(node);
         let old = std::mem::replace(&mut peer.view, view);
         let is_link_changed = old.link != view.link;
@@ -140,9 +217,7 @@ impl Consensus {
         peer.readiness = Readiness::Unavailable;
         peer.deferred_request = None;
         self.forget_recovery_peer(node);
-        if !self.is_leader() {
-            self.send(node, Message::Resync);
-        }
+        self.send(node, if self.is_leader() { Message::ReadinessRequest } else { Message::Resync });
         self.synchronize_peer(node);
     }
 
@@ -155,9 +230,10 @@ impl Consensus {
 
     /// Sends everything that `node` needs if it has received nothing so far.
     fn synchronize_peer(&mut self, node: NodeId) {
+        self.report_forced_index(node);
         self.send(node, Message::Readiness(self.announced_readiness));
         self.repeat_probe(node);
-        if self.is_leader() {
+        if self.is_standby(node) {
             self.reset_progress(node);
         }
     }
@@ -172,12 +248,14 @@ impl Consensus {
     }
 
     fn get_readiness(&self) -> Readiness {
+        // A replica that is about to be stopped must not join on a leader's stale target.
+        let has_left = !(self.membership.voters | self.membership.target_set).contains(self.node);
         // A leader passed the floor when it was elected, even if a later round has raised it.
-        if !self.is_leader() && (!self.has_reached_floor() || self.is_catching_up()) {
+        if !self.is_leader() && (has_left || !self.has_reached_floor() || self.is_catching_up()) {
             Readiness::Unavailable
         } else if self.is_disk_stalled() {
             Readiness::Stalled
-        } else if !self.is_eligible {
+        } else if !self.is_eligible || self.is_stopping {
             Readiness::Ineligible
         } else if self.persistence.disk_level >= DiskLevel::Critical {
             Readiness::LowOnSpace

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 
-use lotus_journal::{DiskLevel, HardState, LogPosition};
+use lotus_journal::{ArchiveEnd, DiskLevel, HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
 
+use super::peer::Peer;
 use super::recovery::DATA_LOSS_VOTE;
 use super::{Consensus, Effect, Write};
 use crate::NodeId;
@@ -118,6 +119,19 @@ impl Consensus {
         HardState { vote: if self.has_lost_data { DATA_LOSS_VOTE } else { state.vote }, ..state }
     }
 
+    /// Returns the state with which this replica can start again after it has been stopped.
+    pub fn create_tombstone(&self) -> StoredGroup {
+        let log = self.get_log();
+        StoredGroup {
+            hard_state: self.get_state_to_write(),
+            base: log.get_position(log.archived_index),
+            base_configuration: log.get_configuration_at(log.archived_index),
+            entries: log.iterate_entries(log.archived_index + 1, u64::MAX, u64::MAX).collect(),
+            is_created: !self.has_lost_data,
+            is_damaged: false,
+        }
+    }
+
     fn needs_write(&self) -> bool {
         let (state, written) = (self.get_state_to_write(), self.persistence.written_state);
         self.persistence.first_unwritten_index.is_some()
@@ -154,12 +168,13 @@ impl Consensus {
 
     /// Returns whether this replica's disk is critical, or a quorum depends on one that is.
     pub fn is_low_on_space(&self) -> bool {
-        let available_peers = || self.peers.iter().filter(|peer| peer.is_available());
-        let with_space = available_peers()
-            .filter(|peer| !matches!(peer.readiness, Readiness::Stalled | Readiness::LowOnSpace));
+        let is_low = |peer: &Peer| peer.is_available() && peer.readiness == Readiness::LowOnSpace;
+        let has_space = |peer: &Peer| {
+            peer.is_available()
+                && !matches!(peer.readiness, Readiness::Stalled | Readiness::LowOnSpace)
+        };
         self.persistence.disk_level >= DiskLevel::Critical
-            || (available_peers().any(|peer| peer.readiness == Readiness::LowOnSpace)
-                && !self.has_quorum_with(with_space.count()))
+            || (self.iterate_voting_peers().any(is_low) && !self.has_quorum_with(has_space))
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {
@@ -218,14 +233,15 @@ impl Consensus {
     }
 
     /// Reports that an [`Effect::ArchiveBatch`] has completed and the archive ends at `last`.
-    pub fn handle_batch_archived(&mut self, now: Time, last: LogPosition) {
+    pub fn handle_batch_archived(&mut self, now: Time, last: ArchiveEnd) {
         self.now = now;
         self.persistence.is_archiving = false;
         self.adopt_archive_end(last);
     }
 
     /// Aligns the log with the archive, whose entries are committed and durable.
-    pub(super) fn adopt_archive_end(&mut self, last: LogPosition) {
+    pub(super) fn adopt_archive_end(&mut self, mut end: ArchiveEnd) {
+        let last = end.position;
         if last.index <= self.get_log().archived_index {
             return;
         }
@@ -236,12 +252,15 @@ impl Consensus {
             return self.advance_durable_index(last.index);
         }
         assert!(!self.is_leader(), "the leader's log lacks the committed entry {last:?}");
+        if is_planted!(self, KeepConfigurationAfterCatchUp) {
+            end.configuration = self.get_log().get_configuration();
+        }
         self.invalidate_writes(1);
         // Held messages may already count on the next write.
         self.persistence.is_write_forced |= self.persistence.first_unwritten_index.take().is_some();
         self.persistence.is_log_detached = true;
         let raft_log = &mut self.raft.raft_log;
-        raft_log.store.reset_entries(last);
+        raft_log.store.reset_entries(end);
         raft_log.unstable.offset = last.index + 1;
         (raft_log.committed, raft_log.persisted) = (last.index, last.index);
         self.collect_raft_output();
@@ -328,8 +347,7 @@ impl Consensus {
 
     fn trim_log(&mut self) {
         // Entries stay for a standby that is catching up, or live traffic could outrun it forever.
-        let standbys =
-            self.peers.iter().filter(|peer| self.is_leader() && peer.view.is_reachable());
+        let standbys = self.iterate_standbys().filter(|peer| peer.view.is_reachable());
         let matched_indexes = standbys.map(|peer| self.get_progress(peer.node).matched);
         let unneeded_index = matched_indexes.fold(self.applied_index, u64::min);
         let log = self.raft.mut_store();

@@ -4,20 +4,21 @@
 //! Safety argument. Whatever this node acknowledged before it stopped, it acknowledged to another
 //! voter that had it in its log; whatever term it voted in, another voter had reached. Clause 1
 //! guarantees that a voter which answers a probe will never again count an earlier incarnation's
-//! messages. So the answers of *all* other voters bound every forgotten promise: the highest term
+//! messages. So the answers of *all* other members bound every forgotten promise: the highest term
 //! bounds its votes, and the highest log position, the floor, bounds its acknowledgements.
 //!
 //! The argument fails if a majority has lost data. Empty and damaged disks and the loss of
 //! unsynced writes are detected, and then no round completes without an operator.
 
-use lotus_journal::{HardState, LogPosition, StoredGroup};
-use lotus_runtime::Time;
+use lotus_journal::{Configuration, HardState, LogPosition, StoredGroup};
 
 use super::Consensus;
 use super::copy::LogCopy;
+use super::probe::Round;
 use crate::NodeId;
 use crate::replica::RecoveryPhase;
-use crate::replica::message::{Message, ProbeAnswer, RaftBody};
+use crate::replica::configuration::ConfigurationExt;
+use crate::replica::message::{Message, RaftBody};
 use crate::replica::options::TICKS_PER_TIMEOUT;
 use crate::replica::planted_bug::is_planted;
 
@@ -39,17 +40,8 @@ pub(super) struct Floor {
     pub position: LogPosition,
     pub holder: NodeId,
     pub nonce: u64,
-}
-
-struct Round {
-    nonce: u64,
-    answers: Vec<(NodeId, ProbeAnswer)>,
-}
-
-impl Round {
-    fn has_answer(&self, node: NodeId) -> bool {
-        self.answers.iter().any(|(answerer, _)| *answerer == node)
-    }
+    /// Whether the round's configuration gives this replica a vote.
+    pub is_voter: bool,
 }
 
 #[derive(Default)]
@@ -58,10 +50,8 @@ pub(super) struct Recovery {
     pub floor: Option<Floor>,
     pub copy: Option<LogCopy>,
     /// The round that awaits answers.
-    round: Option<Round>,
+    pub round: Option<Round>,
     ticks_since_probe: u32,
-    /// The majority that the last round found to have lost data.
-    nodes_with_data_loss: Vec<NodeId>,
     /// The write that removes [`DATA_LOSS_VOTE`] from the disk.
     marker_write: u64,
 }
@@ -130,105 +120,10 @@ impl Consensus {
             || is_planted!(self, ReleaseVotesBelowFloor)
     }
 
-    pub(super) fn answer_probe(&mut self, from: NodeId, nonce: u64) {
-        // The unsynced tail counts: the prober may have acknowledged it.
-        let (term, last) = (self.raft.term, self.get_log().get_last_position());
-        let answer = ProbeAnswer { nonce, term, last, has_lost_data: self.has_lost_data };
-        self.send(from, Message::ProbeAnswer(answer));
-    }
-
-    /// Starts a round, or repeats the probes of the round that is still incomplete.
-    fn start_round(&mut self) {
-        let Some(recovery) = &mut self.recovery else { return };
-        recovery.ticks_since_probe = 0;
-        if recovery.round.is_none() {
-            self.last_nonce = self.last_nonce.wrapping_add(1);
-            recovery.round = Some(Round { nonce: self.last_nonce, answers: Vec::new() });
-        }
-        for peer_index in 0..self.peers.len() {
-            self.repeat_probe(self.peers[peer_index].node);
-        }
-        self.check_round();
-    }
-
-    fn get_round_mut(&mut self) -> Option<&mut Round> {
-        self.recovery.as_mut()?.round.as_mut()
-    }
-
-    pub(super) fn repeat_probe(&mut self, node: NodeId) {
-        if let Some(round) = self.get_round_mut().filter(|round| !round.has_answer(node)) {
-            let nonce = round.nonce;
-            self.send(node, Message::Probe { nonce });
-        }
-    }
-
-    /// Discards what Recovery has received from, or requested of, an old link to `node`.
-    pub(super) fn forget_recovery_peer(&mut self, node: NodeId) {
-        if let Some(round) = self.get_round_mut() {
-            round.answers.retain(|(answerer, _)| *answerer != node);
-        }
-        self.cancel_copy_request(node);
-    }
-
-    pub(super) fn handle_probe_answer(&mut self, from: NodeId, answer: ProbeAnswer) {
-        let is_nonce_ignored = is_planted!(self, IgnoreProbeNonce);
-        if let Some(round) = self.get_round_mut()
-            && (answer.nonce == round.nonce || is_nonce_ignored)
-            && !round.has_answer(from)
-        {
-            round.answers.push((from, answer));
-            self.check_round();
-        }
-    }
-
-    fn check_round(&mut self) {
-        let required_count = self.peers.len()
-            - usize::from(is_planted!(self, AcceptPartialProbeRound) && self.peers.len() > 1);
-        let Some(recovery) = &mut self.recovery else { return };
-        let Some(round) = recovery.round.take_if(|round| round.answers.len() >= required_count)
-        else {
-            return;
-        };
-        let answerers = round.answers.iter().filter(|(_, answer)| answer.has_lost_data);
-        let own_loss = self.has_lost_data.then_some(self.node);
-        recovery.nodes_with_data_loss = answerers.map(|(node, _)| *node).chain(own_loss).collect();
-        if recovery.nodes_with_data_loss.len() < raft::majority(self.voters.len())
-            || is_planted!(self, IgnoreMajorityDataLoss)
-        {
-            self.complete_round(&round);
-        } else {
-            // An operator's override uses these answers.
-            recovery.round = Some(round);
-        }
-    }
-
-    /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
-    /// and have all answered. Only then is an override useful, and it discards no answer in flight.
-    pub(super) fn can_force_recovery(&self) -> bool {
-        let Some(recovery) = &self.recovery else { return false };
-        let Some(round) = &recovery.round else { return false };
-        let is_reachable = |node| self.find_peer(node).is_some_and(|peer| peer.view.is_reachable());
-        let is_waiting = !recovery.nodes_with_data_loss.is_empty()
-            || recovery.floor.is_none_or(|floor| !is_reachable(floor.holder));
-        is_waiting
-            && !self.has_reached_floor()
-            && self.has_quorum_with(round.answers.len())
-            && self.peers.iter().all(|peer| round.has_answer(peer.node) || !is_reachable(peer.node))
-    }
-
-    /// Completes the current round with the answers received so far, and returns true, if
-    /// [`can_force_recovery`](Self::can_force_recovery). This is the operator's override, and loses
-    /// the acknowledged entries that only the missing or emptied voters had.
-    pub fn force_recovery(&mut self, now: Time) -> bool {
-        self.now = now;
-        let can_force = self.can_force_recovery();
-        let round =
-            self.recovery.as_mut().and_then(|recovery| recovery.round.take_if(|_| can_force));
-        round.inspect(|round| self.complete_round(round)).is_some()
-    }
-
     /// Clause 3.
-    fn complete_round(&mut self, round: &Round) {
+    pub(super) fn complete_round(&mut self, configuration: Configuration) {
+        let round = self.recovery.as_mut().and_then(|recovery| recovery.round.take());
+        let round = round.expect("a round is open");
         let is_first_round = self.is_probing();
         let term = round.answers.iter().map(|(_, answer)| answer.term).max().unwrap_or(0);
         let is_term_adopted = term > self.raft.term && !is_planted!(self, SkipTermAdoption);
@@ -245,9 +140,9 @@ impl Consensus {
             .unwrap_or((LogPosition::default(), self.node));
         let is_floor_replaced = is_first_round || !is_planted!(self, KeepFirstFloor);
         let recovery = self.recovery.as_mut().expect("only Recovery has rounds");
-        recovery.nodes_with_data_loss.clear();
         if is_floor_replaced {
-            recovery.floor = Some(Floor { position, holder, nonce: round.nonce });
+            let is_voter = configuration.get_voters().contains(self.node);
+            recovery.floor = Some(Floor { position, holder, nonce: round.nonce, is_voter });
             recovery.copy = None;
         }
         if is_first_round {
@@ -260,8 +155,7 @@ impl Consensus {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.ticks_since_probe += 1;
         if recovery.ticks_since_probe >= TICKS_PER_TIMEOUT {
-            // A round that found a majority with data loss is complete, and is repeated afresh.
-            recovery.round.take_if(|round| round.answers.len() == self.peers.len());
+            recovery.ticks_since_probe = 0;
             self.start_round();
         }
     }
@@ -292,20 +186,20 @@ impl Consensus {
 
     /// Returns the step of Recovery and the nodes that it waits for.
     pub(super) fn get_recovery_progress(&self) -> Option<(RecoveryPhase, Vec<NodeId>)> {
-        let recovery = self.recovery.as_ref()?;
-        let peers = self.peers.iter().map(|peer| peer.node);
-        Some(match (&recovery.floor, &recovery.round) {
+        let floor = self.recovery.as_ref()?.floor;
+        let (missing_nodes, nodes_with_data_loss) = (self.summarize_round())
+            .map(|summary| (summary.missing_nodes, summary.nodes_with_data_loss))
+            .unwrap_or_default();
+        Some(match floor {
+            _ if self.has_diverged => (RecoveryPhase::Diverged, Vec::new()),
             _ if self.has_reached_floor() => (RecoveryPhase::AwaitingLeader, Vec::new()),
-            _ if !recovery.nodes_with_data_loss.is_empty() => {
-                (RecoveryPhase::MajorityLostData, recovery.nodes_with_data_loss.clone())
+            _ if missing_nodes.is_empty() && !nodes_with_data_loss.is_empty() => {
+                (RecoveryPhase::MajorityLostData, self.sort_by_preference(nodes_with_data_loss))
             }
-            (Some(floor), _) => {
+            Some(floor) => {
                 (RecoveryPhase::CatchingUp, vec![self.get_leader().unwrap_or(floor.holder)])
             }
-            (None, round) => {
-                let has_answer = |node| round.as_ref().is_some_and(|round| round.has_answer(node));
-                (RecoveryPhase::Probing, peers.filter(|&node| !has_answer(node)).collect())
-            }
+            None => (RecoveryPhase::Probing, self.sort_by_preference(missing_nodes)),
         })
     }
 }

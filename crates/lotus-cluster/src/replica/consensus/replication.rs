@@ -5,7 +5,7 @@ use lotus_runtime::Time;
 use raft::{Progress, ProgressState, eraftpb};
 
 use super::Consensus;
-use super::peer::Standby;
+use super::peer::{Peer, PeerRole, Standby};
 use crate::NodeId;
 use crate::replica::Readiness;
 use crate::replica::message::{Message, RaftBody, get_node_id, get_raft_id};
@@ -63,7 +63,7 @@ impl Consensus {
     }
 
     pub(super) fn step_raft(&mut self, from: NodeId, term: u64, body: RaftBody) {
-        if self.is_leader() && term == self.raft.term {
+        if self.is_standby(from) && term == self.raft.term {
             self.get_peer_mut(from).standby.silent_ticks = 0;
             self.open_window(from, Some(&body));
         }
@@ -82,10 +82,11 @@ impl Consensus {
     /// Must follow every change to Raft's state.
     pub(super) fn collect_raft_output(&mut self) {
         self.store_raft_state();
+        self.apply_configuration();
         self.observe_leader();
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            let (to, term) = (get_node_id(message.to).expect("a voter"), message.term);
+            let (to, term) = (get_node_id(message.to).expect("a peer"), message.term);
             let body = RaftBody::convert_from_raft(message);
             if body.needs_sync() {
                 self.hold_message(to, term, body);
@@ -96,7 +97,23 @@ impl Consensus {
         self.raft.msgs = messages;
     }
 
-    fn send_raft_message(&mut self, to: NodeId, term: u64, body: RaftBody) {
+    /// Returns the last index that `node` may receive. A nonvoter with an uncommitted entry, such as
+    /// its own demotion, could refuse every candidate that needs its vote, and not campaign either.
+    fn get_send_bound(&self, node: NodeId) -> Option<u64> {
+        (!self.membership.voters.contains(node) && !is_planted!(self, SendUncommittedToNonvoter))
+            .then_some(self.raft.raft_log.committed)
+    }
+
+    fn send_raft_message(&mut self, to: NodeId, term: u64, mut body: RaftBody) {
+        if let RaftBody::Append { entries, .. } = &mut body {
+            // A new leader's broadcast bypasses `open_window`, and its entry bypasses the log.
+            if let Some(bound) = self.get_send_bound(to) {
+                entries.retain(|entry| entry.index <= bound);
+            }
+            for entry in entries.iter_mut().filter(|entry| entry.data.is_empty()) {
+                entry.configuration = self.get_log().get_configuration_at(entry.index);
+            }
+        }
         let commit = match &body {
             RaftBody::Heartbeat { commit, .. } => *commit,
             RaftBody::Append { previous, commit, entries }
@@ -112,7 +129,7 @@ impl Consensus {
     }
 
     pub(super) fn get_progress(&self, node: NodeId) -> &Progress {
-        self.raft.prs().get(get_raft_id(node)).expect("every voter has a progress")
+        self.raft.prs().get(get_raft_id(node)).expect("every standby has a progress")
     }
 
     /// Limits what Raft can send to `node` next, taking into account its unhandled `response`.
@@ -123,6 +140,7 @@ impl Consensus {
             _ => (progress.state == ProgressState::Replicate).then_some(progress.matched),
         };
         let is_congested = self.find_peer(node).is_some_and(|peer| peer.view.is_congested);
+        let bound = self.get_send_bound(node);
         let log = self.raft.mut_store();
         log.send_limit = match matched_index {
             _ if is_congested => 0,
@@ -130,6 +148,9 @@ impl Consensus {
             // While Raft probes for the matching index, it sends one message at a time.
             None => u64::MAX,
         };
+        if let Some(bound) = bound {
+            log.send_limit = log.send_limit.min(log.get_end_offset(bound));
+        }
     }
 
     /// Forgets what `node` has acknowledged and probes it from the end of the log.
@@ -138,7 +159,7 @@ impl Consensus {
             return;
         }
         let next_index = self.get_log().get_last_index() + 1;
-        let progress = self.raft.mut_prs().get_mut(get_raft_id(node)).expect("a voter");
+        let progress = self.raft.mut_prs().get_mut(get_raft_id(node)).expect("a standby");
         progress.matched = 0;
         progress.become_probe();
         progress.next_idx = next_index;
@@ -152,7 +173,10 @@ impl Consensus {
             return;
         }
         for peer_index in 0..self.peers.len() {
-            let node = self.peers[peer_index].node;
+            let Peer { node, role, .. } = self.peers[peer_index];
+            if role == PeerRole::External {
+                continue;
+            }
             self.send_heartbeat(node, true);
             self.report_if_behind(node);
             let last_index = self.get_log().get_last_index();
@@ -167,9 +191,9 @@ impl Consensus {
     /// Tells `node` to catch up from an archive if it needs entries that have left memory.
     fn report_if_behind(&mut self, node: NodeId) {
         let base_index = self.get_log().get_base().index;
-        if self.is_leader() && self.get_progress(node).next_idx <= base_index {
-            let others = self.peers.iter().filter(|peer| peer.node != node && peer.is_caught_up());
-            let is_urgent = !self.has_quorum_with(others.count());
+        if self.is_standby(node) && self.get_progress(node).next_idx <= base_index {
+            let is_urgent = self.membership.voters.contains(node)
+                && !self.has_quorum_with(|peer| peer.node != node && peer.is_caught_up());
             self.send(node, Message::Behind { base_index, is_urgent });
         }
     }
@@ -191,7 +215,10 @@ impl Consensus {
         }
         let deadline = old_deadline.unwrap_or(self.now + self.options.commit_notice_delay);
         for peer_index in 0..self.peers.len() {
-            let node = self.peers[peer_index].node;
+            let Peer { node, role, .. } = self.peers[peer_index];
+            if role == PeerRole::External {
+                continue;
+            }
             self.send_new_entries(node);
             self.measure_lag(node);
             if self.get_safe_commit(node) > self.peers[peer_index].standby.sent_commit {
@@ -222,6 +249,8 @@ impl Consensus {
     fn measure_lag(&mut self, node: NodeId) {
         let (now, matched_index): (Time, _) = (self.now, self.get_progress(node).matched);
         let last_index = self.get_log().get_last_index();
+        // A gap in the history that no replica can fill must not pin the leadership.
+        let min_readiness = self.announced_readiness.max(Readiness::Backfilling);
         let peer = self.get_peer_mut(node);
         let standby = &mut peer.standby;
         if standby.lag.is_none() {
@@ -230,7 +259,7 @@ impl Consensus {
         if let Some((_, start)) = standby.lag_marker.take_if(|(index, _)| *index <= matched_index) {
             standby.lag = Some(now - start);
         }
-        if peer.is_caught_up() && peer.readiness == Readiness::Ready {
+        if peer.is_caught_up() && peer.readiness >= min_readiness {
             peer.standby.stable_since.get_or_insert(now);
         }
     }

@@ -4,6 +4,7 @@ use raft::StateRole;
 
 use super::Consensus;
 use super::peer::Peer;
+use crate::replica::configuration::ConfigurationExt;
 use crate::replica::{FollowerStatus, GroupStatus, Role};
 
 impl Consensus {
@@ -21,10 +22,12 @@ impl Consensus {
             self.get_leader().is_none() || (self.is_leader() && !self.has_available_quorum());
         if waiting_for.is_empty() && is_blocked {
             waiting_for.extend(
-                self.peers.iter().filter(|peer| !peer.is_available()).map(|peer| peer.node),
+                self.iterate_voting_peers()
+                    .filter(|peer| !peer.is_available())
+                    .map(|peer| peer.node),
             );
         }
-        let followers = self.peers.iter().filter(|_| self.is_leader());
+        let followers = self.iterate_standbys();
         GroupStatus {
             role: match self.raft.state {
                 StateRole::Follower => Role::Follower,
@@ -35,17 +38,23 @@ impl Consensus {
             leader: self.get_leader(),
             is_serving: self.get_serving_term().is_some(),
             readiness: self.announced_readiness,
-            voters: self.voters.clone(),
+            voters: self.list_voters(),
+            committed_voters: self
+                .sort_by_preference(log.get_committed_configuration().get_voters()),
+            target_voters: self.membership.target.clone(),
+            is_settled: self.is_settled(),
             first_index: log.get_base().index + 1,
             archived_index: log.archived_index,
             applied_index: self.applied_index,
             commit_index: log.hard_state.commit,
             durable_index: self.raft.raft_log.persisted,
             last_index: log.get_last_index(),
+            last_term: log.get_last_position().term,
             followers: followers.map(|peer| self.get_follower_status(peer)).collect(),
             recovery,
             waiting_for,
             can_force_recovery: self.can_force_recovery(),
+            can_force_sole_voter: self.can_force_sole_voter(),
             catch_up_source: (self.transfer.as_ref().map(|transfer| transfer.source))
                 .filter(|_| self.is_catching_up()),
             history: self.get_history_status(),

@@ -1,6 +1,8 @@
 //! Checks single rules on one replica whose peers are scripted. Each check must hold, and must
 //! fail with the planted bug that removes its rule.
 
+pub(in crate::replica) mod probing;
+
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -17,15 +19,17 @@ use bytes::Bytes;
 const FIRST: NodeId = NodeId(0);
 const SECOND: NodeId = NodeId(1);
 const LOCAL: NodeId = NodeId(2);
+const VOTERS: [NodeId; 3] = [FIRST, SECOND, LOCAL];
 
 fn create_position(term: u64, index: u64) -> LogPosition {
     LogPosition { term, index }
 }
 
 fn create_entries(first_index: u64, terms: &[u64]) -> Vec<Entry> {
+    let configuration = create_configuration(&VOTERS);
     (first_index..)
         .zip(terms)
-        .map(|(index, &term)| create_entry(index, term, Bytes::new()))
+        .map(|(index, &term)| Entry { configuration, ..create_entry(index, term, Bytes::new()) })
         .collect()
 }
 
@@ -47,8 +51,7 @@ struct Fixture {
 impl Fixture {
     fn start(planted_bug: Option<PlantedBug>, stored: StoredGroup) -> Self {
         let options = ReplicaOptions { planted_bug, ..ReplicaOptions::default() };
-        let voters = [FIRST, SECOND, LOCAL];
-        let consensus = Consensus::new(Time::ZERO, LOCAL, &voters, stored, options, 0);
+        let consensus = Consensus::new(Time::ZERO, LOCAL, &VOTERS, stored, options, 0);
         let (sent, writes) = (Vec::new(), Vec::new());
         let mut fixture = Self { consensus, now: Time::ZERO, sent, writes, is_disk_hung: false };
         fixture.connect_peer(FIRST, 1);
@@ -126,7 +129,15 @@ impl Fixture {
 
     fn create_answer(&self, term: u64, last: LogPosition) -> ProbeAnswer {
         let nonce = self.consensus.last_nonce;
-        ProbeAnswer { nonce, term, last, has_lost_data: false }
+        let configuration = create_configuration(&VOTERS);
+        ProbeAnswer {
+            nonce,
+            term,
+            last,
+            has_lost_data: false,
+            has_reached_floor: true,
+            configuration,
+        }
     }
 
     /// Answers the current round: `FIRST` holds `last`, and `SECOND` an empty log.
@@ -188,6 +199,8 @@ macro_rules! check_rules {
         )*
     };
 }
+
+pub(in crate::replica) use check_rules;
 
 check_rules! {
     KeepQueuedMessages => fn discards_held_acknowledgement_when_link_changes(bug) {
@@ -367,7 +380,7 @@ check_rules! {
         let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
         let header = ChunkHeader { nonce, term: 3, first_index: 1, archived_index: 4, piece_count: 1, content };
         fixture.receive(SECOND, Message::ArchiveChunk(header));
-        fixture.consensus.handle_archive_updated(fixture.now, create_position(1, 4), true);
+        fixture.consensus.handle_archive_updated(fixture.now, (&create_entries(4, &[1])[0]).into(), true);
         // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
         fixture.receive_append(2, &[2, 2], 0);
         assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));

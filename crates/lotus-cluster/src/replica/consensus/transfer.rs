@@ -6,7 +6,7 @@
 //! outstanding, and tries its peers in turn.
 
 use bytes::Bytes;
-use lotus_journal::{DiskLevel, LogPosition};
+use lotus_journal::{ArchiveEnd, DiskLevel};
 use lotus_runtime::Time;
 
 use super::catch_up::CatchUp;
@@ -266,7 +266,7 @@ impl Consensus {
     }
 
     /// Reports that an [`Effect::UpdateArchive`] has ended and that the archive ends at `last`.
-    pub fn handle_archive_updated(&mut self, now: Time, last: LogPosition, is_complete: bool) {
+    pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
         self.now = now;
         self.pending_update_count -= 1;
         self.adopt_archive_end(last);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lotus_journal::format::BodySummary;
-use lotus_journal::{Coverage, Entry, LogPosition, SnapshotPart};
+use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, SnapshotPart};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -15,6 +15,7 @@ use super::world::World;
 use super::{Failure, ViolationKind};
 use crate::replica::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::replica::codec::encode_entries;
+use crate::replica::configuration::ConfigurationExt;
 use crate::replica::consensus::Effect;
 
 /// Each part of a snapshot is one byte.
@@ -30,7 +31,17 @@ pub(super) struct ArchiveModel {
 
 impl ArchiveModel {
     pub fn get_last_position(&self) -> LogPosition {
-        self.entries.values().next_back().map(Entry::get_position).unwrap_or_default()
+        self.get_end().position
+    }
+
+    pub fn get_end(&self) -> ArchiveEnd {
+        self.entries.values().next_back().map(ArchiveEnd::from).unwrap_or_default()
+    }
+
+    /// Keeps only the last entry, as a tombstone does.
+    pub fn discard_history(&mut self) {
+        self.entries = self.entries.pop_last().into_iter().collect();
+        self.snapshots.clear();
     }
 
     pub fn get_coverage(&self) -> Coverage {
@@ -185,8 +196,9 @@ impl World {
             archive.snapshots.iter().filter(|index| archive.entries.contains_key(index));
         let Some(&index) = candidates.choose(&mut self.random) else { return };
         // As in the venue, where a day is removed long after every replica has computed its end.
-        let is_shared = |node: &super::world::Node| node.disk.archive.snapshots.contains(&index);
-        if self.nodes.iter().filter(|node| is_shared(node)).count() > self.nodes.len() / 2 {
+        let holders = self.select_nodes(|node| node.disk.archive.snapshots.contains(&index));
+        let last_entry = &self.checker.committed.last().expect("a snapshot exists").0;
+        if holders.is_quorum_of(last_entry.configuration.get_voters()) {
             self.summary.removed_prefix_count += 1;
             self.get_archive(node).set_first_index(index);
             self.report_coverage(node);

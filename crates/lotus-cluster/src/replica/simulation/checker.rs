@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use lotus_journal::Entry;
+use lotus_journal::{Configuration, Entry};
 
 use super::{Failure, ViolationKind};
+use crate::replica::configuration::ConfigurationExt;
 use crate::replica::consensus::Consensus;
 
 /// What has been checked of one OS process.
 #[derive(Default)]
 pub(super) struct Cursor {
-    commit_index: u64,
+    pub commit_index: u64,
     led_term: u64,
+    configuration: Configuration,
 }
 
 #[derive(Default)]
@@ -19,6 +21,8 @@ pub(super) struct Checker {
     /// The committed entries from index 1, each with the term of the first replica that showed it.
     pub committed: Vec<(Entry, u64)>,
     pub leaders: BTreeMap<u64, usize>,
+    /// Every configuration that a log has ended with.
+    pub configurations: Vec<Configuration>,
 }
 
 impl Checker {
@@ -47,7 +51,6 @@ impl Checker {
         node: usize,
         consensus: &Consensus,
         cursor: &mut Cursor,
-        voter_count: usize,
     ) -> Result<(), Failure> {
         let (log, term) = (consensus.get_log(), consensus.get_term());
         let commit_index = log.hard_state.commit;
@@ -57,13 +60,21 @@ impl Checker {
             self.check_entry(node, term, log.get_entry(index).expect("the entry is in memory"))?;
         }
         cursor.commit_index = commit_index;
+        let configuration = log.get_configuration();
+        if std::mem::replace(&mut cursor.configuration, configuration) != configuration
+            && configuration.is_known()
+            && !self.configurations.contains(&configuration)
+        {
+            self.configurations.push(configuration);
+        }
 
         let is_leader = consensus.get_leader().is_some_and(|leader| leader.get_index() == node);
         if !is_leader || std::mem::replace(&mut cursor.led_term, term) == term {
             return Ok(());
         }
         // A sole voter leads before its term is durable, so it can repeat one unobserved.
-        if let Some(other) = self.leaders.insert(term, node).filter(|_| voter_count > 1) {
+        let is_repetition = |other: &usize| *other == node && configuration.get_voters().len() == 1;
+        if let Some(other) = self.leaders.insert(term, node).filter(|other| !is_repetition(other)) {
             let description = format!("node {node} leads term {term} after node {other}");
             return Err((ViolationKind::DuplicateLeader, description));
         }

@@ -1,16 +1,21 @@
 //! The durable state of one simulated node, and the writes and jobs that change it.
 
-use lotus_journal::{Entry, HardState, StoredGroup};
+use lotus_journal::{ArchiveEnd, Configuration, Entry, HardState, StoredGroup};
 
 use super::Failure;
 use super::archive::ArchiveModel;
 use super::world::World;
+use crate::NodeId;
+use crate::replica::configuration::ConfigurationExt;
 use crate::replica::consensus::{Effect, Write};
 
 /// The default is an empty disk.
 #[derive(Clone, Default)]
 pub(super) struct Disk {
-    pub is_created: bool,
+    /// Known only on a disk that explicit creation wrote.
+    pub founding_configuration: Configuration,
+    /// The last target that the node received; empty for the founding one.
+    pub target: Vec<NodeId>,
     pub is_damaged: bool,
     pub hard_state: HardState,
     /// The entries of the write-ahead log.
@@ -42,7 +47,7 @@ impl Disk {
 
     /// Opens the disk as the journal does: the archive wins over the write-ahead log.
     pub fn open_group(&self) -> StoredGroup {
-        let base = self.archive.get_last_position();
+        let ArchiveEnd { position: base, configuration } = self.archive.get_end();
         let is_conflict =
             self.entries.iter().any(|entry| entry.index == base.index && entry.term != base.term);
         let tail = self.entries.iter().filter(|entry| entry.index > base.index && !is_conflict);
@@ -59,7 +64,12 @@ impl Disk {
             hard_state,
             base,
             entries,
-            is_created: self.is_created,
+            base_configuration: if base.index > 0 {
+                configuration
+            } else {
+                self.founding_configuration
+            },
+            is_created: self.founding_configuration.is_known(),
             is_damaged: self.is_damaged,
         }
     }
@@ -95,7 +105,7 @@ impl World {
             if let Effect::UpdateArchive { .. } = job {
                 self.report_coverage(node);
             }
-            let last = self.nodes[node].disk.archive.get_last_position();
+            let last = self.nodes[node].disk.archive.get_end();
             self.apply_input(node, |consensus, now| match job {
                 _ if !is_awaited => {}
                 Effect::ArchiveBatch(_) => consensus.handle_batch_archived(now, last),

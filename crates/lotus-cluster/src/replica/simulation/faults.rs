@@ -11,7 +11,7 @@ use super::disk::Disk;
 use super::network::Packet;
 use super::parameters::ELECTION_TIMEOUT;
 use super::world::World;
-use crate::replica::consensus::{Consensus, PeerView};
+use crate::replica::consensus::Consensus;
 
 /// A change to the world. Each names the nodes that it acts on.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,12 @@ pub(super) enum Fault {
     SetEligible(usize, bool),
     RequestHandover(usize),
     RequestCheckpoint(usize),
+    /// The placement draws new target voters, and tells nobody yet.
+    ChangeTarget(usize),
+    /// The node learns the latest target, and starts its replica if it is named.
+    DeliverTarget(usize),
+    /// The node stops its replica, if that has left the group.
+    StopReplica(usize),
 }
 
 impl World {
@@ -67,7 +73,14 @@ impl World {
             }
             Fault::RemovePrefix(node) => self.remove_prefix(node),
             Fault::SaveDisk(node) => self.nodes[node].old_disk = self.nodes[node].disk.clone(),
-            Fault::Start(node) if self.nodes[node].running.is_none() => self.start_node(node),
+            Fault::ChangeTarget(node) => self.change_target(node),
+            Fault::DeliverTarget(node) => self.deliver_target(node)?,
+            Fault::StopReplica(node) => self.stop_replica(node)?,
+            Fault::Start(node)
+                if self.nodes[node].running.is_none() && !self.nodes[node].is_stopped =>
+            {
+                self.start_node(node)
+            }
             Fault::Start(_) => {}
             Fault::RestartProcess(node) => self.restart_process(node)?,
             Fault::SetPaused(node, is_paused) => {
@@ -142,15 +155,15 @@ impl World {
         self.crash_node(node)?;
         if self.record_data_loss(node) {
             self.nodes[node].disk = disk;
+            // An old or empty disk has an old placement.
+            self.nodes[node].is_stopped = false;
         }
         Ok(())
     }
 
     /// Records that `node` loses data and returns true, if that is within the promise.
     fn record_data_loss(&mut self, node: usize) -> bool {
-        let other_count =
-            self.iterate_others(node).filter(|&n| self.nodes[n].has_lost_data).count();
-        let is_allowed = other_count + 1 < raft::majority(self.nodes.len());
+        let is_allowed = self.may_lose_data(node);
         self.summary.lost_disk_count += u64::from(is_allowed);
         self.nodes[node].has_lost_data |= is_allowed;
         is_allowed
@@ -160,18 +173,13 @@ impl World {
         if !self.is_active(node) {
             return Ok(());
         }
-        let others = self.iterate_others(node);
         let running = self.nodes[node].running.as_mut().expect("the node is active");
         running.writes.iter_mut().for_each(|(_, _, is_awaited)| *is_awaited = false);
         running.jobs.iter_mut().for_each(|(_, _, is_awaited)| *is_awaited = false);
-        let views: Vec<PeerView> = running.views.clone();
         let coverage = self.nodes[node].disk.archive.get_coverage();
         self.apply_input(node, |consensus, now| {
             consensus.restart(now);
             consensus.set_coverage(coverage);
-            for other in others {
-                consensus.update_peer(now, crate::NodeId(other as u16), views[other]);
-            }
         })
     }
 
@@ -185,6 +193,7 @@ impl World {
             (state.is_paused, state.is_disk_hung) = (false, false);
             (state.extra_network_delay, state.extra_sync_delay) = Default::default();
             self.inject_fault(Fault::Start(node))?;
+            self.deliver_target(node)?;
             self.inject_fault(Fault::SetEligible(node, true))?;
             for other in self.iterate_others(node) {
                 self.inject_fault(Fault::SetCongested(node, other, false))?;
@@ -221,6 +230,9 @@ enum FaultKind {
     MakeIneligible,
     RequestHandover,
     RequestCheckpoint,
+    ChangeTarget,
+    DeliverTarget,
+    StopReplicas,
 }
 
 /// Each kind with its weight when it is enabled.
@@ -253,6 +265,7 @@ const FAULT_WEIGHTS: [(FaultKind, u32); 24] = [
 
 /// The fault mix of one run. Runs that enable few kinds reach deeper states of those kinds.
 pub(super) struct FaultPlan {
+    event_count: u64,
     weights: Vec<(FaultKind, u32)>,
     /// The probability of a fault after an ordinary event, and after a transition.
     probabilities: (f64, f64),
@@ -263,19 +276,30 @@ impl FaultPlan {
     /// The number of events after which the faults end.
     const EVENT_COUNT: u64 = 2500;
 
-    pub fn generate(random: &mut Pcg64Mcg) -> Self {
+    pub fn generate(random: &mut Pcg64Mcg, has_spare_nodes: bool) -> Self {
         let mut weights: Vec<_> = FAULT_WEIGHTS.into_iter().filter(|_| random.random()).collect();
         weights.push((FaultKind::RollBack, 1));
+        let (mut event_count, mut rate) = (Self::EVENT_COUNT, 1.0);
+        if has_spare_nodes {
+            weights.push((FaultKind::ChangeTarget, random.random_range(2..=12)));
+            weights.extend([(FaultKind::DeliverTarget, 2), (FaultKind::StopReplicas, 3)]);
+            // A change of voters needs a working group for some hundred events.
+            (event_count, rate) = (2 * event_count, random.random_range(0.15..1.0));
+        }
         Self {
+            event_count,
             weights,
-            probabilities: (random.random_range(0.003..0.02), random.random_range(0.0..0.3)),
+            probabilities: (
+                rate * random.random_range(0.003..0.02),
+                rate * random.random_range(0.0..0.3),
+            ),
             max_fault_duration: ELECTION_TIMEOUT * random.random_range(1..=6),
         }
     }
 
     pub fn run(&self, world: &mut World) -> Result<(), Failure> {
         let mut repairs = Vec::new();
-        while world.summary.event_count < Self::EVENT_COUNT {
+        while world.summary.event_count < self.event_count {
             world.step()?;
             while let Some(index) = repairs.iter().position(|(time, _)| *time <= world.now) {
                 world.inject_fault(repairs.swap_remove(index).1)?;
@@ -321,6 +345,24 @@ impl FaultPlan {
         let outbound = others.iter().map(|&other| cut(node, other));
         match (choice.expect("a kind is enabled").0, other) {
             (FaultKind::CrashAll, _) => (0..node_count).map(|n| stop(Fault::Crash(n), n)).collect(),
+            (FaultKind::ChangeTarget, _) => {
+                let deliveries = (0..node_count).map(Fault::DeliverTarget);
+                let mut faults =
+                    vec![(Fault::ChangeTarget(node), Some(Fault::DeliverTarget(node)))];
+                faults.extend(
+                    deliveries
+                        .filter(|_| world.random.random_ratio(7, 8))
+                        .map(|fault| (fault, None)),
+                );
+                faults
+            }
+            (FaultKind::DeliverTarget, _) => {
+                (0..node_count).map(|n| (Fault::DeliverTarget(n), None)).collect()
+            }
+            (FaultKind::StopReplicas, _) => (0..node_count)
+                .filter(|_| world.random.random())
+                .map(|n| (Fault::StopReplica(n), None))
+                .collect(),
             (FaultKind::Wipe, _) => vec![stop(Fault::Wipe(node), node)],
             (FaultKind::RollBack, _) => vec![stop(Fault::RollBack(node), node)],
             (FaultKind::Damage, _) => vec![stop(Fault::Damage(node), node)],

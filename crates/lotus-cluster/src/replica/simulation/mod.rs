@@ -2,13 +2,15 @@
 //!
 //! It runs the production state machine and wire encoding against modelled links and disks. Each
 //! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
-//! and then requires progress. Disks are emptied, damaged or rolled back only within the promise: never
-//! while that would leave a majority with data loss that Recovery and backfill have not repaired.
+//! and then requires progress. Disks are emptied, damaged or rolled back only within the promise:
+//! never while that would leave a majority of any configuration, past or present, with data loss
+//! that has not been repaired yet.
 
 mod archive;
 mod checker;
 mod disk;
 mod faults;
+mod membership;
 mod network;
 mod parameters;
 #[cfg(test)]
@@ -48,6 +50,8 @@ pub struct Summary {
     pub committed_count: u64,
     /// The terms that had a leader.
     pub leadership_count: u64,
+    /// The committed entries that changed the voters.
+    pub voter_change_count: u64,
     /// The chunks sent for Recovery's copy.
     pub copy_chunk_count: u64,
     /// The chunks stored by catch-ups and backfills.
@@ -101,7 +105,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     {
         parameters.options.planted_bug = options.planted_bug;
     }
-    let plan = FaultPlan::generate(&mut random);
+    let plan = FaultPlan::generate(&mut random, parameters.spare_count > 0);
     let mut world = World::new(parameters, random, options.is_traced);
     let result = catch_unwind(AssertUnwindSafe(|| {
         plan.run(&mut world)?;

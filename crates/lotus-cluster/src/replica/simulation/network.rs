@@ -122,8 +122,8 @@ impl World {
             return Ok(());
         }
         self.trace(format_args!("node {observer} sees node {subject}: {view:?}"));
-        let subject = NodeId(subject as u16);
-        self.apply_input(observer, |consensus, now| consensus.update_peer(now, subject, view))
+        // Every input starts by reporting the views of the replica's peers.
+        self.apply_input(observer, |_, _| {})
     }
 
     pub fn deliver_packet(&mut self, from: usize, to: usize) -> Result<(), Failure> {
@@ -157,8 +157,11 @@ impl World {
                 self.trace(format_args!("node {to} receives from node {from}: {message:?}"));
                 self.is_in_transition |=
                     matches!(message, Message::ProbeAnswer(_) | Message::CopyChunk(_));
-                let from = NodeId(from as u16);
-                self.apply_input(to, |consensus, now| consensus.handle_message(now, from, message))
+                let (view, from) = (self.get_running(to).views[from], NodeId(from as u16));
+                self.apply_input(to, |consensus, now| {
+                    consensus.update_peer(now, from, view);
+                    consensus.handle_message(now, from, message);
+                })
             }
             _ => Ok(()),
         }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use lotus_journal::Configuration;
 use rand::seq::IndexedRandom;
 use rand_pcg::Pcg64Mcg;
 
-use crate::replica::ReplicaOptions;
+use crate::NodeId;
 use crate::replica::log::Log;
+use crate::replica::{ReplicaOptions, create_configuration};
 
 pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -16,7 +18,10 @@ pub(super) const ENTRY_BYTES: u64 = Log::ENTRY_OVERHEAD + 8;
 /// What is fixed for one run. Each delay is drawn between half of its value and its value.
 #[derive(Clone, Copy)]
 pub(super) struct Parameters {
-    pub node_count: usize,
+    /// The founding voters, which have the lowest ids.
+    pub voter_count: usize,
+    /// The further nodes. Without any, the voters never change.
+    pub spare_count: usize,
     pub options: ReplicaOptions,
     pub network_delay: Duration,
     pub sync_delay: Duration,
@@ -30,12 +35,21 @@ pub(super) struct Parameters {
 }
 
 impl Parameters {
+    pub fn list_founding_voters(&self) -> Vec<NodeId> {
+        (0..self.voter_count as u16).map(NodeId).collect()
+    }
+
+    pub fn create_founding_configuration(&self) -> Configuration {
+        create_configuration(&self.list_founding_voters())
+    }
+
     pub fn generate(random: &mut Pcg64Mcg) -> Self {
         let mut choose = |values: &[u64]| *values.choose(random).expect("there are values");
         let archive_batch_bytes = choose(&[2, 8, 1000]) * ENTRY_BYTES;
         let min_retained_bytes = choose(&[1, 4, 16, 1000]) * ENTRY_BYTES;
         Self {
-            node_count: choose(&[1, 2, 5, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]) as _,
+            spare_count: choose(&[0, 0, 0, 1, 1, 2, 2, 3]) as _,
+            voter_count: choose(&[1, 2, 5, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]) as _,
             options: ReplicaOptions {
                 election_timeout: ELECTION_TIMEOUT,
                 leader_return_delay: ELECTION_TIMEOUT * choose(&[0, 1, 2]) as u32,

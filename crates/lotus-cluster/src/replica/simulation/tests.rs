@@ -1,12 +1,14 @@
 //! Fixed seeds, planted bugs, and scripted faults on a group of three.
 
+mod membership;
+
 use std::time::Duration;
 
 use super::faults::Fault::{self, *};
-use super::parameters::ELECTION_TIMEOUT;
+use super::parameters::{ELECTION_TIMEOUT, ENTRY_BYTES};
 use super::*;
 use crate::NodeId;
-use crate::replica::consensus::tests::CHECKED_BUGS;
+use crate::replica::consensus::tests::{CHECKED_BUGS, probing};
 use crate::replica::{GroupStatus, PlantedBug, Readiness, RecoveryPhase, ReplicaOptions};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -28,6 +30,10 @@ const SIMULATED_BUGS: &[(PlantedBug, ViolationKind)] = &[
     (PlantedBug::SkipCopy, ViolationKind::NoProgress),
     (PlantedBug::RefuseCopyWhileRecovering, ViolationKind::NoProgress),
     (PlantedBug::SkipBackfill, ViolationKind::IncompleteHistory),
+    (PlantedBug::CampaignAsNonvoter, ViolationKind::Panic),
+    (PlantedBug::TrustTargetVoters, ViolationKind::DuplicateLeader),
+    (PlantedBug::KeepConfigurationAfterCatchUp, ViolationKind::ChangedEntry),
+    (PlantedBug::KeepFirstAnswers, ViolationKind::NoProgress),
 ];
 
 #[test]
@@ -39,6 +45,7 @@ fn keeps_promises_on_first_seeds() {
     assert!(summaries.iter().any(|summary| summary.lost_disk_count > 0));
     assert!(summaries.iter().any(|summary| summary.installed_snapshot_count > 0));
     assert!(summaries.iter().any(|summary| summary.removed_prefix_count > 0));
+    assert!(summaries.iter().filter(|summary| summary.voter_change_count > 1).count() > 100);
     assert_eq!(run(7), summaries[7], "a seed must determine its run");
 }
 
@@ -54,9 +61,10 @@ fn detects_planted_bugs_with_fixed_seeds() {
 
 #[test]
 fn has_a_seed_or_a_rule_check_for_every_planted_bug() {
+    let checked_bugs = [CHECKED_BUGS, probing::CHECKED_BUGS, membership::CHECKED_BUGS].concat();
     for bug in PlantedBug::ALL {
         let has_seed = SIMULATED_BUGS.iter().any(|(detected, ..)| detected == bug);
-        assert!(has_seed || CHECKED_BUGS.contains(bug), "nothing detects {bug:?}");
+        assert!(has_seed || checked_bugs.contains(bug), "nothing detects {bug:?}");
     }
 }
 
@@ -70,16 +78,17 @@ impl Scenario {
 
     fn start_with(configure: impl FnOnce(&mut Parameters)) -> Self {
         let mut parameters = Parameters {
-            node_count: 3,
+            voter_count: 3,
+            spare_count: 0,
             options: ReplicaOptions {
                 election_timeout: ELECTION_TIMEOUT,
                 leader_return_delay: RETURN_DELAY,
                 handover_timeout: 5 * MILLISECOND,
-                archive_batch_bytes: 1 << 10,
-                min_retained_bytes: 8 << 10,
-                max_retained_bytes: 64 << 10,
-                max_backlog_bytes: 64 << 10,
-                catch_up_chunk_bytes: 1 << 10,
+                archive_batch_bytes: 15 * ENTRY_BYTES,
+                min_retained_bytes: 114 * ENTRY_BYTES,
+                max_retained_bytes: 910 * ENTRY_BYTES,
+                max_backlog_bytes: 910 * ENTRY_BYTES,
+                catch_up_chunk_bytes: 14 * ENTRY_BYTES as usize,
                 ..ReplicaOptions::default()
             },
             network_delay: Duration::from_micros(100),
@@ -260,7 +269,7 @@ fn bounds_memory_and_keeps_pace_when_standby_disk_hangs() {
     assert!(scenario.measure_longest_gap(30 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
     for node in 0..3 {
         let byte_count = scenario.0.get_consensus(node).unwrap().get_log().count_bytes_after(0);
-        assert!(byte_count < 80 << 10, "node {node} holds {byte_count} bytes");
+        assert!(byte_count < 1137 * ENTRY_BYTES, "node {node} holds {byte_count} bytes");
     }
     scenario.finish();
     assert_eq!(scenario.count_leaderships(), 1);
@@ -309,7 +318,7 @@ fn tells_followers_the_commit_index_when_traffic_stops() {
 #[test]
 fn discards_entry_of_restarted_follower_that_never_reached_quorum() {
     // With five voters, an entry on the leader and one follower is not committed.
-    let mut scenario = Scenario::start_with(|parameters| parameters.node_count = 5);
+    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
     scenario.stop_load();
     scenario.inject(&[1, 2, 3].map(|node| SetCongested(0, node, true)));
     let entry = scenario.propose(0);
@@ -427,7 +436,7 @@ fn copies_through_archive_when_whole_group_restarts_with_one_empty_disk() {
 
 #[test]
 fn commits_with_one_voter_across_restart() {
-    let mut scenario = Scenario::start_with(|parameters| parameters.node_count = 1);
+    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 1);
     scenario.inject(&[Crash(0), Start(0)]);
     scenario.wait_for_leader(0, 10 * MILLISECOND);
     scenario.finish();

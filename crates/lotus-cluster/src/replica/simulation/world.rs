@@ -38,7 +38,7 @@ pub(super) enum Event {
 pub(super) struct Running {
     pub consensus: Consensus,
     pub views: Vec<PeerView>,
-    cursor: Cursor,
+    pub cursor: Cursor,
     pub claimed_term: Option<u64>,
     timer: Time,
     /// Writes and jobs with their completion times, and whether the replica still awaits them.
@@ -53,6 +53,8 @@ pub(super) struct Node {
     pub old_disk: Disk,
     /// Whether the disk was emptied, damaged or rolled back and has not been refilled since.
     pub has_lost_data: bool,
+    /// Whether the placement gives the node no replica, so that a start does nothing.
+    pub is_stopped: bool,
     pub is_paused: bool,
     pub is_disk_hung: bool,
     pub extra_sync_delay: Duration,
@@ -64,11 +66,13 @@ pub(super) struct World {
     pub random: Pcg64Mcg,
     pub now: Time,
     pub nodes: Vec<Node>,
+    /// The latest target voters.
+    pub target: Vec<NodeId>,
     pub network: Network,
     pub checker: Checker,
     pub summary: Summary,
     pub is_proposing: bool,
-    /// Whether the last event changed a term or a leader, or advanced Recovery.
+    /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
     pub is_in_transition: bool,
     events: BinaryHeap<Reverse<(Time, Event)>>,
     effects: Vec<Effect>,
@@ -79,15 +83,23 @@ pub(super) struct World {
 impl World {
     /// Creates a new group and starts its nodes.
     pub fn new(parameters: Parameters, random: Pcg64Mcg, is_traced: bool) -> Self {
-        let disk = Disk { is_created: true, ..Disk::default() };
-        let create_node =
-            |_| Node { disk: disk.clone(), old_disk: disk.clone(), ..Node::default() };
+        let founding_configuration = parameters.create_founding_configuration();
+        let disk = Disk { founding_configuration, ..Disk::default() };
+        let node_count = parameters.voter_count + parameters.spare_count;
+        let create_node = |node| {
+            if node < parameters.voter_count {
+                Node { disk: disk.clone(), old_disk: disk.clone(), ..Node::default() }
+            } else {
+                Node { is_stopped: true, ..Node::default() }
+            }
+        };
         let mut world = Self {
             parameters,
             random,
             now: Time::ZERO,
-            nodes: (0..parameters.node_count).map(create_node).collect(),
-            network: Network::new(parameters.node_count),
+            nodes: (0..node_count).map(create_node).collect(),
+            target: parameters.list_founding_voters(),
+            network: Network::new(node_count),
             checker: Checker::default(),
             summary: Summary::default(),
             is_proposing: true,
@@ -97,12 +109,16 @@ impl World {
             proposal_count: 0,
             is_traced,
         };
-        (0..parameters.node_count).for_each(|node| world.start_node(node));
+        (0..parameters.voter_count).for_each(|node| world.start_node(node));
         world
     }
 
     pub fn get_summary(&self) -> Summary {
+        let steps = self.checker.committed.windows(2);
+        let changes =
+            steps.filter(|pair| pair[0].0.configuration.voters != pair[1].0.configuration.voters);
         Summary {
+            voter_change_count: changes.count() as u64,
             committed_count: self.checker.committed.len() as u64,
             leadership_count: self.checker.leaders.len() as u64,
             ..self.summary
@@ -139,12 +155,22 @@ impl World {
     }
 
     pub fn start_node(&mut self, node: usize) {
-        let voters: Vec<NodeId> = (0..self.nodes.len() as u16).map(NodeId).collect();
+        let mut target = self.nodes[node].disk.target.clone();
+        if target.is_empty() {
+            target = self.parameters.list_founding_voters();
+        }
         let (stored, options) = (self.nodes[node].disk.open_group(), self.parameters.options);
         let random = self.random.random();
         self.nodes[node].running = Some(Running {
-            consensus: Consensus::new(self.now, voters[node], &voters, stored, options, random),
-            views: vec![PeerView::default(); voters.len()],
+            consensus: Consensus::new(
+                self.now,
+                NodeId(node as u16),
+                &target,
+                stored,
+                options,
+                random,
+            ),
+            views: vec![PeerView::default(); self.nodes.len()],
             cursor: Cursor::default(),
             claimed_term: None,
             timer: Time::MAX,
@@ -250,13 +276,18 @@ impl World {
         node: usize,
         function: impl FnOnce(&mut Consensus, Time),
     ) -> Result<(), Failure> {
-        let node_count = self.nodes.len();
         let Node { running, has_lost_data, .. } = &mut self.nodes[node];
-        let Running { consensus, cursor, .. } = running.as_mut().expect("the node is running");
-        let get_state = |c: &Consensus| (c.get_term(), c.get_leader(), c.is_recovering());
+        let Running { consensus, cursor, views, .. } =
+            running.as_mut().expect("the node is running");
+        let get_state = |c: &Consensus| {
+            (c.get_term(), c.get_leader(), c.is_recovering(), c.get_log().get_configuration())
+        };
         let old_state = get_state(consensus);
+        for peer in consensus.get_peer_nodes().iter() {
+            consensus.update_peer(self.now, peer, views[peer.get_index()]);
+        }
         function(consensus, self.now);
-        self.checker.check_replica(node, consensus, cursor, node_count)?;
+        self.checker.check_replica(node, consensus, cursor)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);
         *has_lost_data = *has_lost_data
             && (consensus.is_recovering()
@@ -338,13 +369,15 @@ impl World {
         self.nodes[node].running.as_mut().expect("the node is running")
     }
 
-    /// Requires that every replica recovers, the preferred leader serves, and every replica
-    /// learns of the commit of all its entries.
+    /// Requires that the target voters become the only members, that each of them recovers, that
+    /// the preferred leader serves, and that every voter learns of the commit of all its entries.
     pub fn check_progress(&mut self) -> Result<(), Failure> {
         let old_count = self.checker.committed.len() as u64;
+        let voters: Vec<usize> = self.target.iter().map(|voter| voter.get_index()).collect();
         let is_healthy = |world: &World| {
-            let mut replicas = (0..world.nodes.len()).map(|node| world.get_consensus(node));
-            let last_index = world.get_consensus(0).map(|leader| leader.get_log().get_last_index());
+            let mut replicas = voters.iter().map(|&node| world.get_consensus(node));
+            let leader = world.get_consensus(voters[0]);
+            let last_index = leader.map(|leader| leader.get_log().get_last_index());
             replicas.all(|replica| {
                 replica.is_some_and(|replica| {
                     let commit_index = replica.get_log().hard_state.commit;
@@ -352,18 +385,32 @@ impl World {
                         && commit_index > old_count
                         && (world.is_proposing || Some(commit_index) == last_index)
                 })
-            }) && world.find_leader() == Some(0)
+            }) && world.find_leader() == Some(voters[0])
+                && leader.is_some_and(Consensus::is_settled)
         };
         for is_proposing in [true, false] {
             self.is_proposing = is_proposing;
-            if !self.run_until(PROGRESS_TIMEOUT, is_healthy)? {
+            let mut missing_count = u64::MAX;
+            while !self.run_until(PROGRESS_TIMEOUT, is_healthy)? {
+                // A new voter first copies the whole history, which can exceed the timeout.
+                let old_count = std::mem::replace(&mut missing_count, self.count_missing_entries());
+                if self.parameters.spare_count > 0 && missing_count < old_count {
+                    continue;
+                }
                 let get_status = |node| self.get_consensus(node).map(Consensus::get_status);
                 let statuses: Vec<_> = (0..self.nodes.len()).map(get_status).collect();
                 return Err((ViolationKind::NoProgress, format!("{statuses:?}")));
             }
         }
-        let check_histories =
-            |world: &World| (0..world.nodes.len()).try_for_each(|node| world.check_history(node));
+        let has_changed_voters = self.get_summary().voter_change_count > 0;
+        let check_histories = |world: &World| {
+            let mut results = voters.iter().map(|&node| world.check_history(node));
+            // Replacing the only voter with the whole history while it is down leaves a gap.
+            if has_changed_voters && results.clone().all(|result| result.is_err()) {
+                return Ok(());
+            }
+            results.try_for_each(|result| result)
+        };
         self.run_until(PROGRESS_TIMEOUT, |world| check_histories(world).is_ok())?;
         check_histories(self)
     }

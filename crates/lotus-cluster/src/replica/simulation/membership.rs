@@ -1,0 +1,88 @@
+//! The simulated placement: it changes the target voters, tells nodes late or not at all, and
+//! stops the replicas that have left.
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::Failure;
+use super::disk::Disk;
+use super::faults::Fault;
+use super::world::{Node, World};
+use crate::replica::configuration::ConfigurationExt;
+use crate::replica::planted_bug::is_planted;
+use crate::{NodeId, NodeSet};
+
+impl World {
+    pub fn select_nodes(&self, predicate: impl Fn(&Node) -> bool) -> NodeSet {
+        let nodes = (0..).map(NodeId).zip(&self.nodes);
+        nodes.filter(|(_, node)| predicate(node)).map(|(id, _)| id).collect()
+    }
+
+    /// Returns the number of entries that the target voters have yet to copy.
+    pub fn count_missing_entries(&self) -> u64 {
+        let replicas = self.target.iter().filter_map(|node| self.get_consensus(node.get_index()));
+        let committed_count = self.checker.committed.len() as u64;
+        let statuses = replicas.map(|replica| replica.get_status());
+        statuses
+            .map(|status| {
+                committed_count - status.commit_index + status.history.missing_entry_count
+            })
+            .sum()
+    }
+
+    /// Returns whether a loss of data on `node` is within the promise.
+    pub fn may_lose_data(&self, node: usize) -> bool {
+        let losses = self.select_nodes(|node| node.has_lost_data) | NodeId(node as u16).into();
+        let founding = &self.parameters.create_founding_configuration();
+        self.checker.configurations.iter().chain([founding]).all(|configuration| {
+            (losses & configuration.get_members()).len() < configuration.get_loss_threshold()
+        })
+    }
+
+    /// Mostly replaces one voter, which is `node` if possible, and otherwise draws a new list.
+    pub fn change_target(&mut self, node: usize) {
+        let mut nodes: Vec<_> = (0..self.nodes.len() as u16).map(NodeId).collect();
+        nodes.shuffle(&mut self.random);
+        match nodes.iter().find(|node| !self.target.contains(node)) {
+            Some(&spare) if self.random.random_ratio(2, 3) => {
+                let slot = self.target.iter().position(|voter| voter.get_index() == node);
+                let slot = slot.unwrap_or(node % self.target.len());
+                self.target[slot] = spare;
+            }
+            _ => {
+                let counts = [self.parameters.voter_count, 3, 3, 4, 5];
+                nodes.truncate(*counts.choose(&mut self.random).expect("there are counts"));
+                self.target = nodes;
+            }
+        }
+        self.trace(format_args!("the target is {:?}", self.target));
+    }
+
+    pub fn deliver_target(&mut self, node: usize) -> Result<(), Failure> {
+        let target = self.target.clone();
+        self.nodes[node].disk.target.clone_from(&target);
+        if target.contains(&NodeId(node as u16)) && std::mem::take(&mut self.nodes[node].is_stopped)
+        {
+            self.start_node(node);
+        }
+        self.apply_input(node, |consensus, _| consensus.set_target_voters(&target))
+    }
+
+    /// Reduces the replica on `node` to a tombstone, if the latest leader has settled without it.
+    pub fn stop_replica(&mut self, node: usize) -> Result<(), Failure> {
+        let leader = self.checker.leaders.values().next_back();
+        let has_left =
+            leader.and_then(|&leader| self.get_consensus(leader)).is_some_and(|leader| {
+                leader.is_settled() && leader.get_status().target_voters == self.target
+            });
+        if has_left && !self.target.contains(&NodeId(node as u16)) {
+            self.inject_fault(Fault::Crash(node))?;
+            self.nodes[node].is_stopped = true;
+            self.nodes[node].disk.archive.discard_history();
+            if is_planted!(self.parameters, DeleteTombstone) {
+                self.nodes[node].disk = Disk::default();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The archives of one data directory.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use super::{Archive, ArchiveScan, lock};
+use crate::directory::Directory;
+use crate::store::get_group_directory;
+use crate::{GroupId, StoreOptions};
+
+/// Provides the one [`Archive`] of each group, including groups that the directory lacks so far.
+#[derive(Clone)]
+pub struct Archives {
+    root: Directory,
+    options: Option<StoreOptions>,
+    archives: Arc<Mutex<BTreeMap<GroupId, Archive>>>,
+}
+
+impl Archives {
+    pub(crate) fn new(
+        root: Directory,
+        options: Option<StoreOptions>,
+        scans: &BTreeMap<GroupId, ArchiveScan>,
+    ) -> Self {
+        let archives = scans.iter().map(|(&group, scan)| {
+            (group, Archive::new(get_group_directory(&root, group), group, options, Some(scan)))
+        });
+        let archives = Arc::new(Mutex::new(archives.collect()));
+        Self { root, options, archives }
+    }
+
+    /// Returns the archive of `group`. Does not block on the disk.
+    pub fn get_archive(&self, group: GroupId) -> Archive {
+        let new_archive =
+            || Archive::new(get_group_directory(&self.root, group), group, self.options, None);
+        lock(&self.archives).entry(group).or_insert_with(new_archive).clone()
+    }
+}
