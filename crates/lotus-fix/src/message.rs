@@ -88,6 +88,9 @@ pub enum FieldProblem {
     /// `SendingTime` is implausible.
     #[error("is more than 2 minutes from the receiver's clock, or before OrigSendingTime")]
     WrongTime,
+    /// FIX 4.4 does not define the message type.
+    #[error("is not a message type of FIX 4.4")]
+    UnknownType,
     /// The field occurs twice.
     #[error("appears more than once")]
     Repeated,
@@ -104,6 +107,7 @@ impl FieldProblem {
             Self::Malformed => 6,
             Self::WrongCompId => 9,
             Self::WrongTime => 10,
+            Self::UnknownType => 11,
             Self::Repeated => 13,
         }
     }

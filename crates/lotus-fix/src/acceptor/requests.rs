@@ -58,7 +58,14 @@ pub(super) fn decode_request(
                 _ => return reject_value(tag::MASS_CANCEL_REQUEST_TYPE),
             }
         }
-        _ => return Ok(None),
+        other => {
+            return match other.as_bytes() {
+                [b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z']
+                | [b'A', b'A'..=b'Z']
+                | [b'B', b'A'..=b'H'] => Ok(None),
+                _ => Err(FieldError { tag: tag::MSG_TYPE, problem: FieldProblem::UnknownType }),
+            };
+        }
     };
     let label = RequestLabel {
         kind,

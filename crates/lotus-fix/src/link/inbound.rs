@@ -10,6 +10,7 @@ use std::ops::Range;
 const MAX_CLOCK_DIFFERENCE: u64 = 120 * SECOND;
 /// Limits the messages kept beyond a gap. Overflow drops them, and the peer resends them.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
+const QUEUE_ENTRY_BYTES: usize = size_of::<(u32, Box<[u8]>, u64)>();
 
 /// A message for the layer above a [`Link`].
 pub struct Received<'a, 'b> {
@@ -26,6 +27,8 @@ pub(super) struct Gap {
     /// When to send the next `ResendRequest`, and how many have had no effect.
     pub request_time: u64,
     pub attempt_count: u32,
+    /// The start of the last `ResendRequest`.
+    pub requested_number: u32,
     highest_number: u32,
     /// Frames with their arrival times. A frame is empty if its message was handled at once.
     queue: BTreeMap<u32, (Box<[u8]>, u64)>,
@@ -45,15 +48,16 @@ impl Inbound {
         Self { next_number, gap: None, last_arrival_time: 0 }
     }
 
-    fn queue_message(&mut self, number: u32, frame: &[u8], arrival_time: u64) {
+    fn queue_message(&mut self, number: u32, frame: &[u8], arrival_time: u64) -> &mut Gap {
         let gap = self.gap.get_or_insert_default();
         gap.highest_number = gap.highest_number.max(number);
         if gap.queued_bytes < MAX_QUEUED_BYTES {
             gap.queue.entry(number).or_insert_with(|| {
-                gap.queued_bytes += frame.len() + size_of::<(Box<[u8]>, u64)>();
+                gap.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
                 (frame.into(), arrival_time)
             });
         }
+        gap
     }
 }
 
@@ -98,7 +102,7 @@ impl Link {
         self.inbound.last_arrival_time = arrival_time;
         match number == self.inbound.next_number {
             true => self.inbound.next_number += 1,
-            false => self.inbound.queue_message(number, &[], arrival_time),
+            false => _ = self.inbound.queue_message(number, &[], arrival_time),
         }
         Ok(())
     }
@@ -161,7 +165,11 @@ impl Link {
         };
         if number > expected {
             let frame = if is_handled { &[] } else { message.get_bytes() };
-            self.inbound.queue_message(number, frame, arrival_time);
+            let gap = self.inbound.queue_message(number, frame, arrival_time);
+            if is_duplicate && gap.requested_number < expected {
+                // The resend has a gap of its own.
+                gap.request_time = output.now;
+            }
         } else if number == expected {
             self.inbound.next_number += 1;
             self.inbound.last_arrival_time = arrival_time;
@@ -192,6 +200,7 @@ impl Link {
                 return;
             };
             let (number, (frame, arrival_time)) = entry.remove_entry();
+            gap.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
             (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
             if let Frame::Message(message) = &split_frame(&frame) {
                 self.dispatch(output, Received { message, number, arrival_time }, handle);

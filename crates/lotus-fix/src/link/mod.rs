@@ -225,6 +225,7 @@ impl Link {
             return Err(Disconnect::Timeout("no reply to a ResendRequest"));
         }
         gap.attempt_count += 1;
+        gap.requested_number = first_missing;
         gap.request_time = output.now + RESEND_INTERVAL;
         self.send(output, message_type::RESEND_REQUEST, |writer| {
             writer.put(tag::BEGIN_SEQ_NO, first_missing).put(tag::END_SEQ_NO, 0_u32);

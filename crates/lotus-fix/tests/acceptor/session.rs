@@ -48,6 +48,7 @@ fn rejects_an_invalid_message_and_continues() {
         (format!("{order}|18=G"), "371=18|373=5"),
         (create_order(2, &"a".repeat(41)), "371=11|373=5|58=tag 11 is longer than 40 characters"),
         (order.replace("100", "1e2"), "371=38|373=6"),
+        ("35=ZZ|34=2".to_owned(), "372=ZZ|373=11"),
         (format!("{order}|38=5"), "371=38|373=13"),
         ("35=4|34=2|123=Y|36=2".to_owned(), "371=36|373=5"),
         ("35=2|34=2|7=3|16=2".to_owned(), "371=7|373=5"),
@@ -163,6 +164,16 @@ fn answers_a_queued_order_that_a_gap_fill_skips() {
     gateway.resend("35=4|34=2|123=Y|36=9");
 
     assert_eq!(take_names(&mut gateway), ["a"]);
+}
+
+#[test]
+fn asks_again_at_once_when_a_resend_has_a_gap() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=0|34=6");
+    for number in [2, 4, 5] {
+        gateway.resend(&create_order(number, "a"));
+    }
+    gateway.expect_messages(&["35=2|7=2", "35=2|7=3"]);
 }
 
 #[test]
