@@ -118,6 +118,21 @@ fn detects_a_gap_or_a_duplicate_in_the_reports() {
 }
 
 #[test]
+fn compares_the_timestamps_of_fix_reports_in_milliseconds() {
+    let create_history = |timestamp| {
+        let mut history = History::with_trade();
+        for (_, event) in &mut history.session_events {
+            if let SessionEvent::Report(report) = *event {
+                *event = SessionEvent::FixReport(Report { timestamp, ..report });
+            }
+        }
+        history
+    };
+    create_history(Timestamp(0)).assert_correct();
+    create_history(Timestamp(1_000_000)).assert_violation("but the journal has");
+}
+
+#[test]
 fn detects_an_altered_report() {
     let mut history = History::with_trade();
     let index = find_report(&history, 3);

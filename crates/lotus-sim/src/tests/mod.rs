@@ -1,6 +1,7 @@
 //! Fixed seeds and scripted scenarios.
 
 mod data_loss;
+mod fix;
 mod planted_bugs;
 mod protection;
 mod regressions;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod feed;
+mod fix;
 mod operations;
 mod orders;
 mod python;

@@ -131,6 +131,21 @@ fn resumes_after_a_logout_without_duplicates_and_refuses_the_orders_sent_meanwhi
     fix.exchange_messages("35=H|11=stale|55=AAPL|54=1", "150=I|39=8");
 }
 
+#[test]
+fn sends_confirmed_reports_again_to_a_member_that_lost_them() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    let report = fix.exchange_messages("35=D|11=a|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
+    fix.0.wait_for_success();
+
+    // The file holds the next outbound and inbound numbers.
+    let path = venue.directory.path().join("store/FIX.4.4-0-LOTUS.seqnums");
+    let numbers = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, format!("{}: 0000000001", numbers.split(':').next().unwrap())).unwrap();
+
+    QuickFix::log_on(&venue).expect_message(&format!("150=0|11=a|97=Y|17={}", report[&17]));
+}
+
 /// What a trading application knows once it has dropped the duplicates.
 #[derive(Default)]
 struct Account {

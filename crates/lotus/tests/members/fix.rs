@@ -1,0 +1,153 @@
+//! FIX over a raw socket, for what a well-behaved engine cannot be made to send.
+
+use crate::venue::*;
+use lotus_fix::{CompId, Frame, Link, Output, split_frame};
+use lotus_types::{Side, Timestamp};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, UNIX_EPOCH};
+
+const ORDER: &str = "11=resting|55=AAPL|54=1|38=9|40=2|44=100|59=1";
+
+struct RawSession {
+    stream: TcpStream,
+    link: Link,
+    input: Vec<u8>,
+}
+
+impl RawSession {
+    /// Connects as `session`, and sends a `Logon` with the secret of `secret_owner`.
+    fn log_on(
+        venue: &Venue,
+        node: usize,
+        [session, secret_owner]: [usize; 2],
+        number: u32,
+    ) -> Self {
+        // Two logons must differ in their SendingTime.
+        std::thread::sleep(Duration::from_millis(2));
+        let stream =
+            TcpStream::connect(venue.cluster.get_config().list_fix_addresses()[node]).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let ids = [&session.to_string(), "LOTUS"].map(|id| CompId::from(id).unwrap());
+        let mut client =
+            Self { stream, link: Link::new(ids, 1, number, 300, 0), input: Vec::new() };
+        let secret = venue.get_credentials(secret_owner).secret.expose_hex();
+        client.send("A", &format!("98=0|108=300|554={secret}"));
+        client
+    }
+
+    /// Sends a message under the next number or, as a possible duplicate, under `resent_number`.
+    fn write_message(&mut self, message_type: &str, resent_number: Option<u32>, fields: &str) {
+        let mut output = Output::default();
+        output.wall_time = Timestamp(UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+        let write_fields = |writer: &mut lotus_fix::Writer| {
+            for (tag, value) in fields.split('|').filter_map(|field| field.split_once('=')) {
+                writer.put_text(tag.parse().unwrap(), value);
+            }
+        };
+        match resent_number {
+            Some(number) => {
+                self.link.resend(&mut output, (message_type, number), Timestamp(0), write_fields)
+            }
+            None => _ = self.link.send(&mut output, message_type, write_fields),
+        }
+        self.stream.write_all(&output.bytes).unwrap();
+    }
+
+    fn send(&mut self, message_type: &str, fields: &str) {
+        self.write_message(message_type, None, fields);
+    }
+
+    /// Returns the next message other than a `TestRequest`, or `None` once the connection is closed.
+    fn receive_message(&mut self) -> Option<String> {
+        loop {
+            let length = match split_frame(&self.input) {
+                Frame::Message(message) => message.get_bytes().len(),
+                _ => 0,
+            };
+            let text = String::from_utf8(self.input.drain(..length).collect()).unwrap();
+            if text.is_empty() {
+                let mut buffer = [0; 4096];
+                let count =
+                    Some(self.stream.read(&mut buffer).unwrap()).filter(|&count| count > 0)?;
+                self.input.extend(&buffer[..count]);
+            } else if !text.contains("\x0135=1\x01") {
+                return Some(text.replace('\x01', "|"));
+            }
+        }
+    }
+
+    /// Asserts that the next messages have the given fields, in any order of messages.
+    #[track_caller]
+    fn expect_messages(&mut self, expected: &[&str]) {
+        let actual = Vec::from_iter(expected.iter().filter_map(|_| self.receive_message()));
+        for fields in expected {
+            let has_fields =
+                |text: &String| fields.split('|').all(|field| text.contains(&format!("|{field}|")));
+            assert!(actual.iter().any(has_fields), "expected {fields}, got {actual:#?}");
+        }
+    }
+}
+
+#[test]
+fn refuses_a_wrong_secret_and_a_second_logon_and_hides_orders_from_other_firms() {
+    let venue = Venue::start();
+    let mut owner = RawSession::log_on(&venue, 0, [0, 0], 1);
+    owner.send("D", ORDER);
+    owner.expect_messages(&["35=A|34=1", "150=0"]);
+
+    let mut wrong_secret = RawSession::log_on(&venue, 1, [0, 1], 3);
+    assert!(wrong_secret.receive_message().unwrap().contains("|58=BadCredentials"));
+    assert_eq!(wrong_secret.receive_message(), None);
+    assert_eq!(RawSession::log_on(&venue, 0, [0, 0], 3).receive_message(), None);
+    let mut other_firm = RawSession::log_on(&venue, 0, [1, 1], 1);
+    other_firm.send("F", "11=x|41=resting|55=AAPL|54=1");
+    other_firm.send("H", "11=resting|55=AAPL|54=1");
+    other_firm.send("q", "11=y|530=7");
+    other_firm.expect_messages(&["35=A", "35=9|102=1|37=NONE", "150=I|103=5", "35=r|533=0"]);
+
+    owner.send("H", "11=resting|55=AAPL|54=1");
+    owner.expect_messages(&["34=3|150=I|151=9"]);
+}
+
+#[test]
+fn keeps_names_numbers_and_outcomes_through_a_restart_of_every_node() {
+    let venue = Venue::start();
+    let mut first = RawSession::log_on(&venue, 0, [0, 0], 1);
+    first.send("q", "11=all|530=7");
+    first.expect_messages(&["35=A", "35=r|531=7"]);
+    first.send("D", ORDER);
+    first.expect_messages(&["34=3|150=0"]);
+
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+    venue.cluster.start().unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    submit_action(&mut venue.connect_client(1, 2), create_order(1, Side::Sell, 9, "100"));
+
+    let mut second = RawSession::log_on(&venue, 1, [0, 0], 5);
+    second.write_message("q", Some(2), "11=all|530=7");
+    second.write_message("D", Some(3), ORDER);
+    second.write_message("q", Some(4), "11=lost|530=7");
+    second.write_message("4", Some(1), "123=Y|36=2");
+    second.expect_messages(&[
+        "35=A|34=100001",
+        "35=2|7=1",
+        "35=r|97=Y|11=all|531=7",
+        "150=0|97=Y|11=resting",
+        "150=F|97=Y|11=resting|39=2|37=AAPL-1",
+        "35=j|379=lost|380=4",
+    ]);
+    second.send("1", "112=end");
+    second.expect_messages(&["35=0|112=end"]);
+}
+
+#[test]
+fn refuses_orders_above_the_session_rate() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.session_rate = 1);
+    let mut client = RawSession::log_on(&venue, 0, [0, 0], 1);
+    client.expect_messages(&["35=A"]);
+    (0..100).for_each(|_| client.send("D", ORDER));
+
+    let mut responses = (0..100).filter_map(|_| client.receive_message());
+    assert!(responses.any(|text| text.contains("|380=4|58=Throttled")));
+}
