@@ -60,6 +60,11 @@ pub fn check_permissions(path: &Path) -> Result<(), ConfigError> {
     Ok(())
 }
 
+/// Creates a file for [`read_secret`]. Fails if it exists.
+pub fn write_secret(path: &Path, secret: &Secret) -> Result<(), ConfigError> {
+    write_file(path, format!("{}\n", secret.expose_hex()).as_bytes(), WriteMode::Create)
+}
+
 /// Reads a file that holds one secret and that only its owner can access.
 pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
     // The error for a missing file would print its name.

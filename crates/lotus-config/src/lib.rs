@@ -20,8 +20,10 @@ pub use cluster::{ClusterConfig, NodeConfig, Role};
 pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
 pub use create::{NODE_PORT_COUNT, NodeAddresses, update_settings};
 pub use error::ConfigError;
-pub use files::{generate_secret, read_secret};
-pub use reference::{Firm, Login, ReferenceData, read_firms, read_instruments, read_logins};
+pub use files::{generate_secret, read_secret, write_secret};
+pub use reference::{
+    Firm, Login, ReferenceData, escape_cell, read_firms, read_instruments, read_logins,
+};
 pub use schedule::Schedule;
 pub use settings::{Durability, SettingError, SettingOverride, Settings};
 pub use table::{Row, TableReader};

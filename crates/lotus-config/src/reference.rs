@@ -125,8 +125,7 @@ impl ReferenceData {
 
     pub(crate) fn format_firms(&self) -> Vec<u8> {
         format_table(FIRM_COLUMNS, &self.firms, |Firm { id, name }| {
-            let escape = if name.starts_with(FORMULA_PREFIXES) { "'" } else { "" };
-            [id.to_string(), format!("{escape}{name}")]
+            [id.to_string(), escape_cell(name)]
         })
     }
 
@@ -135,6 +134,12 @@ impl ReferenceData {
             [session.to_string(), firm.to_string(), secret.expose_hex()]
         })
     }
+}
+
+/// Returns `text` as a CSV value that a spreadsheet does not evaluate.
+pub fn escape_cell(text: &str) -> String {
+    let escape = if text.trim_start().starts_with(FORMULA_PREFIXES) { "'" } else { "" };
+    format!("{escape}{text}")
 }
 
 fn format_table<Value, const COLUMN_COUNT: usize>(

@@ -10,6 +10,7 @@ mod local_cluster;
 mod market;
 mod ports;
 mod process;
+mod protection;
 mod status;
 mod watchdog;
 
@@ -20,4 +21,8 @@ pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use journals::{OpenedJournals, open_journals};
 pub use local_cluster::LocalCluster;
 pub use market::{MarketResponse, execute_market_request, fetch_market_status};
+pub use protection::{
+    ChangeResponse, RecordPage, ReferenceVersions, apply_reference_changes,
+    execute_operator_action, fetch_firm_risks, fetch_reference_records, visit_trades,
+};
 pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary};

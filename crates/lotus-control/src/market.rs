@@ -1,6 +1,7 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::AdminClient;
+use crate::admin::call_all_nodes;
 use anyhow::{Result, bail};
 use lotus_config::ClusterConfig;
 use lotus_types::PartitionId;
@@ -62,22 +63,11 @@ fn call_nodes(
     config: &ClusterConfig,
     request: Option<MarketRequest>,
 ) -> Result<Vec<MarketResponse>> {
-    let call_node = |client: AdminClient| match request {
+    let call_node = |client: &AdminClient| match request {
         Some(request) => client.post_json("/market", &request),
         None => client.get_json("/market"),
     };
-    let results: Vec<Result<MarketResponse>> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (config.nodes.iter())
-            .map(|node| AdminClient::for_cluster(config, node.admin_address))
-            .map(|client| scope.spawn(move || call_node(client.with_timeout(NODE_TIMEOUT))))
-            .collect();
-        threads.into_iter().map(|thread| thread.join().expect("a call panicked")).collect()
-    });
-    if results.iter().any(Result::is_ok) {
-        Ok(results.into_iter().flatten().collect())
-    } else {
-        results.into_iter().collect::<Result<_>>().map_err(|error| error.context("no node answers"))
-    }
+    Ok(call_all_nodes(config, NODE_TIMEOUT, call_node)?.into_values().collect())
 }
 
 /// A deposed leader may still answer, so the newest status of each partition wins.

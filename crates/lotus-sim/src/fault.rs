@@ -100,6 +100,11 @@ pub(crate) enum Fault {
     Market {
         request: MarketRequest,
     },
+    /// An operator submits a change at one node, without waiting for its result.
+    ChangeReference {
+        node: HostIndex,
+        change: lotus_venue::ReferenceChange,
+    },
     /// A member sends `request_count` requests at once.
     Overload {
         member: usize,
@@ -248,6 +253,9 @@ impl Simulation {
             }
             Fault::Reset { host, percent } => {
                 self.network.reset_connections(host, percent, 20 * MILLISECOND, now);
+            }
+            Fault::ChangeReference { node, ref change } => {
+                return self.change_reference(node, change.clone());
             }
             Fault::BackUpDisk { node } => self.nodes[node].back_up_disk(),
             Fault::CrashProcess { node, ref name } => {

@@ -8,7 +8,7 @@ use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::market::draw_market_request;
 use crate::network::HostIndex;
 use crate::node::Damage;
-use crate::protection::generate_operator_command;
+use crate::protection::{generate_operator_command, generate_reference_change};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::simulation::Simulation;
 use lotus_runtime::ProcessTree;
@@ -106,8 +106,13 @@ impl FaultGenerator {
         let others = Vec::from_iter((0..host_count).filter(|host| !nodes.contains(host)));
         let others = if others.is_empty() { all_nodes } else { others };
         let member = random.draw_index(plan.member_count);
-        if plan.protection_percent > 0 && random.draw_chance(10) {
-            return Fault::Operator { command: generate_operator_command(plan, random) };
+        if plan.protection_percent > 0 && random.draw_chance(15) {
+            return match random.draw_chance(50) {
+                true => Fault::Operator { command: generate_operator_command(plan, random) },
+                false => {
+                    Fault::ChangeReference { node, change: generate_reference_change(plan, random) }
+                }
+            };
         }
         if plan.has_market_features && random.draw_chance(15) {
             return Fault::Market { request: draw_market_request(&plan.instruments, random) };

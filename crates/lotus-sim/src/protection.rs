@@ -4,10 +4,10 @@ use crate::plan::Plan;
 use crate::random::Random;
 use crate::simulation::Simulation;
 use lotus_types::{
-    CancelScope, FirmId, OperatorAction, PartitionId, ProtectionAction, RateLimits, RiskLimits,
-    SessionId, Side,
+    CancelScope, FirmId, Instrument, OperatorAction, PartitionId, ProtectionAction, Quantity,
+    RateLimits, RiskLimits, SessionId, Side, Symbol,
 };
-use lotus_venue::{OperatorCommand, VenueOptions};
+use lotus_venue::{FirmLimits, OperatorCommand, ReferenceChange, VenueOptions};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -66,7 +66,32 @@ pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> Ope
     OperatorCommand { command_id: random.generate_seed(), action }
 }
 
+pub(crate) fn generate_reference_change(plan: &Plan, random: &mut Random) -> ReferenceChange {
+    if random.draw_chance(50) {
+        let limits =
+            FirmLimits { risk: generate_risk_limits(random), rates: plan.venue.rate_limits };
+        let firm = plan.get_firm(random.draw_index(plan.member_count));
+        return ReferenceChange::SetFirmLimits(firm, random.draw_chance(80).then_some(limits));
+    }
+    let instrument = random.choose(&plan.instruments);
+    ReferenceChange::ListInstrument(Instrument {
+        symbol: random.choose(&[instrument.symbol, Symbol(*b"UNLISTED")]),
+        lot_size: Quantity(random.choose(&[1, 2])),
+        ..instrument
+    })
+}
+
 impl Simulation {
+    /// Submits `change` at `node`, and returns whether that node is running.
+    pub fn change_reference(&mut self, node: usize, change: ReferenceChange) -> bool {
+        self.network.wake_host(node, self.now);
+        let submission = self.nodes[node].access_venue(self.now, |node| {
+            node.get_control()
+                .submit(node.prepare_reference_change(change).expect("a valid change"))
+        });
+        submission.is_some()
+    }
+
     /// Passes `command` to every running node, and returns the partitions that have completed it.
     pub fn poll_operator_command(
         &mut self,

@@ -1,12 +1,16 @@
-//! The operator's kill switch and mass cancel.
+//! The operator's kill switch, mass cancel and trade queries.
 //!
-//! They go to each partition's leader directly, so they work while the control group does not.
+//! They go to the partitions directly, so they work while the control group does not.
 
+use crate::history::{History, HistoryError, TradePage, TradeQuery};
 use crate::ledger::{Command, FirmRisk, ProtectionCommand};
 use crate::node::Node;
+use crate::partition::Partition;
+use lotus_runtime::{JobQueue, Waker};
 use lotus_types::{FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 /// An operator's action, which can be repeated without taking effect twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,32 @@ impl Node {
             });
         }
         counts
+    }
+
+    fn capture_history(&self, id: PartitionId) -> Option<(Rc<Partition>, History)> {
+        let partition = self
+            .list_partitions()
+            .into_iter()
+            .find(|partition| partition.id == id && partition.is_current())?;
+        partition.capture_history().map(|history| (partition, history))
+    }
+
+    /// Returns how far this node's replica has applied the log, if it follows a live leader.
+    pub fn get_applied_index(&self, partition: PartitionId) -> Option<u64> {
+        Some(self.capture_history(partition)?.1.log.get_last_index())
+    }
+
+    /// Calls `reply` from a background job, or drops it if this node has no current replica.
+    pub fn query_trades(
+        &self,
+        partition: PartitionId,
+        query: TradeQuery,
+        reply: impl FnOnce(Result<TradePage, HistoryError>) + Send + 'static,
+    ) {
+        if let Some((partition, history)) = self.capture_history(partition) {
+            let find = move || reply(history.find_trades(query));
+            drop(partition.system.spawn_job(JobQueue::Bulk, Waker::noop(), find));
+        }
     }
 
     /// Returns, for each partition that this node leads, the firms whose state is not the default.

@@ -45,6 +45,7 @@ pub struct History {
     pub journal: Vec<JournalRecord>,
     pub session_events: Vec<(SessionId, SessionEvent)>,
     pub subscriber_events: Vec<SubscriberEvent>,
+    pub drop_copies: Vec<(FirmId, DropCopy)>,
     pub options: CheckOptions,
     pub connection: u32,
     pub expiry: Timestamp,
@@ -59,6 +60,7 @@ impl History {
             journal: vec![JournalRecord::Listed(INSTRUMENT)],
             session_events: vec![(MAKER, SessionEvent::CaughtUp), (TAKER, SessionEvent::CaughtUp)],
             subscriber_events: vec![SubscriberEvent::Started(1), SubscriberEvent::CaughtUp],
+            drop_copies: Vec::new(),
             options: CheckOptions::default(),
             connection: 1,
             expiry: Timestamp(LOG_TIME.0 + 1),
@@ -120,7 +122,11 @@ impl History {
     }
 
     pub fn expire_order(&mut self, session: SessionId, order_id: u64) {
-        let event = self.book.cancel_order(session, OrderId(order_id), CancelReason::Expired);
+        self.remove_order(session, order_id, CancelReason::Expired);
+    }
+
+    pub fn remove_order(&mut self, session: SessionId, order_id: u64, reason: CancelReason) {
+        let event = self.book.cancel_order(session, OrderId(order_id), reason);
         self.add_events(&[event.unwrap()]);
     }
 
@@ -130,7 +136,7 @@ impl History {
         self.add_events(&events);
     }
 
-    fn add_output(
+    pub fn add_output(
         &mut self,
         session: SessionId,
         request: Request,
@@ -159,7 +165,7 @@ impl History {
         }
     }
 
-    fn add_report(&mut self, session: SessionId, kind: ReportKind) {
+    pub fn add_report(&mut self, session: SessionId, kind: ReportKind) {
         let number = self.report_numbers.entry(session).or_default();
         *number += 1;
         let report = Report { number: *number, timestamp: LOG_TIME, symbol: SYMBOL, kind };
@@ -191,6 +197,9 @@ impl History {
         }
         for event in &self.subscriber_events {
             recording.record_subscriber_event(SubscriberId(0), event.clone());
+        }
+        for &(firm, copy) in &self.drop_copies {
+            recording.record_drop_copy(firm, copy);
         }
         let mut checker = PartitionChecker::new(PartitionId(0), &recording, self.options);
         self.journal.iter().for_each(|record| checker.check_record(record));

@@ -2,6 +2,7 @@
 
 mod history;
 mod journal;
+mod protection;
 mod reference_book;
 mod session;
 mod subscriber;

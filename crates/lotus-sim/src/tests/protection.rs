@@ -11,9 +11,9 @@ use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{
     Action, CancelReason, CancelScope, OperatorAction, ProtectionAction, RejectReason, ReportKind,
-    Side, TimeInForce,
+    RiskLimits, Side, TimeInForce,
 };
-use lotus_venue::{OperatorCommand, VenueOptions};
+use lotus_venue::{FirmLimits, OperatorCommand, ReferenceChange, VenueOptions};
 use std::time::Duration;
 
 const GRACE_PERIOD: u64 = SECOND;
@@ -219,6 +219,33 @@ fn keeps_the_operators_kill_switch_through_a_restart_and_the_firms_release() {
         set_switch(simulation, true, 2)?;
         send_action(simulation, create_order(4, Side::Buy, 10))?;
         assert_eq!(count_accepted(simulation), 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_a_firms_limits_at_a_successor_that_has_lost_its_disk() {
+    run_with_orders(|simulation, roles| {
+        let firm = simulation.plan.get_firm(simulation.plan.member_count);
+        let risk = RiskLimits { max_open_orders: 2, ..RiskLimits::default() };
+        let limits = Some(FirmLimits { risk, rates: Default::default() });
+        assert!(simulation.change_reference(3, ReferenceChange::SetFirmLimits(firm, limits)));
+        simulation.run_for(SECOND)?;
+        let (nodes, damage) = (vec![roles.successor], Some(crate::node::Damage::Wipe));
+        let wipe = Fault::Stop { nodes, is_power_loss: false, damage };
+        simulation.start_fault(&wipe);
+        simulation.end_fault(&wipe);
+        simulation.wait_until_healthy()?;
+        let kill = create_kill([roles.leader]);
+        simulation.check_failover(&kill)?;
+
+        send_action(simulation, create_order(3, Side::Buy, 10))?;
+        let outcome = list_reports(simulation).pop();
+        assert!(matches!(
+            outcome,
+            Some(ReportKind::Rejected { reason: RejectReason::OpenOrderLimit, .. })
+        ));
+        simulation.end_fault(&kill);
         Ok(())
     });
 }

@@ -3,12 +3,14 @@
 //! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
 //! pure function of the log, so rebuilds, snapshots, old replays and audits are all one [`Replay`].
 
+mod firm_queries;
 mod log_view;
 mod queries;
 mod rebuild;
 mod replay;
 mod ring;
 
+pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, get_skipped_position};
 pub(crate) use queries::{FoundReports, History, ReplayRequest};
 pub(crate) use rebuild::{Rebuilt, SnapshotSchedule, rebuild_partition, write_due_snapshots};

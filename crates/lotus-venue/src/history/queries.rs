@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use std::ops::Range;
 
 /// One query returns about this many reports or feed messages at most. The caller asks again.
-const MAX_RESULT_COUNT: usize = 1 << 16;
+pub(super) const MAX_RESULT_COUNT: usize = 1 << 16;
 
 /// Asks for the reports of `session` after `after_number`.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +33,7 @@ pub(crate) struct History {
 }
 
 impl History {
-    fn start_replay(
+    pub(super) fn start_replay(
         &self,
         is_early_enough: impl Fn(&Ledger) -> bool,
     ) -> Result<Replay, HistoryError> {

@@ -1,5 +1,6 @@
 //! The subcommands of `lotus admin` that show and drive the trading day.
 
+use super::Target;
 use crate::commands::member::parse_seconds;
 use anyhow::{Context, Result, ensure};
 use lotus_control::{LocalCluster, execute_market_request, fetch_market_status};
@@ -51,16 +52,6 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-}
-
-#[derive(clap::Args)]
-pub struct Target {
-    /// Directory of the cluster
-    #[arg(long = "dir", value_name = "DIR")]
-    directory: PathBuf,
-    /// How long to wait until the change is committed and complete
-    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
-    timeout: Duration,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

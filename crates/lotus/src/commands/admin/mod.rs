@@ -1,9 +1,15 @@
 //! `lotus admin`, with one module per topic.
 
+mod directory;
 mod market;
+mod protection;
 mod recovery;
+mod reference;
+mod target;
+mod trade_file;
 
 use anyhow::Result;
+use target::Target;
 
 /// Operator commands for a running cluster
 #[derive(clap::Args)]
@@ -16,12 +22,23 @@ pub struct Arguments {
 enum Command {
     #[command(flatten)]
     Market(market::Command),
+    #[command(flatten)]
+    Protection(protection::Command),
+    #[command(flatten)]
+    Directory(directory::Command),
+    #[command(flatten)]
+    Reference(reference::Command),
+    TradeFile(trade_file::Arguments),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Market(command) => market::run(command),
+        Command::Protection(command) => protection::run(command),
+        Command::Directory(command) => directory::run(command),
+        Command::Reference(command) => reference::run(command),
+        Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }
 }

@@ -3,6 +3,7 @@
 
 mod faults;
 mod market;
+mod protection;
 mod recovery;
 mod status;
 
@@ -60,7 +61,6 @@ impl Api {
     }
 
     /// Commits `change` in the control group, and returns its version once this node has applied it.
-    #[allow(dead_code)]
     async fn submit_change(&self, change: Change) -> Result<u64, ApiError> {
         let submission = self.execute(|running| running.node.get_control().submit(change)).await?;
         submission.await.map_err(|error| {
@@ -86,6 +86,7 @@ pub(super) fn start_server(
     let router = Router::new()
         .merge(faults::create_routes())
         .merge(market::create_routes())
+        .merge(protection::create_routes())
         .merge(recovery::create_routes())
         .merge(status::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))

@@ -1,0 +1,106 @@
+//! Mass cancels, limits, cancel on disconnect and drop copies.
+
+use crate::history::*;
+use lotus_types::*;
+use std::time::Duration;
+
+fn add_event(history: &mut History, event: ProtectionEvent) {
+    history.journal.push(JournalRecord::Protection(LOG_TIME, event));
+}
+
+/// `MAKER` has the live orders 1 and 2, and `TAKER`, of another firm, has the live order 1.
+fn create_history(cancel_on_disconnect: bool) -> History {
+    let mut history = History::new();
+    for (session, order_id) in [(MAKER, 1), (MAKER, 2), (TAKER, 1)] {
+        let firm = FirmId(session.0);
+        add_event(&mut history, ProtectionEvent::Attached { session, firm, cancel_on_disconnect });
+        history.submit_request(session, create_order(order_id, Side::Buy, 10_000, 10));
+    }
+    history
+}
+
+#[test]
+fn detects_a_mass_cancel_that_misses_an_order_or_takes_another_firms() {
+    let cancel_orders = |orders: &[(SessionId, u64)]| {
+        let mut history = create_history(true);
+        let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
+        let request = history.send_request(MAKER, Action::Protection(action));
+        history.add_output(MAKER, request, Ok(Sequence(0)), &[]);
+        for &(session, order_id) in orders {
+            history.remove_order(session, order_id, CancelReason::MassCancel);
+        }
+        let (request_id, canceled_count) = (request.request_id, orders.len() as u64);
+        history.add_report(MAKER, ReportKind::MassCanceled { request_id, canceled_count });
+        history
+    };
+    cancel_orders(&[(MAKER, 1), (MAKER, 2)]).assert_correct();
+    cancel_orders(&[(MAKER, 1)]).assert_violation("journal report");
+    cancel_orders(&[(MAKER, 1), (MAKER, 2), (TAKER, 1)]).assert_violation("journal report");
+}
+
+#[test]
+fn detects_an_order_that_passes_a_limit() {
+    let none = RiskLimits::default();
+    for (limits, expected) in [
+        (
+            RiskLimits {
+                max_order_quantity: 20,
+                max_order_notional: 20,
+                max_open_orders: 3,
+                ..none
+            },
+            None,
+        ),
+        (RiskLimits { max_order_quantity: 19, ..none }, Some("QuantityLimit")),
+        (RiskLimits { max_order_notional: 19, ..none }, Some("NotionalLimit")),
+        (RiskLimits { max_open_orders: 2, ..none }, Some("OpenOrderLimit")),
+    ] {
+        let mut history = create_history(true);
+        add_event(&mut history, ProtectionEvent::FirmLimits(FirmId(MAKER.0), Some(limits)));
+        // The sale is valued at the best bid of 1.00.
+        history.submit_request(MAKER, create_order(3, Side::Sell, 5, 20));
+        expected.map_or_else(|| history.assert_correct(), |text| history.assert_violation(text));
+    }
+}
+
+#[test]
+fn detects_an_order_that_passes_a_kill_switch() {
+    let mut history = History::new();
+    let action = OperatorAction::KillSwitch { firm: FirmId(MAKER.0), is_engaged: true };
+    add_event(&mut history, ProtectionEvent::Operator(action));
+    history.submit_request(TAKER, create_order(1, Side::Buy, 100, 10));
+    history.assert_correct();
+    history.submit_request(MAKER, create_order(1, Side::Buy, 100, 10));
+    history.assert_violation("KillSwitch");
+}
+
+#[test]
+fn detects_a_cancel_on_disconnect_that_is_early_or_unrequested() {
+    let end_session = |cancel_on_disconnect, min_grace_period| {
+        let mut history = create_history(cancel_on_disconnect);
+        history.options.min_grace_period = min_grace_period;
+        add_event(
+            &mut history,
+            ProtectionEvent::SessionEnded { session: TAKER, is_revoked: false, is_last: true },
+        );
+        history.remove_order(TAKER, 1, CancelReason::Disconnected);
+        history
+    };
+    end_session(true, Duration::ZERO).assert_correct();
+    end_session(false, Duration::ZERO).assert_violation("canceled on disconnect");
+    end_session(true, Duration::from_secs(1)).assert_violation("canceled on disconnect");
+}
+
+#[test]
+fn detects_a_drop_copy_that_is_misnumbered_or_reaches_another_firm() {
+    let receive_copy = |firm, number| {
+        let mut history = create_history(true);
+        let JournalRecord::Report(session, report) = history.journal[3] else { unreachable!() };
+        history.drop_copies.push((FirmId(firm), DropCopy { number, session, report }));
+        history
+    };
+    receive_copy(MAKER.0, 1).assert_correct();
+    receive_copy(MAKER.0, 2).assert_violation("but the journal has");
+    receive_copy(MAKER.0, 3).assert_violation("not in the journal");
+    receive_copy(TAKER.0, 1).assert_violation("but the journal has");
+}

@@ -1,0 +1,83 @@
+//! The subcommands of `lotus admin` that stop a firm or cancel orders.
+
+use super::Target;
+use super::directory::Directory;
+use crate::commands::mass_cancel::SwitchOperation;
+use anyhow::{Result, ensure};
+use lotus_control::execute_operator_action;
+use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
+use std::io::{self, Write};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Engage or release the operator's kill switch of a firm, which the firm cannot release
+    KillSwitch {
+        /// What to do
+        #[arg(ignore_case = true)]
+        operation: SwitchOperation,
+        /// The firm's id
+        firm: u32,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Cancel the orders that match every filter
+    MassCancel {
+        #[command(flatten)]
+        filters: Filters,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Filters {
+    /// Only this firm's orders
+    #[arg(long, value_name = "ID")]
+    firm: Option<u32>,
+    /// Only this session's orders
+    #[arg(long, value_name = "ID")]
+    session: Option<u32>,
+    /// Only this instrument's orders
+    #[arg(long)]
+    symbol: Option<Symbol>,
+    /// Every order of the venue
+    #[arg(long, conflicts_with_all = ["firm", "session", "symbol"])]
+    all: bool,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let (target, action, prefix) = match command {
+        Command::KillSwitch { operation, firm, target } => {
+            let is_engaged = operation == SwitchOperation::Engage;
+            let verb = if is_engaged { "Engaged" } else { "Released" };
+            let prefix = format!("{verb} the operator's kill switch of firm {firm}. ");
+            (target, OperatorAction::KillSwitch { firm: FirmId(firm), is_engaged }, prefix)
+        }
+        Command::MassCancel { filters: Filters { firm, session, symbol, .. }, target } => {
+            let (firm, session) = (firm.map(FirmId), session.map(SessionId));
+            (target, OperatorAction::MassCancel { firm, session, symbol }, String::new())
+        }
+    };
+    let config = target.load_config()?;
+    // The files usually suffice, and asking the cluster can wait for a paused node.
+    (Directory::read_files(&config).and_then(|directory| check_names(&directory, action)))
+        .or_else(|_| check_names(&Directory::fetch(&config)?, action))?;
+    let count = execute_operator_action(&config, action, target.timeout)?;
+    Ok(writeln!(io::stdout(), "{prefix}Canceled {count} orders.")?)
+}
+
+/// A mistyped id would otherwise look like a success.
+fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
+    let (firm, session, symbol) = match action {
+        OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
+        OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
+    };
+    if let Some(session) = session {
+        ensure!(directory.logins.contains_key(&session), "session {session} does not exist");
+    }
+    if let Some(symbol) = symbol {
+        ensure!(directory.instruments.contains_key(&symbol), "the symbol {symbol} is not listed");
+    }
+    firm.map_or(Ok(()), |firm| directory.find_firm(firm).map(drop))
+}

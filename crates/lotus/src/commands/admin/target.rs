@@ -1,0 +1,23 @@
+//! The arguments that select a cluster.
+
+use crate::commands::member::parse_seconds;
+use lotus_config::ClusterConfig;
+use lotus_control::LocalCluster;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: PathBuf,
+    /// How long to wait until the change is committed and complete
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    pub timeout: Duration,
+}
+
+impl Target {
+    pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
+        Ok(LocalCluster::open(&self.directory)?.get_config().clone())
+    }
+}

@@ -1,0 +1,90 @@
+//! `lotus admin trade-file`.
+
+use super::Target;
+use super::directory::Directory;
+use crate::commands::member::format_side;
+use anyhow::{Context, Result, ensure};
+use lotus_config::escape_cell;
+use lotus_control::{fetch_market_status, visit_trades};
+use lotus_types::{FirmId, PartitionId, ReportKind};
+use lotus_venue::{TradeQuery, TradeSide};
+use serde::Serialize;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+const COLUMNS: &str = "day time trade_id symbol side quantity price liquidity firm firm_name \
+    session order_id client_order_id";
+
+/// Write a trading day's trades as CSV, with one row for each side
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file to write; it appears only when it is complete
+    #[arg(value_name = "FILE")]
+    path: PathBuf,
+    /// Only this firm's sides, which reveal nothing about the counterparty [default: all firms]
+    #[arg(long, value_name = "ID")]
+    firm: Option<u32>,
+    /// The trading day [default: the last that has ended, or else the first]
+    #[arg(long = "day", value_name = "NUMBER", value_parser = clap::value_parser!(u32).range(1..))]
+    day_number: Option<u32>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()> {
+    let (config, firm) = (target.load_config()?, firm.map(FirmId));
+    let directory = Directory::fetch(&config)?;
+    firm.map(|firm| directory.find_firm(firm)).transpose()?;
+    let current_day = fetch_market_status(&config)?.iter().map(|status| status.day_number).max();
+    let current_day = current_day.context("no partition has a leader")?;
+    let day_number = day_number.unwrap_or(current_day.max(2) - 1);
+    ensure!(day_number <= current_day, "--day {day_number} is after the current day {current_day}");
+
+    let describe_failure = || format!("cannot write {}", path.display());
+    let absolute_path = std::path::absolute(&path).with_context(describe_failure)?;
+    let parent = absolute_path.parent().with_context(describe_failure)?;
+    let file = tempfile::NamedTempFile::new_in(parent).with_context(describe_failure)?;
+    let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(file);
+    table.write_record(COLUMNS.split(' '))?;
+    let (mut row_count, mut has_day_ended) = (0_u64, true);
+    for partition in (0..config.partition_count).map(PartitionId) {
+        let query = TradeQuery { day_number, firm, after_index: 0 };
+        has_day_ended &= visit_trades(&config, partition, query, target.timeout, |side| {
+            row_count += 1;
+            Ok(table.serialize(format_row(day_number, &side, &directory)?)?)
+        })?;
+    }
+    let file = table.into_inner().map_err(|error| error.into_error())?;
+    file.as_file().sync_all().with_context(describe_failure)?;
+    file.persist(&path).with_context(describe_failure)?;
+    if !has_day_ended {
+        eprintln!("warning: day {day_number} has not ended, so more trades may follow");
+    }
+    Ok(writeln!(io::stdout(), "Wrote {row_count} rows of day {day_number} to {}.", path.display())?)
+}
+
+/// A spreadsheet rounds numbers to 15 digits, so ids have a `#` that makes them text.
+fn format_row(
+    day_number: u32,
+    side: &TradeSide,
+    directory: &Directory,
+) -> Result<impl Serialize + use<>> {
+    let TradeSide { firm, session, ref execution } = *side;
+    let (report, symbol) = (execution.report, execution.report.symbol);
+    let ReportKind::Executed { sequence, order_id, side, price, quantity, liquidity, .. } =
+        report.kind
+    else {
+        anyhow::bail!("the node sent {report:?} as a trade");
+    };
+    let time = SystemTime::UNIX_EPOCH + Duration::from_nanos(report.timestamp.0);
+    let label = execution.labels.as_ref().and_then(|labels| labels.order);
+    Ok((
+        (day_number, humantime::format_rfc3339_nanos(time).to_string()),
+        (format!("{symbol}#{sequence}"), symbol.to_string()),
+        (format_side(side), quantity, price.format_decimal()),
+        format!("{liquidity:?}").to_lowercase(),
+        (firm, directory.firms.get(&firm).map(|record| escape_cell(&record.name)), session),
+        (format!("#{order_id}"), label.map(|label| format!("#{}", label.client_order_id))),
+    ))
+}
