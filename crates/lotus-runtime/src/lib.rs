@@ -105,7 +105,8 @@ pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};
 pub use monitor::{ExitNotifier, ExitSubscription, MonitorId, Signal};
 pub use network::{
-    Listener, ListenerPort, Network, NetworkCommand, Socket, SocketPort, WriteError,
+    DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, Socket,
+    SocketPort, WriteError,
 };
 pub use process::{Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions};
 pub use runtime::{Runtime, RuntimeOptions};

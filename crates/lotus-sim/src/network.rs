@@ -4,6 +4,10 @@
 //! off but never reordered. A blocked link holds its segments, as retransmission does. A host that
 //! loses power closes nothing: its peers get a reset only when they send to it after it is back.
 
+mod datagram;
+
+pub(crate) use datagram::DatagramFaults;
+
 use crate::random::Random;
 use slab::Slab;
 use std::collections::{BTreeSet, VecDeque};
@@ -95,6 +99,7 @@ pub(crate) struct Network {
     hosts: Vec<Host>,
     endpoints: Slab<Endpoint>,
     listeners: BTreeSet<SocketAddr>,
+    datagrams: datagram::Datagrams,
     wakeup_times: Vec<u64>,
     /// Hash of every byte sent and its time, which shows whether two runs are identical.
     digest: rustc_hash::FxHasher,
@@ -109,6 +114,7 @@ impl Network {
             hosts: (0..host_count).map(create_host).collect(),
             endpoints: Slab::new(),
             listeners: BTreeSet::new(),
+            datagrams: Default::default(),
             wakeup_times: vec![0; host_count],
             digest: Default::default(),
         }
@@ -135,6 +141,7 @@ impl Network {
         let arrival_times = self.hosts[host].endpoints.iter().filter_map(|id| {
             self.endpoints[id.0].inbound.front().map(|(time, _)| *time).filter(|time| *time > now)
         });
+        let arrival_times = arrival_times.chain(self.datagrams.find_next_arrival(host, now));
         self.wake_host(host, arrival_times.min().unwrap_or(u64::MAX));
     }
 

@@ -1,4 +1,4 @@
-//! Serves a runtime's network port with TCP sockets.
+//! Serves a runtime's network port with TCP and UDP sockets.
 //!
 //! Sockets with a peer tag are read and written in every iteration. All other sockets, called
 //! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
@@ -6,6 +6,7 @@
 
 mod coalescing;
 mod connection;
+mod datagram;
 mod faults;
 mod handshakes;
 mod limits;
@@ -24,6 +25,7 @@ use mio::{Registry, Token};
 use slab::Slab;
 
 use connection::{Connection, ReadResult, WriteResult};
+use datagram::{DATAGRAM_TOKEN, DatagramSockets};
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
 use listener::Listener;
@@ -49,6 +51,7 @@ pub(crate) struct OsNetwork {
     peer_address: Option<SocketAddr>,
     listeners: Slab<Listener>,
     connections: Slab<Connection>,
+    datagrams: DatagramSockets,
     accepted: AcceptedConnections,
     handshakes: Handshakes,
     peer_reads: VecDeque<usize>,
@@ -79,6 +82,7 @@ impl OsNetwork {
             listeners: Slab::new(),
             connections: Slab::new(),
             accepted: AcceptedConnections::new(),
+            datagrams: DatagramSockets::default(),
             handshakes,
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
@@ -93,7 +97,9 @@ impl OsNetwork {
     /// Returns whether a socket can be served without waiting for an event or a deadline.
     pub fn has_work(&self) -> bool {
         let queues = [&self.peer_reads, &self.client_reads, &self.client_writes];
-        queues.iter().any(|queue| !queue.is_empty()) || self.system.get_network().has_work()
+        queues.iter().any(|queue| !queue.is_empty())
+            || self.datagrams.is_readable
+            || self.system.get_network().has_work()
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
@@ -104,6 +110,7 @@ impl OsNetwork {
 
     /// Records `event`, which reports nothing that had arrived by `earliest_time`.
     pub fn handle_event(&mut self, event: &Event, earliest_time: Time) {
+        self.datagrams.is_readable |= event.token() == DATAGRAM_TOKEN;
         let key = event.token().0;
         if let Some(listener_key) = key.checked_sub(LISTENER_TOKEN_OFFSET) {
             if let Some(listener) = self.listeners.get_mut(listener_key) {
@@ -137,6 +144,7 @@ impl OsNetwork {
         if !self.backlogged_iteration_count.is_multiple_of(BACKLOG_READ_INTERVAL) {
             return 0;
         }
+        self.datagrams.read_input(&mut self.read_buffer);
         for listener_key in 0..self.listeners.capacity() {
             self.accept_connections(listener_key, now);
         }
@@ -152,9 +160,15 @@ impl OsNetwork {
         read_count
     }
 
-    /// Executes commands, writes to all peers, and writes to clients within the budget.
-    /// Returns whether the budget was exhausted.
+    /// Executes commands, writes to all peers, writes to clients within the budget, and sends the
+    /// datagrams last, so that they delay no acknowledgement. Returns whether the budget was exhausted.
     pub fn write_output(&mut self) -> bool {
+        let is_budget_exhausted = self.write_connections();
+        self.datagrams.write_output(&self.system);
+        is_budget_exhausted
+    }
+
+    fn write_connections(&mut self) -> bool {
         let network = self.system.get_network().clone();
         while let Some(command) = network.pop_command() {
             self.execute_command(command);
@@ -201,6 +215,9 @@ impl OsNetwork {
     fn execute_command(&mut self, command: NetworkCommand) {
         match command {
             NetworkCommand::Listen(port) => self.open_listener(port),
+            NetworkCommand::BindDatagramSocket(port) => {
+                self.datagrams.bind_socket(port, &self.registry, &self.system);
+            }
             NetworkCommand::CloseListener(port) => {
                 self.listeners.retain(|_, listener| listener.port.get_id() != port.get_id());
             }

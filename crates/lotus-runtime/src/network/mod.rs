@@ -1,10 +1,11 @@
-//! The port for TCP: processes use buffers, and a driver moves the bytes.
+//! The port for TCP and UDP: processes use buffers, and a driver moves the bytes.
 //!
 //! Each socket and listener has two handles, one for its process ([`Socket`], [`Listener`]) and one
 //! for the driver ([`SocketPort`], [`ListenerPort`]). After each turn a driver drains
 //! [`Network::pop_command`] and [`Network::pop_dirty_socket`].
 
 mod buffer;
+mod datagram;
 mod listener;
 mod socket;
 
@@ -13,6 +14,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
+pub use datagram::{DatagramPort, DatagramSocket};
 pub use listener::{Listener, ListenerPort};
 pub use socket::{Socket, SocketPort, WriteError};
 
@@ -31,6 +33,8 @@ pub enum NetworkCommand {
     ResumeInput(SocketPort),
     /// The [`Socket`] was dropped: send what can be sent without waiting, then close.
     Close(SocketPort),
+    /// Bind a UDP socket. If that fails, the driver stops the node.
+    BindDatagramSocket(DatagramPort),
 }
 
 #[derive(Default)]

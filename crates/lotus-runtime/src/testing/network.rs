@@ -161,6 +161,7 @@ impl MemoryNetwork {
                 self.connections.push(Connection { address, ends });
             }
             NetworkCommand::ResumeInput(_) => {}
+            NetworkCommand::BindDatagramSocket(_) => panic!("the test network has no UDP"),
             NetworkCommand::Close(port) => self.close_where(now, true, |end| {
                 end.node == node && end.port.as_ref().map(SocketPort::get_id) == Some(port.get_id())
             }),

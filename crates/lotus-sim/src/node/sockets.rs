@@ -2,7 +2,7 @@
 
 use crate::clock::MachineClock;
 use crate::network::{EndpointId, HostIndex, Network, Segment};
-use lotus_runtime::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System};
+use lotus_runtime::{DatagramPort, ExitReason, ListenerPort, NetworkCommand, SocketPort, System};
 use std::net::{Ipv4Addr, SocketAddr};
 
 /// The open sockets of one run of a node's OS process.
@@ -10,6 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 pub(super) struct Sockets {
     listeners: Vec<ListenerPort>,
     connections: Vec<(EndpointId, SocketPort)>,
+    datagram_ports: Vec<DatagramPort>,
 }
 
 impl Sockets {
@@ -26,6 +27,12 @@ impl Sockets {
             let listener = listener.expect("closing a listener closes its queued connections");
             let port = listener.deliver_connection(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
             self.connections.push((endpoint, port));
+        }
+        while let Some(datagram) = network.receive_datagram(host, now) {
+            let mut ports = self.datagram_ports.iter();
+            if let Some(port) = ports.find(|port| port.get_address() == datagram.destination) {
+                port.deliver_datagram(datagram.source, &datagram.bytes);
+            }
         }
         for (endpoint, port) in &self.connections {
             while let Some((time, segment)) =
@@ -74,6 +81,7 @@ impl Sockets {
                     let endpoint = network.connect(host, port.get_remote_address(), now);
                     self.connections.push((endpoint, port));
                 }
+                NetworkCommand::BindDatagramSocket(port) => self.datagram_ports.push(port),
                 NetworkCommand::ResumeInput(_) => network.wake_host(host, now),
                 NetworkCommand::Close(port) => {
                     let is_match = |open: &mut (_, SocketPort)| open.1.get_id() == port.get_id();
@@ -86,5 +94,11 @@ impl Sockets {
         }
         while system.get_network().pop_dirty_socket().is_some() {}
         self.connections.iter().for_each(|connection| send_output(network, connection));
+        self.datagram_ports.retain(|port| {
+            port.drain_output(|bytes, destination| {
+                network.send_datagram(port.get_address(), destination, bytes, now);
+            });
+            !port.is_closed()
+        });
     }
 }

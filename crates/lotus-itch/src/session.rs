@@ -1,0 +1,75 @@
+//! The venue's session names, which both transports share.
+
+use crate::DecodeError;
+use crate::field::{Field, parse_digits};
+use lotus_types::PartitionId;
+use std::fmt;
+
+/// What the messages of a session are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Content {
+    /// ITCH 5.0. Each trading day is one session.
+    Itch = b'I',
+    /// Frames of the native feed. Its only session has `day` 1 and never ends.
+    Native = b'N',
+    /// A GLIMPSE snapshot of the ITCH session with the same partition and day.
+    Glimpse = b'G',
+}
+
+/// The content's letter, four digits of the partition and five of the day, such as `I001200003`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionName {
+    /// What the messages are.
+    pub content: Content,
+    /// The channel.
+    pub partition: PartitionId,
+    /// Counts the channel's sessions from 1. In a login, 0 or no digits mean the current one.
+    pub day: u32,
+}
+
+impl SessionName {
+    /// Returns the name that asks for the current session of a channel.
+    pub fn for_current_day(content: Content, partition: PartitionId) -> Self {
+        Self { content, partition, day: 0 }
+    }
+
+    /// Parses a name in either letter case, with padding on either side.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let (letter, digits) = text.trim_ascii().split_first()?;
+        let content = [Content::Itch, Content::Native, Content::Glimpse]
+            .into_iter()
+            .find(|&content| content as u8 == letter.to_ascii_uppercase())?;
+        let (partition, day) =
+            digits.split_at_checked(4).filter(|(_, day)| matches!(day.len(), 0 | 5))?;
+        let partition = PartitionId(parse_digits(partition)? as u16);
+        Some(Self { content, partition, day: parse_digits(day)? as u32 })
+    }
+
+    /// Returns the name as it appears on the wire.
+    pub fn to_bytes(self) -> [u8; 10] {
+        let mut bytes = [self.content as u8; 10];
+        let mut value = u64::from(self.partition.0) * 100_000 + u64::from(self.day % 100_000);
+        for byte in bytes[1..].iter_mut().rev() {
+            *byte = b'0' + (value % 10) as u8;
+            value /= 10;
+        }
+        bytes
+    }
+}
+
+impl fmt::Display for SessionName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_bytes().escape_ascii().fmt(formatter)
+    }
+}
+
+impl Field for SessionName {
+    fn write(&self, output: &mut Vec<u8>) {
+        self.to_bytes().write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        Self::parse(&<[u8; 10]>::read(input)?).ok_or(DecodeError::InvalidField("session name"))
+    }
+}
