@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub admin_address: SocketAddr,
     /// Listener for FIX sessions, if the node is a gateway and has one.
     pub fix_address: Option<SocketAddr>,
+    /// Listener for SoupBinTCP, and the UDP address for MoldUDP64, if the node has one.
+    pub itch_address: Option<SocketAddr>,
     /// Holds the journal. Absolute after loading.
     pub data_directory: PathBuf,
 }
@@ -63,6 +65,7 @@ impl NodeConfig {
             ("admin_address", self.admin_address),
         ];
         addresses.extend(self.fix_address.map(|address| ("fix_address", address)));
+        addresses.extend(self.itch_address.map(|address| ("itch_address", address)));
         addresses
     }
 }

@@ -13,9 +13,9 @@ pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const ZONE_COUNT: u16 = 3;
 
 /// The number of [`NodeAddresses`].
-pub const NODE_PORT_COUNT: u16 = 5;
+pub const NODE_PORT_COUNT: u16 = 6;
 
-/// The peer, order, feed, admin and FIX address of a node.
+/// The peer, order, feed, admin, FIX and ITCH address of a node.
 pub type NodeAddresses = [SocketAddr; NODE_PORT_COUNT as usize];
 
 /// Returns the directory of one node inside a cluster directory.
@@ -50,7 +50,8 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     create_data: impl FnOnce(&ClusterConfig) -> Result<(), E>,
 ) -> Result<ClusterConfig, E> {
     let create_node = |(id, addresses): (u16, &NodeAddresses)| {
-        let [peer_address, order_address, feed_address, admin_address, fix_address] = *addresses;
+        let [peer_address, order_address, feed_address, admin_address, fix_address, itch_address] =
+            *addresses;
         NodeConfig {
             id,
             zone: id % ZONE_COUNT,
@@ -60,6 +61,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
             feed_address,
             admin_address,
             fix_address: Some(fix_address),
+            itch_address: Some(itch_address),
             data_directory: get_node_directory(Path::new(""), id).join("data"),
         }
     };

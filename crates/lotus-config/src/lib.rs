@@ -8,6 +8,7 @@ mod cluster;
 mod create;
 mod error;
 mod files;
+mod market_data;
 mod percentage;
 mod reference;
 mod schedule;

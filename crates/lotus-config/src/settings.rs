@@ -1,9 +1,11 @@
 //! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
 
 use crate::error::hide_secrets;
+use crate::market_data::{deserialize_line, deserialize_networks};
 use crate::{Schedule, percentage};
 use lotus_types::{RateLimits, RiskLimits, SelfTradePrevention, TradingRules};
 use serde::{Deserialize, Serialize};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -75,6 +77,25 @@ pub struct Settings {
     pub imbalance_interval: Duration,
     /// When the market opens and closes. Without one, only an operator changes its phase.
     pub schedule: Option<Schedule>,
+    /// MoldUDP64 destinations of ITCH channel 0 on line A. Channel n adds n to the port.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub itch_line_a: Vec<SocketAddr>,
+    /// The same for line B, which another replica sends.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub itch_line_b: Vec<SocketAddr>,
+    /// Line A of the native encoding.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub native_line_a: Vec<SocketAddr>,
+    /// Line B of the native encoding.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub native_line_b: Vec<SocketAddr>,
+    /// Hop limit of multicast packets.
+    pub multicast_ttl: u8,
+    /// The networks whose MoldUDP64 re-requests are answered.
+    #[serde(deserialize_with = "deserialize_networks")]
+    pub rerequest_sources: Vec<ipnet::IpNet>,
+    /// The most re-requests per second that a node answers for one address.
+    pub rerequest_rate: u32,
     /// Interval of heartbeats between nodes.
     #[serde(with = "duration_text")]
     pub peer_heartbeat_interval: Duration,
@@ -132,6 +153,16 @@ impl Default for Settings {
             reopening_auction: Duration::from_mins(2),
             imbalance_interval: Duration::from_secs(1),
             schedule: None,
+            itch_line_a: Vec::new(),
+            itch_line_b: Vec::new(),
+            native_line_a: Vec::new(),
+            native_line_b: Vec::new(),
+            multicast_ttl: 1,
+            rerequest_sources: vec![
+                IpAddr::from(Ipv4Addr::LOCALHOST).into(),
+                IpAddr::from(Ipv6Addr::LOCALHOST).into(),
+            ],
+            rerequest_rate: 5000,
             peer_heartbeat_interval: Duration::from_millis(15),
             failure_timeout: Duration::from_millis(60),
             election_timeout: Duration::from_millis(500),

@@ -1,5 +1,6 @@
 //! Rules that relate several values of a cluster file.
 
+use crate::market_data::validate_lines;
 use crate::{NodeConfig, Role, Settings};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +36,7 @@ pub fn validate_cluster(
             format!("partition_count {partition_count} is not in 1..={MAX_PARTITION_COUNT}");
         return Err((Location::PartitionCount, cause));
     }
-    Ok(())
+    validate_lines(partition_count, nodes, settings).map_err(|cause| (Location::Settings, cause))
 }
 
 fn validate_settings(settings: &Settings) -> Result<(), String> {

@@ -36,6 +36,8 @@ pub struct NodeReport {
     pub feed_address: SocketAddr,
     /// Where FIX sessions connect.
     pub fix_address: Option<SocketAddr>,
+    /// Listener for SoupBinTCP.
+    pub itch_address: Option<SocketAddr>,
     /// Process id on its own machine, if it answered.
     pub pid: Option<u32>,
     /// Resident memory, if it answered.
@@ -122,6 +124,7 @@ impl ClusterStatus {
                 order_address: node.order_address,
                 feed_address: node.feed_address,
                 fix_address: node.fix_address,
+                itch_address: node.itch_address,
                 pid: view.as_ref().map(|view| view.pid),
                 rss_bytes: view.as_ref().and_then(|view| view.rss_bytes),
                 unreachable_partition_count: (view.as_ref().and_then(|view| view.status.gateway))

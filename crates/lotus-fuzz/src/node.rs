@@ -64,6 +64,8 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },
         order_address: Some(get_address(FIRST_ORDER_PORT + node)),
         fix_address: None,
+        itch_address: None,
+        mold: Default::default(),
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         instruments: vec![INSTRUMENT],
         firms: Vec::new(),

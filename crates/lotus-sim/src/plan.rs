@@ -182,6 +182,8 @@ impl Plan {
             market: self.market.clone(),
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
             fix_address: Some(get_address(node, Service::Fix)),
+            itch_address: None,
+            mold: Default::default(),
             feed_addresses: list_addresses(Service::Feed),
             instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
             firms: (0..3).map(|firm| (lotus_types::FirmId(firm), format!("Firm {firm}"))).collect(),

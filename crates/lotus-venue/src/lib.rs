@@ -30,6 +30,7 @@ mod presence;
 mod reference;
 mod status;
 
+pub use feed::MoldOptions;
 pub use history::{HistoryError, TradePage, TradeQuery, TradeSide};
 pub use ledger::{ApplyError, CommandPosition, FirmRisk};
 pub use market::{Interruption, MarketError, MarketOptions, MarketRequest, MarketStatus};

@@ -41,6 +41,8 @@ impl Node {
             order_address,
             fix_address,
             feed_addresses,
+            itch_address,
+            mold,
             instruments,
             firms,
             logins,
@@ -92,7 +94,7 @@ impl Node {
             addresses,
             partitions: partitions.clone(),
         }
-        .start(root);
+        .start(root, itch_address, mold);
         let presence = Presence::start(
             root,
             PresenceOptions {

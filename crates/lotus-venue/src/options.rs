@@ -1,7 +1,7 @@
 //! What a node needs to know to trade.
 
-use crate::MarketOptions;
 use crate::reference::Logins;
+use crate::{MarketOptions, MoldOptions};
 use lotus_cluster::replica::ReplicaOptions;
 use lotus_cluster::{ClusterOptions, ControlOptions};
 use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits};
@@ -27,6 +27,10 @@ pub struct NodeOptions {
     pub fix_address: Option<SocketAddr>,
     /// The feed address of each node, indexed by node id. The node listens on its own.
     pub feed_addresses: Vec<SocketAddr>,
+    /// Where the node serves SoupBinTCP and, with the same port for UDP, MoldUDP64.
+    pub itch_address: Option<SocketAddr>,
+    /// The MoldUDP64 lines.
+    pub mold: MoldOptions,
     /// The instruments of all partitions. A new leader lists those that its log lacks.
     pub instruments: Vec<Instrument>,
     /// The firms and their names.

@@ -1,6 +1,9 @@
 //! Encodes a channel's books for a subscriber, in a background job.
 
 use crate::history::{History, HistoryError};
+use crate::ledger::ItchChannel;
+use lotus_itch::SnapshotEnd;
+use lotus_itch::soup::append_sequenced;
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
 use lotus_types::{PartitionId, Symbol};
 use std::collections::VecDeque;
@@ -13,9 +16,13 @@ pub(super) struct Chunks(pub VecDeque<Vec<u8>>);
 
 impl Chunks {
     fn push(&mut self, message: &ServerMessage) {
+        self.append_bytes(|output| message.encode(output));
+    }
+
+    fn append_bytes(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         match self.0.back_mut().filter(|chunk| chunk.len() < CHUNK_BYTES) {
-            Some(chunk) => message.encode(chunk),
-            None => message.encode(self.0.push_back_mut(Vec::new())),
+            Some(chunk) => write(chunk),
+            None => write(self.0.push_back_mut(Vec::new())),
         }
     }
 }
@@ -55,4 +62,22 @@ pub(super) fn encode_snapshot(
     let next_number = state.ledger.feed_number + 1;
     chunks.push(&ServerMessage::SnapshotComplete { partition, next_number });
     Ok(chunks)
+}
+
+/// Encodes the SoupBinTCP packets of a GLIMPSE snapshot, unless `history` ends before `day` starts.
+pub(super) fn encode_glimpse(
+    history: &History,
+    channel: ItchChannel,
+    day: u32,
+) -> Result<Option<Chunks>, HistoryError> {
+    let state = history.compute_state()?;
+    let (timestamp, itch) = (state.ledger.get_log_time(), state.ledger.itch);
+    let Some(positions) = itch.find_session(day) else { return Ok(None) };
+    let end = SnapshotEnd { next_sequence: itch.get_next_position() - positions.start + 1 };
+    let mut chunks = Chunks::default();
+    for message in itch.into_snapshot(channel, &state.books.books, timestamp) {
+        chunks.append_bytes(|output| append_sequenced(output, |output| message.encode(output)));
+    }
+    chunks.append_bytes(|output| append_sequenced(output, |output| end.encode(output)));
+    Ok(Some(chunks))
 }

@@ -4,7 +4,9 @@
 //! of each kind, so a slow or greedy subscriber costs the venue a bounded amount.
 
 use super::FeedServer;
-use super::channel::{Channel, Wait};
+use super::backpressure::Backpressure;
+use super::channel::Channel;
+use super::cursor::{Cursor, Encoding, Wait};
 use super::snapshot::{Chunks, encode_snapshot};
 use crate::connection::{Connection, Logout, authenticate};
 use crate::history::HistoryError;
@@ -19,10 +21,6 @@ use std::time::Duration;
 
 /// How often an idle channel gets a heartbeat.
 const CHANNEL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
-/// Nothing more is pulled while this much output is unsent.
-const OUTPUT_HIGH_WATER: usize = 512 << 10;
-/// A subscriber whose output does not drain for this long is disconnected.
-const SLOW_CONSUMER_TIMEOUT: Duration = Duration::from_secs(2);
 const MESSAGES_PER_ACTIVATION: usize = 64;
 /// Further snapshot requests are rejected.
 const MAX_QUEUED_SNAPSHOTS: usize = 4096;
@@ -37,7 +35,7 @@ pub(super) struct Subscriber {
     snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
     snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
     snapshot_chunks: Chunks,
-    blocked_since: Option<Time>,
+    backpressure: Backpressure,
     next_heartbeat_time: Time,
 }
 
@@ -55,7 +53,7 @@ impl Subscriber {
             snapshot_requests: VecDeque::new(),
             snapshot_job: None,
             snapshot_chunks: Chunks::default(),
-            blocked_since: None,
+            backpressure: Backpressure::default(),
             next_heartbeat_time: now,
         }
     }
@@ -139,15 +137,13 @@ impl Subscriber {
         };
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
         self.connection.send(&ServerMessage::Subscribed { partition: id, next_number });
-        match self.channels.get_mut(&id) {
-            Some(channel) => channel.move_to(next_number, end_number),
-            None => _ = self.channels.insert(id, Channel::new(partition, next_number, end_number)),
-        }
+        // A running job is kept, so that a subscriber cannot start more by subscribing again.
+        let previous = self.channels.remove(&id).map(|channel| channel.cursor);
+        let mut cursor = (previous.filter(|cursor| Rc::ptr_eq(&cursor.partition, &partition)))
+            .unwrap_or_else(|| Cursor::new(partition, Encoding::Native));
+        cursor.position = next_number;
+        self.channels.insert(id, Channel { cursor, end_number, has_sent: false });
         Ok(())
-    }
-
-    fn is_blocked(&self) -> bool {
-        self.connection.socket.get_output_length() > OUTPUT_HIGH_WATER
     }
 
     /// Sends what is ready, and returns whether more is.
@@ -157,14 +153,17 @@ impl Subscriber {
         for (&id, channel) in &mut self.channels {
             match channel.send_messages(&self.connection, serial, &waker)? {
                 Wait::Nothing => has_more = true,
-                Wait::Wakeup => {}
+                Wait::Wakeup | Wait::Unavailable => {}
                 Wait::History => needs_history = needs_history.or(Some(id)),
             }
         }
-        if let Some(id) = needs_history.filter(|_| !self.channels.values().any(Channel::has_job)) {
-            self.channels.entry(id).and_modify(|channel| channel.start_job(waker));
+        let has_job = self.channels.values().any(|channel| channel.cursor.has_job());
+        if let Some(id) = needs_history.filter(|_| !has_job) {
+            self.channels
+                .entry(id)
+                .and_modify(|channel| channel.cursor.start_job(channel.end_number, waker));
         }
-        self.channels.retain(|_, channel| channel.next_number < channel.end_number);
+        self.channels.retain(|_, channel| channel.cursor.position < channel.end_number);
         Ok(self.send_snapshot(context)? || has_more)
     }
 
@@ -194,14 +193,16 @@ impl Subscriber {
     }
 
     fn send_heartbeats(&mut self, now: Time) {
-        if now < self.next_heartbeat_time || self.is_blocked() {
+        if now < self.next_heartbeat_time
+            || !self.backpressure.poll_capacity(&self.connection.socket, now)
+        {
             return;
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
         for (&partition, channel) in &mut self.channels {
             if !std::mem::take(&mut channel.has_sent) {
                 let (next_number, is_current) =
-                    (channel.next_number, channel.partition.is_current());
+                    (channel.cursor.position, channel.cursor.partition.is_current());
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,
                     next_number,
@@ -213,8 +214,7 @@ impl Subscriber {
 
     /// Returns when the connection's timeouts must be checked again.
     fn check_timeouts(&self, now: Time) -> Result<Time, Logout> {
-        let slow_deadline =
-            self.blocked_since.map_or(Time::MAX, |since| since + SLOW_CONSUMER_TIMEOUT);
+        let slow_deadline = self.backpressure.get_deadline();
         if now >= slow_deadline {
             return Err(LogoutReason::SlowConsumer.into());
         }
@@ -245,11 +245,7 @@ impl Process for Subscriber {
         if connection.socket.is_closed() {
             return Err(ExitReason::Normal);
         }
-        if self.is_blocked() {
-            self.blocked_since.get_or_insert(now);
-            connection.socket.wake_when_drained();
-        } else {
-            self.blocked_since = None;
+        if self.backpressure.poll_capacity(&connection.socket, now) {
             has_more |= self.send_output(context)?;
         }
         context.set_timer(self.check_timeouts(now).map_err(|logout| connection.log_out(logout))?);

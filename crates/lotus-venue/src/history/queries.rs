@@ -1,7 +1,7 @@
 //! Answers about the past that the rings cannot give. These block, so they run as background jobs.
 
 use super::{HistoryError, LogView, Replay};
-use crate::ledger::{CommandPosition, Ledger, OutputSink, RoutedReport};
+use crate::ledger::{CommandPosition, ItchChannel, Ledger, OutputSink, RoutedReport};
 use lotus_types::{FeedMessage, LabeledReport, SessionId};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
@@ -124,6 +124,25 @@ impl History {
         replay
             .run(&self.log, &mut collector, |replay, _| Ok(replay.ledger.feed_number + 1 < end))?;
         Ok(collector.1)
+    }
+
+    /// Recomputes a prefix of the ITCH messages at `positions`.
+    pub fn find_itch_messages(
+        &self,
+        channel: ItchChannel,
+        positions: Range<u64>,
+    ) -> Result<impl Iterator<Item = lotus_itch::Message>, HistoryError> {
+        let count = (positions.end - positions.start).min(MAX_RESULT_COUNT as u64);
+        let (start, end) = (positions.start, positions.start + count);
+        let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
+        if replay.ledger.itch.get_next_position() > start {
+            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+        }
+        let _lease = replay.ledger.itch.record_messages(channel, start..end, count as usize);
+        replay.run(&self.log, &mut (), |replay, _| {
+            Ok(replay.ledger.itch.get_next_position() < end)
+        })?;
+        Ok(replay.ledger.itch.into_messages())
     }
 
     /// Recomputes the state at the end of the captured log.

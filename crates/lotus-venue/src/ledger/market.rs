@@ -75,7 +75,7 @@ impl Ledger {
             MarketCommand::EndDay { day_number, scheduled_time } => {
                 self.start_day_ending(day_number, scheduled_time);
             }
-            MarketCommand::FinishDay => self.finish_day(step),
+            MarketCommand::FinishDay => self.finish_day(step)?,
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
             MarketCommand::PublishImbalance(instrument) => {
                 self.apply_control(instrument, BookControl::PublishImbalance, step)?;
@@ -89,6 +89,7 @@ impl Ledger {
         }
         let phase = self.trading_day.get_market_phase();
         if phase != previous_phase {
+            self.itch.handle_market_phase(step.timestamp, phase);
             step.sink.handle_market_phase(step.timestamp, phase);
         }
         Ok(())
@@ -207,9 +208,12 @@ impl Ledger {
         }
     }
 
-    fn finish_day(&mut self, step: &mut Step<'_, impl Books, impl OutputSink>) {
+    fn finish_day(
+        &mut self,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
         let can_finish = self.trading_day.can_finish_day();
-        let Some(ending) = self.trading_day.ending.take_if(|_| can_finish) else { return };
+        let Some(ending) = self.trading_day.ending.take_if(|_| can_finish) else { return Ok(()) };
         let boundary = DayBoundary {
             day_number: ending.day_number,
             index: step.position.index,
@@ -220,6 +224,7 @@ impl Ledger {
         self.trading_day.last_boundary = Some(boundary);
         self.protection.risk.reset_traded_notionals();
         step.sink.handle_day_end(&boundary);
+        self.start_next_itch_session(step)
     }
 
     fn advance_instrument(

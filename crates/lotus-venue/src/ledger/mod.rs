@@ -8,6 +8,7 @@ mod checkpoints;
 mod command;
 mod entries;
 mod firm_sessions;
+mod itch;
 mod labels;
 mod look_ahead;
 mod market;
@@ -20,6 +21,7 @@ mod trading_day;
 pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
 pub use command::CommandPosition;
 pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
+pub(crate) use itch::{ItchChannel, ItchLease};
 pub(crate) use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::FirmRisk;
@@ -79,6 +81,7 @@ pub(crate) struct Ledger {
     log_time: Timestamp,
     /// Number of the last feed message.
     pub feed_number: u64,
+    pub itch: itch::ItchState,
     pub sessions: SessionTable,
     checkpoints: CheckpointTable,
     pub protection: protection::ProtectionState,
@@ -182,6 +185,7 @@ impl Ledger {
             step.access_book(index, |book| book.set_instrument(instrument))?;
         }
         step.sink.handle_listing(instrument);
+        self.announce_listing(index, index == next_index, step)?;
         if index == next_index {
             self.start_instrument_day(index, step)?;
         }
@@ -291,13 +295,15 @@ impl Ledger {
                 step.sink.handle_report(&report);
             });
             self.feed_number += 1;
-            step.sink.handle_feed_message(&FeedMessage {
+            let message = FeedMessage {
                 number: self.feed_number,
                 timestamp,
                 symbol,
                 sequence: event.sequence,
                 event: event.get_feed_event(),
-            });
+            };
+            self.itch.handle_feed_message(&message, &self.instrument_indexes);
+            step.sink.handle_feed_message(&message);
         }
     }
 }

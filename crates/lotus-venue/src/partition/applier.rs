@@ -89,6 +89,13 @@ impl Applier {
         ledger.map_or((0, 0), |ledger| (ledger.get_instruments().len(), ledger.feed_number))
     }
 
+    pub(super) fn get_ledger_mut(&mut self) -> Option<&mut Ledger> {
+        match &mut self.phase {
+            Phase::Running(state) => Some(&mut state.ledger),
+            _ => None,
+        }
+    }
+
     pub fn capture_history(&self) -> Option<History> {
         Some(self.get_state()?.capture_history(&self.partition))
     }

@@ -65,8 +65,8 @@ pub(crate) struct Partition {
     pub owners: Owners,
     sequencer: Address<Sequencer>,
     pub system: System,
-    peers: Peers,
-    options: VenueOptions,
+    pub peers: Peers,
+    pub options: VenueOptions,
     market: MarketOptions,
     login_count: usize,
     hash_seed: u64,
@@ -161,6 +161,12 @@ impl Partition {
         decide: impl FnOnce(u64, &Ledger) -> I,
     ) {
         let _ = self.applier.call(|applier, _| applier.propose_commands(decide));
+    }
+
+    /// Gives the feed access to the ledger, unless the replica is rebuilding. `access` must not
+    /// change replicated state.
+    pub fn access_ledger<R>(&self, access: impl FnOnce(&mut Ledger) -> R) -> Option<R> {
+        self.applier.call(|applier, _| applier.get_ledger_mut().map(access)).ok()?
     }
 
     /// Captures the applied log for a background query, unless the replica is rebuilding.

@@ -65,6 +65,7 @@ impl PartitionState {
         let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
         let mut sink = LiveSink { partition, streams, reports, feed_messages };
         let (commit_index, mut command_count) = (partition.group.get_commit_index(), 0);
+        let itch_position = ledger.itch.get_next_position();
         let progress = loop {
             if ledger.applied_index >= commit_index {
                 break Progress::CaughtUp;
@@ -83,7 +84,7 @@ impl PartitionState {
             }
         };
         streams.flush();
-        if !feed_messages.is_empty() {
+        if !feed_messages.is_empty() || ledger.itch.get_next_position() > itch_position {
             let _ = partition.publisher.call(|publisher, _| publisher.publish(feed_messages));
             feed_messages.clear();
         }

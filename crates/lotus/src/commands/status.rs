@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     writeln!(
         output,
-        "node  zone  state      pid  memory  leads  orders                 feed                   FIX"
+        "node  zone  state      pid  memory  leads  orders                 feed                   FIX                    ITCH"
     )?;
     for node in &status.nodes {
         let NodeReport { id, zone, order_address, feed_address, .. } = node;
@@ -59,6 +59,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             continue;
         }
         let fix_address = format_optional(node.fix_address);
+        let itch_address = format_optional(node.itch_address);
         let pid = format_optional(node.pid);
         let memory =
             format_optional(node.rss_bytes.map(|bytes| format!("{} MB", bytes / 1_000_000)));
@@ -66,7 +67,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             status.partitions.iter().filter(|partition| partition.leader == Some(*id)).count();
         writeln!(
             output,
-            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address}"
+            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address:<21}  {itch_address}"
         )?;
     }
     Ok(())

@@ -7,7 +7,7 @@ use lotus_driver::{DriverOptions, NodeTls};
 use lotus_journal::StoreOptions;
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
-use lotus_venue::{MarketOptions, NodeOptions, VenueOptions};
+use lotus_venue::{MarketOptions, MoldOptions, NodeOptions, VenueOptions};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -61,6 +61,14 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         },
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),
         fix_address: node.fix_address,
+        itch_address: node.itch_address,
+        mold: MoldOptions {
+            itch_lines: [settings.itch_line_a.clone(), settings.itch_line_b.clone()],
+            native_lines: [settings.native_line_a.clone(), settings.native_line_b.clone()],
+            multicast_ttl: settings.multicast_ttl,
+            rerequest_sources: settings.rerequest_sources.clone(),
+            rerequest_rate: settings.rerequest_rate,
+        },
         feed_addresses: config.list_feed_addresses(),
         firms: reference_data.firms.into_iter().map(|firm| (firm.id, firm.name)).collect(),
         logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),

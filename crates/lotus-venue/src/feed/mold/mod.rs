@@ -1,0 +1,168 @@
+//! The process that sends a node's MoldUDP64 lines and answers re-requests.
+//!
+//! Both use one socket, so a receiver can address a re-request to the source of any packet.
+
+mod line;
+mod rate_limit;
+mod rerequest;
+
+use super::FeedServer;
+use super::cursor::Encoding;
+use ipnet::IpNet;
+use line::{LineSender, select_senders};
+use lotus_cluster::GroupId;
+use lotus_runtime::{Context, DatagramSocket, Outcome, Process, Time, Waker};
+use lotus_types::PartitionId;
+use rerequest::RerequestServer;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How often the node checks which lines are its own.
+const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(20);
+const REREQUESTS_PER_ACTIVATION: usize = 16;
+
+/// Where MoldUDP64 packets go, and who may ask for them again.
+#[derive(Clone, Debug, Default)]
+pub struct MoldOptions {
+    /// The destinations of ITCH channel 0 on line A and on line B. Channel n adds n to the port.
+    pub itch_lines: [Vec<SocketAddr>; 2],
+    /// The same for the native encoding.
+    pub native_lines: [Vec<SocketAddr>; 2],
+    /// The hop limit of multicast packets.
+    pub multicast_ttl: u8,
+    /// Re-requests from other addresses are ignored.
+    pub rerequest_sources: Vec<IpNet>,
+    /// The most re-requests per second that a node answers for one address.
+    pub rerequest_rate: u32,
+}
+
+impl MoldOptions {
+    /// Returns the encodings that have a destination, with their lines.
+    fn iterate_encodings(&self) -> impl Iterator<Item = (Encoding, &[Vec<SocketAddr>; 2])> {
+        let encodings =
+            [(Encoding::Itch, &self.itch_lines), (Encoding::Native, &self.native_lines)];
+        encodings.into_iter().filter(|(_, lines)| lines.iter().any(|line| !line.is_empty()))
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.iterate_encodings().next().is_some()
+    }
+}
+
+/// What the senders and the re-request server of one process share.
+struct Endpoint {
+    socket: DatagramSocket,
+    /// Holds the packet that is being built.
+    buffer: Vec<u8>,
+    serial: u64,
+    waker: Waker,
+}
+
+pub(super) struct MoldServer {
+    server: Rc<FeedServer>,
+    address: SocketAddr,
+    options: MoldOptions,
+    /// `None` until the process has started.
+    endpoint: Option<Endpoint>,
+    /// One for each hosted channel, with or without a line, which keeps its messages in memory.
+    senders: BTreeMap<(PartitionId, Encoding), LineSender>,
+    rerequests: RerequestServer,
+    next_assignment_time: Time,
+}
+
+impl MoldServer {
+    pub fn new(server: Rc<FeedServer>, address: SocketAddr, options: MoldOptions) -> Self {
+        Self {
+            server,
+            address,
+            endpoint: None,
+            senders: BTreeMap::new(),
+            rerequests: RerequestServer::new(&options),
+            options,
+            next_assignment_time: Time::ZERO,
+        }
+    }
+
+    /// Follows the hosted partitions, their voters and the failure detector.
+    fn assign_lines(&mut self) {
+        let (peers, mut previous_senders) = (&self.server.peers, std::mem::take(&mut self.senders));
+        let placement = peers.get_placement();
+        for GroupId(id) in placement.iterate_hosted_groups(peers.get_local_node()) {
+            let Some(partition) = self.server.find_partition(PartitionId(id)) else { continue };
+            let voters = placement.get_voters(GroupId(id));
+            let line_nodes = select_senders(voters, |node| peers.is_suspected(node));
+            for (encoding, lines) in self.options.iterate_encodings() {
+                let mut sender = (previous_senders.remove(&(partition.id, encoding)))
+                    .filter(|sender| Rc::ptr_eq(sender.get_partition(), &partition))
+                    .unwrap_or_else(|| LineSender::new(partition.clone(), encoding));
+                sender.destinations.clear();
+                let own_lines = (lines.iter().zip(line_nodes))
+                    .filter(|&(_, node)| node == Some(peers.get_local_node()));
+                sender.destinations.extend(
+                    own_lines
+                        .flat_map(|(line, _)| line)
+                        .map(|address| SocketAddr::new(address.ip(), address.port() + id)),
+                );
+                self.senders.insert((partition.id, encoding), sender);
+            }
+        }
+    }
+}
+
+impl Process for MoldServer {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+
+    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
+        match message {}
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        if now >= self.next_assignment_time {
+            self.next_assignment_time = now + ASSIGNMENT_INTERVAL;
+            self.assign_lines();
+        }
+        let endpoint = self.endpoint.get_or_insert_with(|| {
+            let (network, waker) = (context.get_system().get_network(), context.get_waker());
+            let socket = network.bind_datagram_socket(
+                self.address,
+                self.options.multicast_ttl,
+                waker.clone(),
+            );
+            let serial = context.get_address().get_id().serial;
+            Endpoint { socket, buffer: Vec::new(), serial, waker }
+        });
+        let mut deadline = self.next_assignment_time;
+        for sender in self.senders.values_mut() {
+            deadline = deadline.min(sender.send_packets(endpoint, now)?);
+        }
+        self.rerequests.poll_jobs(endpoint, now)?;
+        for count in 1..=REREQUESTS_PER_ACTIVATION {
+            let Some((source, datagram)) = endpoint.socket.receive_datagram() else { break };
+            if let Some(request) = self.rerequests.admit_request(source, &datagram, now)
+                && let key = (request.session.partition, request.session.content.into())
+                && let Some(sender) = self.senders.get(&key)
+            {
+                let partition = sender.get_partition();
+                self.rerequests.handle_request(source, request, partition, endpoint, now)?;
+            }
+            if count == REREQUESTS_PER_ACTIVATION {
+                deadline = now;
+            }
+        }
+        // A timer in the past fires in the next turn, after the socket was served.
+        context.set_timer(deadline);
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+}
