@@ -15,7 +15,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Some clients send their heartbeats ten seconds apart by default.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Below the protocol's one second, so that a client can detect a failed node sooner.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that is not current for this long disconnects, so that the client moves to another.
