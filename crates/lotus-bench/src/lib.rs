@@ -7,6 +7,7 @@
 
 mod auction;
 pub mod fault;
+mod feed;
 mod history;
 mod load;
 mod monitor;
@@ -22,6 +23,7 @@ mod status;
 mod worker;
 mod workload;
 
+pub use feed::Feed;
 pub use history::check_recording_files;
 pub use options::{BenchOptions, Protocol, Scenario};
 #[cfg(feature = "fuzzing")]

@@ -41,9 +41,12 @@ pub struct BenchOptions {
     /// CSV file of scheduled requests
     #[arg(long, value_name = "FILE")]
     pub script: Option<PathBuf>,
-    /// Protocol of the load's sessions; probes and the feed are always native
+    /// Protocol of the load's sessions; probes are always native
     #[arg(long, value_name = "NAME", default_value = "native")]
     pub protocol: Protocol,
+    /// How the subscribers receive market data [default: native messages on the feed port]
+    #[arg(long, value_name = "NAME", conflicts_with = "cluster")]
+    pub feed: Option<crate::Feed>,
     /// Number of nodes, in three zones
     #[arg(long, value_name = "N", default_value_t = 16)]
     pub nodes: u16,

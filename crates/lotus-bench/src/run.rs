@@ -3,6 +3,7 @@
 use crate::{
     BenchOptions, BenchReport, Interrupt,
     fault::validate_faults,
+    feed::FeedPlan,
     history::check_history,
     load::{Workers, apply_load, check_nodes},
     plan::{Plan, count_cores},
@@ -62,6 +63,7 @@ impl Benchmark {
                     ..Settings::default()
                 };
                 settings.disable_protection();
+                options.feed.inspect(|feed| feed.configure_lines(&mut settings));
                 settings.apply_overrides(&options.settings)?;
                 let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
                 (settings, zones, node_count * PARTITIONS_PER_NODE, None)
@@ -230,6 +232,7 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
                 .map(PartitionId)
                 .collect(),
             estimated_message_count: message_count / subscriber_count as u64,
+            feed: options.feed.map(|feed| FeedPlan::new(feed, config)),
             is_from_start: options.cluster.is_none(),
         })
     });

@@ -72,6 +72,11 @@ pub(crate) struct FeedArrival {
     pub sequence: u32,
 }
 
+impl FeedArrival {
+    /// The `time_ns` of an event for which the feed's encoding has no message.
+    pub const NO_MESSAGE: u64 = u64::MAX;
+}
+
 /// Feed arrival times by symbol and sequence number.
 pub(crate) struct FeedArrivals {
     /// For each symbol, its first sequence number and the arrival times from there on.

@@ -2,7 +2,7 @@
 //!
 //! A request without the measured response stays in the population as infinitely slow.
 
-use crate::sample::{FeedArrivals, Outcome, Refusal, RequestKind, Sample};
+use crate::sample::{FeedArrival, FeedArrivals, Outcome, Refusal, RequestKind, Sample};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 use std::{collections::BTreeMap, ops::Range};
@@ -215,7 +215,10 @@ impl Statistics {
         }
         match sample.outcome {
             Outcome::Accepted => {
-                record(Series::Feed, feed.find_time(sample).map(|at| sample.compute_delay_us(at)));
+                let arrival_time = feed.find_time(sample);
+                if arrival_time != Some(FeedArrival::NO_MESSAGE) {
+                    record(Series::Feed, arrival_time.map(|time| sample.compute_delay_us(time)));
+                }
                 if sample.kind == RequestKind::New {
                     record(Series::AcceptedOrder, Some(sample.outcome_us));
                 }
@@ -272,7 +275,6 @@ impl Statistics {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sample::FeedArrival;
 
     /// Summarizes 1,000 requests that take 1 to 1,000 µs. The first `refused_count` are refused.
     fn summarize_requests(refused_count: u32) -> RequestReport {

@@ -10,6 +10,7 @@
 //! exactly one outcome and passes each report on exactly once. It never sends a request again and
 //! never queues one while disconnected. A subscriber moves between replicas and yields each
 //! channel without gaps or duplicates; [`OrderBook`] turns that stream into a book.
+//! [`StreamSubscriber`] receives ITCH or native messages over SoupBinTCP or MoldUDP64.
 //!
 //! ```no_run
 //! use lotus_client::{Client, Credentials, Outcome, SessionOptions};
@@ -51,6 +52,7 @@ mod poller;
 mod retry;
 mod session;
 mod socket;
+mod stream;
 mod subscriber;
 
 pub use blocking::{Client, ClientError, Outcome, Subscriber};
@@ -63,6 +65,10 @@ pub use poller::Poller;
 pub use session::{
     OrderLifetime, SendError, SentRequest, SessionAnomaly, SessionEvent, SessionOptions,
     SessionPosition, SessionState,
+};
+pub use stream::{
+    MoldOptions, MoldReceiver, SoupOptions, SoupReceiver, StreamEvent, StreamPosition,
+    StreamSubscriber, Transport,
 };
 pub use subscriber::{
     FeedAnomaly, Snapshot, Start, SubscribeError, SubscriberEvent, SubscriberOptions,

@@ -69,13 +69,18 @@ pub struct Poller<M: StateMachine> {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Clock {
+pub(crate) struct Clock {
     start_instant: Instant,
     start_time: u64,
 }
 
 impl Clock {
-    fn get_time(self) -> u64 {
+    pub fn start() -> io::Result<Self> {
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
+        Ok(Self { start_instant: Instant::now(), start_time: wall_time.as_nanos() as u64 })
+    }
+
+    pub fn get_time(self) -> u64 {
         self.start_time + convert_to_ns(self.start_instant.elapsed())
     }
 }
@@ -88,9 +93,6 @@ impl<M: StateMachine> Poller<M> {
 
     /// Creates an empty poller. `tls` applies to all its machines, whatever their own options.
     pub fn with_tls(tls: &TlsOptions) -> io::Result<Self> {
-        let wall_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
-        let start_time = wall_time.as_nanos() as u64;
-        let clock = Clock { start_instant: Instant::now(), start_time };
         Ok(Self {
             poll: Poll::new()?,
             ready: Events::with_capacity(READY_CAPACITY),
@@ -104,7 +106,7 @@ impl<M: StateMachine> Poller<M> {
             events: Vec::new(),
             connection_count: 0,
             last_error: None,
-            clock,
+            clock: Clock::start()?,
             tls: TlsClient::load(tls)?,
         })
     }

@@ -8,6 +8,12 @@ use std::net::{IpAddr, SocketAddr};
 const MAX_LINE_DESTINATION_COUNT: usize = 16;
 
 impl Settings {
+    /// Returns the first destination of each ITCH line, or else of each native line.
+    pub fn list_first_destinations(&self, is_itch: bool) -> Vec<SocketAddr> {
+        let lines = self.list_lines().into_iter().skip(if is_itch { 0 } else { 2 }).take(2);
+        lines.filter_map(|(_, line)| line.first().copied()).collect()
+    }
+
     /// Returns the MoldUDP64 lines with their keys: ITCH A and B, then native A and B.
     fn list_lines(&self) -> [(&'static str, &[SocketAddr]); 4] {
         [

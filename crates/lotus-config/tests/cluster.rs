@@ -239,3 +239,21 @@ fn names_the_cause_of_an_unusable_certificate_without_quoting_its_key() {
     fs::set_permissions(get_key_file(0), fs::Permissions::from_mode(0o640)).unwrap();
     assert_error(node, now, "chmod 600");
 }
+
+#[test]
+fn rejects_market_data_lines_that_cannot_work() {
+    for (settings, expected) in [
+        ("itch_line_a = '239.1.1.1'", "\"239.1.1.1\" is not an address and port"),
+        ("itch_line_a = ['239.1.1.1:65530']", "the port must be in 1..=65524"),
+        ("itch_line_b = '192.0.2.1:9000'", "node 0 cannot reach it from its itch_address"),
+        (
+            "itch_line_a = '239.1.1.1:9000'\nnative_line_a = '239.1.1.1:9011'",
+            "overlaps native_line_a",
+        ),
+        ("rerequest_sources = ['10.0.0.0/33']", "is not an address or a network"),
+    ] {
+        let error =
+            load_with_edit("cluster.toml", "[settings]", &format!("[settings]\n{settings}"));
+        assert!(error.contains(expected), "{error}");
+    }
+}

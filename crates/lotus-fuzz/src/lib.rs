@@ -7,6 +7,7 @@
 mod chunks;
 mod client;
 mod fix;
+mod market_data;
 mod node;
 mod peer;
 mod protocol;
@@ -61,6 +62,13 @@ pub const TARGETS: &[Target] = &[
     Target::new("fix_session", fix::check_session, fix::create_seeds),
     Target::new("client_session", client::check_session, client::create_session_seeds),
     Target::new("client_subscriber", client::check_subscriber, client::create_subscriber_seeds),
+    Target::new("mold_receiver", market_data::check_mold_receiver, market_data::create_mold_seeds),
+    Target::new(
+        "soup_receiver",
+        market_data::check_soup_receiver,
+        market_data::create_soup_receiver_seeds,
+    ),
+    Target::new("soup_port", market_data::check_soup_port, market_data::create_soup_port_seeds),
     Target::new("peer_handshake", peer::check_handshake, peer::create_handshake_seeds),
     Target::new("peer_frames", peer::check_frames, peer::create_frame_seeds),
     Target::new(

@@ -21,6 +21,7 @@ const NODE_COUNT: u16 = 3;
 /// Address indexes: the peer ports, then the order ports, then the feed ports.
 const FIRST_ORDER_PORT: u16 = NODE_COUNT;
 const FIRST_FEED_PORT: u16 = 2 * NODE_COUNT;
+pub const FIRST_ITCH_PORT: u16 = 200;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 // The low three bits of an operation select a port.
@@ -64,7 +65,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },
         order_address: Some(get_address(FIRST_ORDER_PORT + node)),
         fix_address: None,
-        itch_address: None,
+        itch_address: Some(get_address(FIRST_ITCH_PORT + node)),
         mold: Default::default(),
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         instruments: vec![INSTRUMENT],

@@ -13,6 +13,7 @@ mod fault;
 mod fault_generator;
 mod fix;
 mod market;
+mod market_data;
 mod network;
 mod node;
 mod plan;

@@ -24,6 +24,7 @@ pub(crate) enum Service {
     Order,
     Feed,
     Fix,
+    Itch,
 }
 
 /// Returns the virtual address of a listener. Nothing binds it.

@@ -1,6 +1,7 @@
 //! Everything about a simulated cluster that stays fixed during a run, drawn from the seed.
 
 use crate::client::MemberOptions;
+use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, NetworkOptions, Service, get_address};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
@@ -43,6 +44,8 @@ pub(crate) struct Plan {
     pub has_market_features: bool,
     /// If some members use FIX, the share of their reads and writes that lose a message.
     pub fix_garble_percent: Option<u32>,
+    /// Whether MoldUDP64 lines are sent, and one host receives them and SoupBinTCP.
+    pub market_data: Option<MarketDataPlan>,
     pub network: NetworkOptions,
     pub max_sync_latency: u64,
     pub max_job_latency: u64,
@@ -86,6 +89,7 @@ impl Plan {
             market: MarketOptions::default(),
             has_market_features: false,
             fix_garble_percent: None,
+            market_data: None,
             network: NetworkOptions {
                 latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
                 jitter: random.draw_logarithmic(MICROSECOND..=200 * MICROSECOND),
@@ -120,6 +124,10 @@ impl Plan {
     }
 
     pub fn get_host_count(&self) -> usize {
+        self.get_receiver_host() + usize::from(self.market_data.is_some())
+    }
+
+    pub fn get_receiver_host(&self) -> HostIndex {
         self.get_subscriber_host(self.subscriber_count)
     }
 
@@ -182,8 +190,8 @@ impl Plan {
             market: self.market.clone(),
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
             fix_address: Some(get_address(node, Service::Fix)),
-            itch_address: None,
-            mold: Default::default(),
+            itch_address: Some(get_address(node, Service::Itch)),
+            mold: self.create_mold_options(),
             feed_addresses: list_addresses(Service::Feed),
             instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
             firms: (0..3).map(|firm| (lotus_types::FirmId(firm), format!("Firm {firm}"))).collect(),

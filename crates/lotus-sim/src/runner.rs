@@ -2,6 +2,7 @@
 
 use crate::diagnostics;
 use crate::market::generate_market_options;
+use crate::market_data::MarketDataPlan;
 use crate::plan::Plan;
 use crate::random::Random;
 use crate::schedule::run_schedule;
@@ -44,6 +45,7 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         if random.draw_chance(50) {
             (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
         }
+        plan.market_data = random.draw_chance(50).then(|| MarketDataPlan::generate(&mut random));
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

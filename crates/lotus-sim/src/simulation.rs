@@ -3,7 +3,7 @@
 //! The loop always runs the host with the earliest wakeup, and ties go to the lowest index, so a
 //! [`Plan`] and a sequence of calls determine everything.
 
-use crate::client::{ClientContext, Member, Subscriber, Workload};
+use crate::client::{ClientContext, Member, Receivers, Subscriber, Workload};
 use crate::diagnostics::{self, Position};
 use crate::network::{HostIndex, Network};
 use crate::node::SimulatedNode;
@@ -27,6 +27,7 @@ pub(crate) struct Simulation {
     /// The trading members, then one that sends only probes.
     pub members: Vec<Member>,
     pub subscribers: Vec<Subscriber>,
+    pub receivers: Option<Receivers>,
     pub recording: Recording,
     /// The furthest that any wall clock has been ahead.
     pub max_wall_offset: u64,
@@ -67,10 +68,13 @@ impl Simulation {
         };
         let subscribers = (0..plan.subscriber_count).map(create_subscriber).collect();
         let create_node = |host| SimulatedNode::new(host, &plan, random.fork());
+        let nodes = (0..plan.nodes.len()).map(create_node).collect();
+        let mut network = Network::new(plan.get_host_count(), plan.network, random.fork());
         Self {
             now: 0,
-            nodes: (0..plan.nodes.len()).map(create_node).collect(),
-            network: Network::new(plan.get_host_count(), plan.network, random.fork()),
+            nodes,
+            receivers: plan.market_data.map(|options| Receivers::new(&plan, options, &mut network)),
+            network,
             members,
             subscribers,
             recording: Recording::new(plan.partition_count),
@@ -121,7 +125,11 @@ impl Simulation {
     }
 
     fn run_host(&mut self, host: HostIndex) {
-        if let Some(index) = host.checked_sub(self.plan.get_subscriber_host(0)) {
+        if let Some(receivers) = &mut self.receivers
+            && host == self.plan.get_receiver_host()
+        {
+            receivers.run(&mut self.network, self.now);
+        } else if let Some(index) = host.checked_sub(self.plan.get_subscriber_host(0)) {
             self.access_subscriber(index, Subscriber::run);
         } else if let Some(index) = host.checked_sub(self.plan.get_member_host(0)) {
             self.access_member(index, Member::run);

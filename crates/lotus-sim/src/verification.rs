@@ -3,6 +3,7 @@
 use crate::client::Subscriber;
 use crate::diagnostics::Position;
 use crate::fault::Fault;
+use crate::market_data::check_streams;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
@@ -206,6 +207,10 @@ impl Simulation {
     /// Checks that the clients have received as many messages as `journals` hold for them.
     fn check_delivery(&self, journals: &[Vec<JournalRecord>]) -> Result<(), String> {
         for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
+            if let Some(receivers) = &self.receivers {
+                check_streams(&receivers.list_records(partition), journal)
+                    .map_err(|cause| format!("channel {partition}: {cause}"))?;
+            }
             let is_feed = |record: &&JournalRecord| matches!(record, JournalRecord::Feed(_));
             let expected = Some(journal.iter().filter(is_feed).count() as u64 + 1);
             let get_number = |subscriber: &Subscriber| subscriber.get_next_number(partition);

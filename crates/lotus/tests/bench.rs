@@ -395,3 +395,11 @@ fn fix_sessions_get_every_outcome_through_the_loss_of_a_gateway() {
     assert!(report["accepted"].as_u64() > Some(0), "{report}");
     assert!(report["counters"]["session_disconnects"].as_u64() > Some(0), "{report}");
 }
+
+#[test]
+fn times_and_checks_market_data_over_both_transports() {
+    for feed in ["itch-mold", "native-soup"] {
+        let report = Run::new().run_bench(&format!("--scenario hot {SMALL_LOAD} --feed {feed}"));
+        assert_eq!(report["feed_p99_ms"].is_number(), report["p99_ms"].is_number(), "{report}");
+    }
+}

@@ -92,6 +92,8 @@ pub(crate) struct SubscriberPlan {
     pub estimated_message_count: u64,
     /// Whether the channels are read from their first message, not from now.
     pub is_from_start: bool,
+    /// `None` for the feed port.
+    pub feed: Option<crate::feed::FeedPlan>,
 }
 
 /// The job of one worker process.

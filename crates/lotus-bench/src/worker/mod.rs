@@ -4,7 +4,9 @@
 //! limit and address space. A worker exits as soon as its standard input closes, and so never
 //! outlives the coordinator, however that ends.
 
+mod feed_source;
 mod generator;
+mod itch_subscriber;
 mod messages;
 mod neighbours;
 mod prober;
@@ -103,9 +105,13 @@ pub fn run_worker() -> Result<()> {
         Role::Generator(plan) => {
             drive_worker(generator::Generator::new(environment, plan)?, &instructions)
         }
-        Role::Subscriber(plan) => {
-            drive_worker(subscriber::Subscriber::new(environment, plan)?, &instructions)
-        }
+        Role::Subscriber(plan) => match plan.feed.clone().filter(|plan| plan.feed.is_itch()) {
+            Some(feed) => drive_worker(
+                itch_subscriber::ItchSubscriber::new(environment, plan, feed)?,
+                &instructions,
+            ),
+            None => drive_worker(subscriber::Subscriber::new(environment, plan)?, &instructions),
+        },
         Role::Prober(logins) => {
             drive_worker(prober::Prober::new(environment, &logins)?, &instructions)
         }

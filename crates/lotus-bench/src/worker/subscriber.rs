@@ -1,14 +1,15 @@
 //! Reads feed channels, recording every message and its arrival time.
 
 use super::{
-    DRAIN_TIMEOUT, Environment, IDLE_TIMEOUT, LastSequences, Notice, Output,
-    RECORDING_BYTES_PER_FEED_MESSAGE, SubscriberPlan, Worker, WorkerSummary,
+    DRAIN_TIMEOUT, Environment, LastSequences, Notice, Output, RECORDING_BYTES_PER_FEED_MESSAGE,
+    SubscriberPlan, Worker, WorkerSummary,
+    feed_source::FeedSource,
     storage::{ChunkedLog, Recorder},
 };
 use crate::sample::FeedArrival;
 use anyhow::{Result, bail};
 use lotus_check::{SubscriberEvent as RecordedEvent, SubscriberId};
-use lotus_client::{Poller, Start, SubscriberEvent, SubscriberOptions, SubscriberState};
+use lotus_client::SubscriberEvent;
 use lotus_types::{PartitionId, Symbol};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -18,12 +19,12 @@ pub(super) struct Subscriber {
     plan: SubscriberPlan,
     /// The login's session: a run has one subscriber per channel, and concurrent runs share no login.
     id: SubscriberId,
-    poller: Poller<SubscriberState>,
+    source: FeedSource,
     recorder: Recorder,
     arrivals: ChunkedLog<FeedArrival>,
     symbol_indexes: FxHashMap<Symbol, u32>,
-    /// `None` until the subscriptions are sent, then the channels that have not started.
-    waiting_partitions: Option<BTreeSet<PartitionId>>,
+    /// The channels that have not started.
+    waiting_partitions: BTreeSet<PartitionId>,
     start_time: u64,
     last_sequences: LastSequences,
     /// Symbol indexes with an acknowledged sequence number that has not arrived.
@@ -39,19 +40,14 @@ impl Subscriber {
         let recorded_bytes = plan.estimated_message_count * RECORDING_BYTES_PER_FEED_MESSAGE;
         let recorder = Recorder::new(environment.partition_count, recorded_bytes);
         let arrivals = ChunkedLog::new(plan.estimated_message_count as usize);
-        let mut poller = Poller::with_tls(&environment.tls)?;
-        let options = SubscriberOptions::new(
-            environment.feed_addresses.clone(),
-            plan.login.get_credentials(),
-        );
-        poller.add(SubscriberState::new(options, poller.get_time()));
+        let source = FeedSource::new(&environment, &plan)?;
         Ok(Self {
             id: SubscriberId(plan.login.session.0),
-            poller,
+            source,
             recorder,
             arrivals,
             symbol_indexes: environment.symbols.iter().copied().zip(0..).collect(),
-            waiting_partitions: None,
+            waiting_partitions: plan.partitions.iter().copied().collect(),
             start_time: u64::MAX,
             last_sequences: vec![0; environment.symbols.len()],
             awaited_sequences: Vec::new(),
@@ -66,9 +62,9 @@ impl Subscriber {
 
 impl Worker for Subscriber {
     fn run_iteration(&mut self) -> Result<()> {
-        self.poller.poll(IDLE_TIMEOUT, |_, time, event| match event {
+        self.source.poll_events(&self.plan, |time, event| match event {
             SubscriberEvent::Subscribed { partition, next_number, .. } => {
-                if self.waiting_partitions.as_mut().is_some_and(|set| set.remove(&partition)) {
+                if self.waiting_partitions.remove(&partition) {
                     let event = RecordedEvent::Started(next_number);
                     self.recorder.get_partition(partition).record_subscriber_event(self.id, event);
                 }
@@ -104,15 +100,7 @@ impl Worker for Subscriber {
         if let Some(violation) = self.summary.violations.first() {
             bail!("before the load, {violation}");
         }
-        if self.waiting_partitions.is_none() && self.poller.get(0).get_partition_count().is_some() {
-            let now = self.poller.get_time();
-            let start = if self.plan.is_from_start { Start::Number(1) } else { Start::Live };
-            for &partition in &self.plan.partitions {
-                self.poller.get_mut(0).subscribe(now, partition, start)?;
-            }
-            self.waiting_partitions = Some(self.plan.partitions.iter().copied().collect());
-        }
-        Ok(self.waiting_partitions.as_ref().is_some_and(BTreeSet::is_empty))
+        Ok(self.waiting_partitions.is_empty())
     }
 
     fn start_load(&mut self, start_time: u64) {
@@ -127,18 +115,21 @@ impl Worker for Subscriber {
         };
         self.awaited_sequences =
             last_sequences.into_iter().enumerate().filter(is_subscribed).collect();
-        self.progress_time = self.poller.get_time();
+        self.progress_time = self.source.get_time();
     }
 
     fn poll_drain(&mut self) -> Option<LastSequences> {
         self.awaited_sequences.retain(|&(index, sequence)| self.last_sequences[index] < sequence);
         let is_stalled =
-            self.poller.get_time() > self.progress_time + DRAIN_TIMEOUT.as_nanos() as u64;
+            self.source.get_time() > self.progress_time + DRAIN_TIMEOUT.as_nanos() as u64;
         (self.awaited_sequences.is_empty() || is_stalled).then(Vec::new)
     }
 
     fn send_results(mut self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
-        drop(self.poller);
+        if let FeedSource::Stream(subscriber) = &self.source {
+            self.summary.add_count("feed_rerequests", subscriber.get_request_count());
+        }
+        drop(self.source);
         if is_settled {
             for &partition in &self.plan.partitions {
                 let recording = self.recorder.get_partition(partition);

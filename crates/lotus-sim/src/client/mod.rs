@@ -3,10 +3,12 @@
 //! Their clocks show true time.
 
 mod member;
+mod receivers;
 mod subscriber;
 mod workload;
 
 pub(crate) use member::{Member, MemberOptions};
+pub(crate) use receivers::Receivers;
 pub(crate) use subscriber::Subscriber;
 pub(crate) use workload::Workload;
 

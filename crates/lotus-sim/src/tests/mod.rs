@@ -2,6 +2,7 @@
 
 mod data_loss;
 mod fix;
+mod market_data;
 mod planted_bugs;
 mod protection;
 mod regressions;

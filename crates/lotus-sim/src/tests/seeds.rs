@@ -14,13 +14,14 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
     peer-monitor, peer-bulk, peer-link, replica, applier, sequencer, publisher, instrument, router, \
-    sessions, order-listener, presence, reference, feed-listener, gateway, partitions";
+    sessions, order-listener, presence, reference, feed-listener, soup-listener, mold, gateway, \
+    partitions";
 
 #[test]
 fn keeps_every_promise_under_every_kind_of_fault_on_the_first_seeds() {
     let (mut request_count, mut applied_faults) = (0, BTreeSet::new());
     run_seeds(
-        0..400,
+        0..800,
         2,
         |seed| simulate_cluster(seed, false),
         |seed, result| {

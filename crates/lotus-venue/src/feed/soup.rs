@@ -5,6 +5,7 @@ use super::backpressure::Backpressure;
 use super::cursor::{Cursor, Wait};
 use super::snapshot::{Chunks, encode_glimpse};
 use crate::history::HistoryError;
+use crate::reference::Grant;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
 use lotus_itch::{Content, SessionName};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
@@ -38,6 +39,7 @@ pub(super) struct SoupConnection {
     socket: Socket,
     /// `None` before the login.
     subscription: Option<(Cursor, Phase)>,
+    grant: Option<Grant>,
     backpressure: Backpressure,
     input_deadline: Time,
     next_heartbeat_time: Time,
@@ -60,6 +62,7 @@ impl SoupConnection {
             server,
             socket,
             subscription: None,
+            grant: None,
             backpressure: Backpressure::default(),
             input_deadline: now + LOGIN_TIMEOUT,
             next_heartbeat_time: now + HEARTBEAT_INTERVAL,
@@ -105,8 +108,8 @@ impl SoupConnection {
 
     fn log_in(&mut self, login: &Login, context: &Context<Self>) -> Result<(), RejectReason> {
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
-        let logins = &self.server.logins;
-        logins.authenticate_soup(session, &login.password).ok_or(RejectReason::NotAuthorized)?;
+        let grant = self.server.logins.authenticate_soup(session, &login.password);
+        self.grant = Some(grant.ok_or(RejectReason::NotAuthorized)?);
         self.socket.set_authenticated(session.0);
         let subscription = self.start_subscription(login, context);
         self.subscription = Some(subscription.ok_or(RejectReason::SessionUnavailable)?);
@@ -195,7 +198,7 @@ impl SoupConnection {
         Ok(!is_complete)
     }
 
-    /// Checks the replica, and sends a heartbeat if one is due. Returns when the next one is.
+    /// Checks the login and the replica, and sends a heartbeat if one is due. Returns when the next one is.
     fn poll_heartbeat(&mut self, now: Time) -> Result<Time, ExitReason> {
         let cursor = match &self.subscription {
             None | Some((_, Phase::Ended)) => return Ok(Time::MAX),
@@ -203,6 +206,9 @@ impl SoupConnection {
         };
         if now >= self.next_heartbeat_time {
             self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
+            if self.grant.is_some_and(|grant| !self.server.logins.is_current(&grant)) {
+                return Err(close_connection(&self.socket, "the credentials were revoked"));
+            }
             if cursor.partition.is_current() {
                 self.stale_since = None;
             } else if now >= *self.stale_since.get_or_insert(now) + STALE_TIMEOUT {

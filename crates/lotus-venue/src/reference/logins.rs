@@ -1,5 +1,6 @@
 //! The credentials of all sessions. A node keeps only hashes of the secrets.
 
+use lotus_itch::soup::Password;
 use lotus_types::{FirmId, Secret, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,15 @@ use std::cell::RefCell;
 pub struct SecretHashes {
     /// Hashes compare in constant time.
     secret: blake3::Hash,
+    /// This password has only 50 bits, and gives access to market data alone.
+    soup_password: blake3::Hash,
 }
 
 impl SecretHashes {
     /// Hashes `secret`.
     pub fn compute(secret: &Secret) -> Self {
-        Self { secret: hash_secret(&secret.0) }
+        let soup_password = hash_secret(Password::derive(secret).expose_bytes());
+        Self { secret: hash_secret(&secret.0), soup_password }
     }
 }
 
@@ -61,6 +65,16 @@ impl Logins {
         let hash = hash_secret(&secret.0);
         let record = self.find_valid_record(session)?;
         (record.hashes?.secret == hash).then_some(record.firm)
+    }
+
+    /// Returns a grant if `password` is the session's SoupBinTCP password.
+    pub(crate) fn authenticate_soup(
+        &self,
+        session: SessionId,
+        password: &Password,
+    ) -> Option<Grant> {
+        let (hash, grant) = (hash_secret(password.expose_bytes()), self.create_grant(session));
+        (grant.record?.hashes?.soup_password == hash).then_some(grant)
     }
 
     /// Returns the grant of a connection that has just authenticated.

@@ -18,7 +18,7 @@ pub struct ConnectionArguments {
     /// Directory of a local cluster, whose files give the addresses and the login
     #[arg(long = "dir", value_name = "DIR", global = true)]
     directory: Option<PathBuf>,
-    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`
+    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`, ITCH ports for SoupBinTCP
     #[arg(long = "address", value_name = "HOST:PORT", value_delimiter = ',', global = true)]
     addresses: Vec<String>,
     /// Session to log in as [default with --dir: the first login]
@@ -40,14 +40,18 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    /// Loads the cluster file of `--dir`, if that was given.
+    pub fn load_config(&self) -> anyhow::Result<Option<ClusterConfig>> {
+        let load = |directory: &Path| ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME));
+        Ok(self.directory.as_deref().map(load).transpose()?)
+    }
+
     /// Returns where and how to log in. `list_addresses` selects the port in a cluster file.
     pub fn resolve(
         &self,
         list_addresses: fn(&ClusterConfig) -> Vec<SocketAddr>,
     ) -> anyhow::Result<(Vec<SocketAddr>, Credentials, TlsOptions)> {
-        let load_config =
-            |directory: &Path| ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME));
-        let config = self.directory.as_deref().map(load_config).transpose()?;
+        let config = self.load_config()?;
         let mut addresses = Vec::new();
         for text in &self.addresses {
             let resolved = text.to_socket_addrs();

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 pub struct StreamArguments {
     /// Start each channel at this message number, 1 being its first [default: live]
     #[arg(long = "from", value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
-    from_number: Option<u64>,
+    pub from_number: Option<u64>,
     /// Stop after printing this many events
     #[arg(long)]
-    count: Option<u64>,
+    pub count: Option<u64>,
     /// Stop after this long
     #[arg(long = "seconds", value_name = "SECONDS", value_parser = parse_seconds)]
-    duration: Option<Duration>,
+    pub duration: Option<Duration>,
     /// Print one JSON object per line
     #[arg(long)]
     pub json: bool,

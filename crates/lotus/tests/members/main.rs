@@ -3,6 +3,7 @@
 mod commands;
 mod feed;
 mod fix;
+mod itch;
 mod operations;
 mod orders;
 mod python;

@@ -1,5 +1,7 @@
 //! `lotus feed`.
 
+mod itch;
+
 use super::UsageError;
 use super::member::{ConnectionArguments, format_side};
 use super::stream::StreamArguments;
@@ -21,10 +23,15 @@ pub struct Arguments {
     #[command(flatten)]
     stream: StreamArguments,
     #[command(flatten)]
+    itch: itch::ItchArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.itch.is_selected() {
+        return itch::run(&arguments);
+    }
     let mut subscriber = arguments.connection.connect_subscriber()?;
     let symbols: BTreeSet<_> = arguments.symbols.iter().copied().collect();
     let channels = select_channels(&mut subscriber, &arguments)?;

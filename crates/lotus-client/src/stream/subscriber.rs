@@ -1,0 +1,99 @@
+//! Runs the receivers of several channels on the caller's thread.
+
+use super::mold_poller::MoldPoller;
+use super::{MoldOptions, SoupOptions, SoupReceiver, StreamEvent, StreamPosition};
+use crate::Poller;
+use crate::poller::Clock;
+use lotus_itch::Content;
+use std::io;
+use std::time::Duration;
+
+/// How a [`StreamSubscriber`] receives.
+#[derive(Clone, Debug)]
+pub enum Transport {
+    /// One connection for each channel.
+    Soup(SoupOptions),
+    /// Datagrams, and the login for GLIMPSE if the channels start with a snapshot.
+    Mold(MoldOptions, Option<SoupOptions>),
+}
+
+/// An event loop for market data channels. Heartbeats and recovery run only inside
+/// [`poll`](Self::poll).
+#[derive(Debug)]
+pub struct StreamSubscriber {
+    /// With MoldUDP64, it exists until every snapshot has arrived.
+    soup: Option<Poller<SoupReceiver>>,
+    mold: Option<MoldPoller>,
+    missing_snapshot_count: usize,
+    clock: Clock,
+}
+
+impl StreamSubscriber {
+    /// Starts to receive one channel for each of `starts`.
+    pub fn start(transport: Transport, starts: &[StreamPosition]) -> io::Result<Self> {
+        let (soup_options, mut mold) = match transport {
+            Transport::Soup(soup) => (Some(soup), None),
+            Transport::Mold(mold, soup) => (soup, Some(MoldPoller::new(mold)?)),
+        };
+        let (mut soup, mut missing_snapshot_count) = (None, 0);
+        for &start in starts {
+            let is_snapshot = start.session.content == Content::Glimpse;
+            if let Some(mold) = mold.as_mut().filter(|_| !is_snapshot) {
+                mold.add_channel(start)?;
+                continue;
+            }
+            let options = soup_options.as_ref();
+            let options = options.ok_or_else(|| io::Error::other("a snapshot needs a login"))?;
+            let poller = match &mut soup {
+                Some(poller) => poller,
+                None => soup.insert(Poller::with_tls(&options.tls)?),
+            };
+            poller.add(SoupReceiver::new(options.clone(), start));
+            missing_snapshot_count += usize::from(is_snapshot);
+        }
+        Ok(Self { soup, mold, missing_snapshot_count, clock: Clock::start()? })
+    }
+
+    /// Returns the time, as [`Poller::get_time`] does.
+    pub fn get_time(&self) -> u64 {
+        self.clock.get_time()
+    }
+
+    /// Returns the number of MoldUDP64 re-requests sent.
+    pub fn get_request_count(&self) -> u64 {
+        self.mold.as_ref().map_or(0, |mold| mold.request_count)
+    }
+
+    /// Describes the latest error of a SoupBinTCP connection.
+    pub fn format_last_error(&self) -> Option<String> {
+        self.soup.as_ref()?.get_last_error().map(|(address, error)| format!("{address}: {error}"))
+    }
+
+    /// Runs one iteration, as [`Poller::poll`] does, and passes each event to `handle_event` with
+    /// the Unix time in nanoseconds.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(u64, StreamEvent),
+    ) -> io::Result<()> {
+        match (&mut self.soup, &mut self.mold) {
+            (Some(soup), Some(mold)) => {
+                let mut starts = Vec::new();
+                soup.poll(timeout, |_, time, event| match event {
+                    StreamEvent::Snapshot { next_position, .. } => {
+                        starts.push(next_position);
+                        handle_event(time, event);
+                    }
+                    StreamEvent::NotAuthorized => handle_event(time, event),
+                    _ => {}
+                })?;
+                self.missing_snapshot_count -= starts.len();
+                self.soup.take_if(|_| self.missing_snapshot_count == 0);
+                starts.into_iter().try_for_each(|start| mold.add_channel(start))
+            }
+            (Some(soup), None) => soup.poll(timeout, |_, time, event| handle_event(time, event)),
+            (None, Some(mold)) => mold.poll(timeout, handle_event),
+            (None, None) => Err(io::Error::other("the subscriber has no channel")),
+        }
+    }
+}

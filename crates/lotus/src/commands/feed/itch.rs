@@ -1,0 +1,281 @@
+//! `lotus feed` over SoupBinTCP and MoldUDP64.
+
+use super::{Arguments, write_message};
+use crate::commands::UsageError;
+use crate::commands::stream::StreamArguments;
+use anyhow::{Context, Result, bail};
+use lotus_client::{
+    MoldOptions, SoupOptions, StreamEvent, StreamPosition, StreamSubscriber, Transport,
+};
+use lotus_config::ClusterConfig;
+use lotus_itch::{Body, Content, Message, SessionName, append_block};
+use lotus_protocol::ServerMessage;
+use lotus_types::{PartitionId, Symbol};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum TransportName {
+    /// SoupBinTCP
+    Soup,
+    /// MoldUDP64
+    Mold,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "ITCH, SoupBinTCP and MoldUDP64")]
+pub struct ItchArguments {
+    /// Receive ITCH 5.0 instead of the native encoding
+    #[arg(long = "itch")]
+    is_itch: bool,
+    /// How to receive [default: soup with --itch, or else the feed port]
+    #[arg(long)]
+    transport: Option<TransportName>,
+    /// Start each channel with a GLIMPSE snapshot
+    #[arg(long, requires = "is_itch", conflicts_with = "from_number")]
+    snapshot: bool,
+    /// The ITCH session that --from counts in, 1 being the first [default: the current one]
+    #[arg(long, requires_all = ["is_itch", "from_number"], value_parser = clap::value_parser!(u32).range(1..100_000))]
+    day: Option<u32>,
+    /// Write a new standard ITCH file instead of text
+    #[arg(long, value_name = "FILE", requires = "is_itch", conflicts_with = "json")]
+    output: Option<PathBuf>,
+    /// MoldUDP64 addresses of channel 0 [default: the first of each line of --dir]
+    #[arg(long = "line", value_name = "IP:PORT", value_delimiter = ',', requires = "transport")]
+    lines: Vec<SocketAddr>,
+    /// Local address that joins multicast groups and sends re-requests
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    interface: IpAddr,
+    /// Print the session's SoupBinTCP addresses, username and password, and exit
+    #[arg(long)]
+    print_login: bool,
+}
+
+impl ItchArguments {
+    pub fn is_selected(&self) -> bool {
+        self.is_itch || self.transport.is_some() || self.print_login
+    }
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    if arguments.itch.print_login {
+        return print_login(&create_soup_options(arguments)?);
+    }
+    let config = arguments.connection.load_config()?;
+    let mut waiting_channels = select_channels(arguments, config.as_ref())?;
+    let starts =
+        Vec::from_iter(waiting_channels.iter().map(|&channel| get_start(arguments, channel)));
+    let mut subscriber =
+        StreamSubscriber::start(create_transport(arguments, config.as_ref())?, &starts)?;
+    let mut writer = MessageWriter::create(arguments)?;
+    let (start, mut events) = (Instant::now(), Vec::new());
+    while writer.remaining_count > 0
+        && start.elapsed() < arguments.stream.duration.unwrap_or(Duration::MAX)
+    {
+        subscriber.poll(POLL_TIMEOUT, |_, event| events.push(event))?;
+        for event in events.drain(..) {
+            if let StreamEvent::Started(position, _) = event {
+                waiting_channels.remove(&position.session.partition);
+            }
+            writer.write_event(event)?;
+        }
+        writer.output.flush()?;
+        if !waiting_channels.is_empty() && start.elapsed() > arguments.connection.timeout {
+            break;
+        }
+    }
+    if let Some(channel) = waiting_channels.first().filter(|_| writer.remaining_count > 0) {
+        let cause =
+            subscriber.format_last_error().map(|error| format!("; last failure at {error}"));
+        bail!(
+            "no node served channel {channel} within {:.1?}{}",
+            start.elapsed(),
+            cause.unwrap_or_default()
+        );
+    }
+    Ok(())
+}
+
+fn create_soup_options(arguments: &Arguments) -> Result<SoupOptions> {
+    let (addresses, credentials, tls) =
+        arguments.connection.resolve(ClusterConfig::list_itch_addresses)?;
+    Ok(SoupOptions { tls, ..SoupOptions::new(addresses, credentials)? })
+}
+
+fn print_login(options: &SoupOptions) -> Result<()> {
+    let mut output = io::stdout().lock();
+    options.addresses.iter().try_for_each(|address| writeln!(output, "address  {address}"))?;
+    writeln!(output, "username {}", options.username.get_session().unwrap_or_default())?;
+    Ok(writeln!(output, "password {}", options.password.expose_bytes().escape_ascii())?)
+}
+
+fn create_transport(arguments: &Arguments, config: Option<&ClusterConfig>) -> Result<Transport> {
+    let itch = &arguments.itch;
+    if itch.transport != Some(TransportName::Mold) {
+        return Ok(Transport::Soup(create_soup_options(arguments)?));
+    }
+    let mut lines = itch.lines.clone();
+    if let Some(config) = config.filter(|_| lines.is_empty()) {
+        lines = config.settings.list_first_destinations(itch.is_itch);
+    }
+    if lines.is_empty() {
+        let key = if itch.is_itch { "itch_line_a" } else { "native_line_a" };
+        return Err(
+            UsageError(format!("pass --line, or --dir of a cluster that sets {key}")).into()
+        );
+    }
+    let soup = itch.snapshot.then(|| create_soup_options(arguments)).transpose()?;
+    Ok(Transport::Mold(MoldOptions { lines, interface: itch.interface }, soup))
+}
+
+fn select_channels(
+    arguments: &Arguments,
+    config: Option<&ClusterConfig>,
+) -> Result<BTreeSet<PartitionId>, UsageError> {
+    match (arguments.channel, config.map(|config| config.partition_count)) {
+        (Some(channel), Some(count)) if channel >= count => {
+            Err(UsageError(format!("--channel {channel} is not in 0..{count}")))
+        }
+        (Some(channel), _) => Ok([PartitionId(channel)].into()),
+        (None, None) => Err(UsageError("pass --channel or --dir".to_owned())),
+        (None, Some(count)) if arguments.symbols.is_empty() => {
+            Ok((0..count).map(PartitionId).collect())
+        }
+        (None, Some(count)) => {
+            Ok(arguments.symbols.iter().map(|symbol| symbol.get_partition(count)).collect())
+        }
+    }
+}
+
+fn get_start(arguments: &Arguments, partition: PartitionId) -> StreamPosition {
+    let Arguments { itch, symbols, stream: StreamArguments { from_number, .. }, .. } = arguments;
+    let (content, sequence) = match *from_number {
+        _ if !itch.is_itch => (Content::Native, from_number.unwrap_or(0)),
+        // Selecting ITCH messages by symbol needs the directory.
+        None if itch.snapshot || !symbols.is_empty() => (Content::Glimpse, 1),
+        _ => (Content::Itch, from_number.unwrap_or(0)),
+    };
+    StreamPosition {
+        session: SessionName { content, partition, day: itch.day.unwrap_or(0) },
+        sequence,
+    }
+}
+
+struct MessageWriter<'a> {
+    arguments: &'a Arguments,
+    output: BufWriter<Box<dyn Write>>,
+    /// Those of the selected symbols, and 0 for system events.
+    selected_locates: BTreeSet<u16>,
+    remaining_count: u64,
+}
+
+impl<'a> MessageWriter<'a> {
+    fn create(arguments: &'a Arguments) -> Result<Self> {
+        if arguments.itch.is_itch
+            && !arguments.symbols.is_empty()
+            && arguments.stream.from_number > Some(1)
+        {
+            return Err(UsageError("with --itch and a SYMBOL, --from must be 1".to_owned()).into());
+        }
+        let output: Box<dyn Write> = match &arguments.itch.output {
+            Some(path) => Box::new(
+                File::create_new(path)
+                    .with_context(|| format!("cannot create {}", path.display()))?,
+            ),
+            None => Box::new(io::stdout().lock()),
+        };
+        let remaining_count = arguments.stream.count.unwrap_or(u64::MAX);
+        Ok(Self {
+            arguments,
+            output: BufWriter::new(output),
+            selected_locates: [0].into(),
+            remaining_count,
+        })
+    }
+
+    fn write_event(&mut self, event: StreamEvent) -> Result<()> {
+        match event {
+            StreamEvent::Snapshot { messages, next_position } => {
+                let session = SessionName { content: Content::Glimpse, ..next_position.session };
+                for (message, sequence) in messages.iter().zip(1..) {
+                    self.write_itch(StreamPosition { session, sequence }, message)?;
+                }
+            }
+            StreamEvent::Message(position, bytes) if self.arguments.itch.is_itch => {
+                self.write_itch(
+                    position,
+                    &Message::decode(&bytes).context("an ITCH message is malformed")?,
+                )?;
+            }
+            StreamEvent::Message(position, bytes) => {
+                let Some((ServerMessage::Feed(message), _)) = ServerMessage::decode(&bytes)? else {
+                    bail!(
+                        "message {} of {} is not a feed message",
+                        position.sequence,
+                        position.session
+                    );
+                };
+                if self.count_message(self.is_selected(message.symbol)) {
+                    write_message(
+                        &mut self.output,
+                        position.session.partition,
+                        &message,
+                        self.arguments.stream.json,
+                    )?;
+                }
+            }
+            StreamEvent::NotAuthorized => bail!("the venue rejected the username or password"),
+            StreamEvent::Started(..) | StreamEvent::SessionEnded(_) => {}
+        }
+        Ok(())
+    }
+
+    fn is_selected(&self, symbol: Symbol) -> bool {
+        self.arguments.symbols.contains(&symbol)
+    }
+
+    /// Returns whether to write a message.
+    fn count_message(&mut self, is_selected: bool) -> bool {
+        let is_written =
+            self.remaining_count > 0 && (is_selected || self.arguments.symbols.is_empty());
+        self.remaining_count -= u64::from(is_written);
+        is_written
+    }
+
+    fn write_itch(&mut self, position: StreamPosition, message: &Message) -> Result<()> {
+        if matches!(message.body, Body::Directory { symbol, .. } if self.is_selected(symbol)) {
+            self.selected_locates.insert(message.locate);
+        }
+        if !self.count_message(self.selected_locates.contains(&message.locate)) {
+            return Ok(());
+        }
+        let StreamPosition { session, sequence } = position;
+        if self.arguments.itch.output.is_some() {
+            let mut block = Vec::new();
+            append_block(&mut block, |output| message.encode(output));
+            self.output.write_all(&block)?;
+        } else if self.arguments.stream.json {
+            let mut value = serde_json::to_value(message)?;
+            value["session"] = session.to_string().into();
+            value["number"] = sequence.into();
+            writeln!(self.output, "{value}")?;
+        } else {
+            let message_type = char::from(message.body.get_type());
+            write!(self.output, "{session}:{sequence} {message_type} locate={}", message.locate)?;
+            let fields = serde_json::to_value(message.body)?;
+            for (name, value) in
+                fields.as_object().into_iter().flatten().filter(|(name, _)| *name != "type")
+            {
+                write!(self.output, " {name}={value}")?;
+            }
+            writeln!(self.output)?;
+        }
+        Ok(())
+    }
+}
