@@ -13,6 +13,16 @@ use super::{DirectoryLock, File, FileSystem, OpenMode};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
 
+/// Unlocks explicitly, because a child that another thread has forked shares the lock until it
+/// executes its program, and closing the descriptor would leave the directory locked until then.
+struct LockedDirectory(fs::File);
+
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl FileSystem for OsFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         // The journal has the orders of every firm.
@@ -34,7 +44,7 @@ impl FileSystem for OsFileSystem {
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
         let directory = fs::File::open(path)?;
         directory.try_lock()?;
-        Ok(Box::new(directory))
+        Ok(Box::new(LockedDirectory(directory)))
     }
 
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
