@@ -38,7 +38,7 @@ impl Ledger {
     ) -> Result<u32, ApplyError> {
         let index = entry.index;
         assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
-        let mut cost = 0;
+        let (mut cost, first_feed_number) = (0, self.feed_number);
         if !entry.data.is_empty() {
             let malformed = |_| ApplyError::Malformed(index);
             match decode_sequence(&entry.data).map_err(malformed)? {
@@ -76,6 +76,7 @@ impl Ledger {
         }
         self.applied_index = index;
         self.applied_bytes += entry.data.len() as u64;
-        Ok(cost)
+        // One uncross or expiry does the work of many requests.
+        Ok(cost.max((self.feed_number - first_feed_number).min(u16::MAX.into()) as u32))
     }
 }
