@@ -8,8 +8,8 @@ use lotus_config::{
     create_cluster_files, read_firms, read_instruments, read_logins,
 };
 use lotus_control::NodeFault;
-use lotus_types::{FirmId, Price, Quantity, Secret, Symbol};
-use lotus_venue::NodeStatus;
+use lotus_types::{FirmId, Price, Quantity, Secret, Symbol, Timestamp, TradingCalendar};
+use lotus_venue::{MarketRequest, NodeStatus};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -115,6 +115,14 @@ pub fn check_cluster_file(input: &[u8]) -> bool {
         "{config:?}"
     );
     assert_settings_round_trip(&config.settings);
+    for after in [0, 1 << 60, u64::MAX].map(Timestamp) {
+        let next = config
+            .settings
+            .schedule
+            .as_ref()
+            .and_then(|schedule| schedule.find_next_transition(after));
+        assert!(next.is_none_or(|(time, _)| time > after), "{next:?} is not after {after}");
+    }
     true
 }
 
@@ -126,7 +134,11 @@ pub fn create_cluster_file_seeds() -> Vec<Vec<u8>> {
     let text = CLUSTER.with(|(_, config)| fs::read_to_string(&config.path).unwrap());
     let mut table: toml::Table = text.parse().unwrap();
     table.insert("cluster_id".to_owned(), SECRET_HEX[..32].into());
-    table.insert("settings".to_owned(), toml::Value::try_from(Settings::default()).unwrap());
+    let mut settings = Settings::default();
+    let schedule = "{ time_zone = 'Europe/London', open = '08:00', close = '16:30', \
+                    trading_days = ['mon'], holidays = [2027-12-27] }";
+    settings.set("schedule", schedule).unwrap();
+    table.insert("settings".to_owned(), toml::Value::try_from(settings).unwrap());
     let node_file = format!("cluster_file = \"{}\"\nnode = 0\n", lotus_config::CLUSTER_FILE_NAME);
     vec![table.to_string().into(), node_file.into()]
 }
@@ -179,9 +191,11 @@ fn check_json<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
     normalize(input).inspect(|bytes| assert_eq!(normalize(bytes).as_ref(), Some(bytes))).is_some()
 }
 
-/// A fault request and a status response survive a round trip.
+/// A fault request, a market request and a status response survive a round trip.
 pub fn check_admin_json(input: &[u8]) -> bool {
-    check_json::<NodeFault>(input) || check_json::<NodeStatus>(input)
+    check_json::<NodeFault>(input)
+        || check_json::<MarketRequest>(input)
+        || check_json::<NodeStatus>(input)
 }
 
 pub fn create_admin_json_seeds() -> Vec<Vec<u8>> {
@@ -193,5 +207,6 @@ pub fn create_admin_json_seeds() -> Vec<Vec<u8>> {
         r#"{"kind":"clear"}"#,
     ];
     let status = serde_json::to_vec(&crate::node::start_cluster().1[0].get_status()).unwrap();
-    faults.map(Vec::from).into_iter().chain([status]).collect()
+    let market_request = r#"{"type":"resume","symbol":"ACME","auction_ms":500}"#.into();
+    faults.map(Vec::from).into_iter().chain([status, market_request]).collect()
 }

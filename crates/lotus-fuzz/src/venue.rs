@@ -3,6 +3,7 @@
 use crate::chunks::{join_chunks, split_chunks};
 use crate::samples::{self, ACTIONS, INSTRUMENT, ORIGIN};
 use lotus_book::Book;
+use lotus_types::{BookControl, TradingPhase};
 use lotus_venue::fuzzing;
 
 pub fn create_frame_seeds() -> Vec<Vec<u8>> {
@@ -34,6 +35,9 @@ pub fn check_book(input: &[u8]) -> bool {
     let [expected, actual] = [original, restored].map(|mut book| {
         let mut events = Vec::new();
         let results = ACTIONS.map(|action| book.apply(ORIGIN, &action, &mut events));
+        book.apply_control(BookControl::PublishImbalance, &mut events);
+        book.apply_control(BookControl::SetPhase(TradingPhase::Continuous), &mut events);
+        assert_eq!(book.count_crossing_orders(1), 0, "the uncross left the book crossed");
         (results, events, encode_book(&book))
     });
     assert_eq!(actual, expected);
@@ -41,5 +45,7 @@ pub fn check_book(input: &[u8]) -> bool {
 }
 
 pub fn create_book_seeds() -> Vec<Vec<u8>> {
-    vec![encode_book(&Book::new(INSTRUMENT, 1)), encode_book(&samples::create_book().0)]
+    let mut auction = Book::new(INSTRUMENT, 1);
+    auction.apply_control(BookControl::SetPhase(TradingPhase::OpeningAuction), &mut Vec::new());
+    vec![encode_book(&auction), encode_book(&samples::create_book().0)]
 }

@@ -5,15 +5,15 @@ use crate::encoding::{append_encoded, decode_sequence};
 use crate::frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
 use crate::history::Replay;
 use crate::ledger::{
-    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Login, OutputSink,
-    RequestCommand, RoutedReport,
+    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Login, MarketCommand,
+    OutputSink, RequestCommand, RoutedReport,
 };
 use lotus_cluster::NodeId;
 use lotus_journal::Entry;
 use lotus_types::{
     Action, FeedMessage, FirmId, Instrument, LabeledReport, OrderId, PartitionId, RefuseReason,
     RejectReason, Report, ReportKind, ReportLabels, Request, RequestId, RequestKind, RequestLabel,
-    SessionId, Timestamp,
+    SessionId, Timestamp, TradingPhase, TradingRules,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -154,7 +154,8 @@ pub fn check_log(entries: &[&[u8]]) -> bool {
     is_valid
 }
 
-/// Returns log entries that list `instrument`, attach a session and then apply `actions`.
+/// Returns log entries that list `instrument`, attach a session, apply `actions`, and apply them
+/// again in the closing auction of a day that then ends.
 pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let (session, gateway) = (SESSION, NodeId(0));
     let setup = [
@@ -181,7 +182,32 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
         })
     });
     let header = EntryHeader::Commands { timestamp: Timestamp(1) };
-    setup.into_iter().chain(requests).map(|command| encode_sequence(&header, &[command])).collect()
+    let rules =
+        TradingRules { price_band_bps: 2000, volatility_band_bps: 100, ..Default::default() };
+    let auction = [
+        MarketCommand::SetRules(rules),
+        MarketCommand::Halt(0),
+        MarketCommand::Resume { instrument: 0, auction_ms: Some(1) },
+        MarketCommand::SetPhase {
+            phase: TradingPhase::ClosingAuction,
+            scheduled_time: Some(Timestamp(1)),
+        },
+    ];
+    let close = [
+        MarketCommand::PublishImbalance(0),
+        MarketCommand::EndDay { day_number: 1, scheduled_time: None },
+        MarketCommand::Advance(0),
+        MarketCommand::Advance(0),
+        MarketCommand::FinishDay,
+    ];
+    setup
+        .into_iter()
+        .chain(requests.clone())
+        .chain(auction.map(Command::Market))
+        .chain(requests)
+        .chain(close.map(Command::Market))
+        .map(|command| encode_sequence(&header, &[command]))
+        .collect()
 }
 
 /// Checks that a partition's snapshot survives a round trip.
