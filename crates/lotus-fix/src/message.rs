@@ -55,7 +55,10 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     }
     // Skipping the whole frame keeps the work linear when frames are nested.
     let decoded = Decoder::new(frame).decode();
-    decoded.map_or(Frame::Garbled(frame.len()), |message| Frame::Message(Message(message)))
+    decoded.map_or(Frame::Garbled(frame.len()), |raw| {
+        let message_type = raw.get_field_str(tag::MSG_TYPE).expect("the decoder has validated it");
+        Frame::Message(Message { raw, message_type })
+    })
 }
 
 /// What is wrong with a field.
@@ -126,22 +129,25 @@ pub struct FieldError {
 /// A received message. A field is validated when it is read, so unknown fields and repeating groups
 /// are ignored.
 #[derive(Debug)]
-pub struct Message<'a>(RawMessage<'a>);
+pub struct Message<'a> {
+    raw: RawMessage<'a>,
+    message_type: &'a str,
+}
 
 impl<'a> Message<'a> {
     /// Returns the whole frame.
     pub fn get_bytes(&self) -> &'a [u8] {
-        self.0.buffer()
+        self.raw.buffer()
     }
 
     /// Returns `MsgType`.
     pub fn get_type(&self) -> &'a str {
-        self.0.get_field_str(tag::MSG_TYPE).expect("the decoder has validated MsgType")
+        self.message_type
     }
 
     /// Returns the tag and value of every field except the checksum.
     pub fn iterate_fields(&self) -> impl Iterator<Item = (u32, &'a [u8])> {
-        self.0.fields().map(|field| (field.tag, field.value))
+        self.raw.fields().map(|field| (field.tag, field.value))
     }
 
     fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {

@@ -2,6 +2,7 @@
 
 /// Overflow overwrites the oldest messages. Their reports can be fetched from the partitions.
 const CAPACITY: u64 = 16 << 20;
+const BLOCK_LENGTH: u64 = 64 << 10;
 /// The position and number of the previous message, and the frame's length.
 const HEADER_LENGTH: usize = 8 + 4 + 2;
 /// Bounds the time that one resend takes on the scheduler.
@@ -20,10 +21,10 @@ pub(super) struct StoredMessage<'a> {
     pub frame: &'a [u8],
 }
 
-/// A ring of bytes, which is allocated when the first message is stored.
+/// A ring of bytes. It is allocated a block at a time, so that no page fault stalls the gateway.
 #[derive(Default)]
 pub(super) struct MessageStore {
-    bytes: Vec<u8>,
+    blocks: Vec<Box<[u8]>>,
     /// Counts all bytes ever written, and those skipped to keep a message contiguous.
     end_position: u64,
 }
@@ -32,15 +33,14 @@ impl MessageStore {
     pub fn insert(&mut self, newest: &mut StoreLink, message: StoredMessage) {
         let StoredMessage { number, frame } = message;
         let length = HEADER_LENGTH + frame.len();
-        if self.end_position % CAPACITY + length as u64 > CAPACITY {
-            self.end_position = self.end_position.next_multiple_of(CAPACITY);
+        if self.end_position % BLOCK_LENGTH + length as u64 > BLOCK_LENGTH {
+            self.end_position = self.end_position.next_multiple_of(BLOCK_LENGTH);
         }
-        let start = (self.end_position % CAPACITY) as usize;
-        if self.bytes.len() < start + length {
-            self.bytes.reserve_exact(CAPACITY as usize - self.bytes.len());
-            self.bytes.resize(start + length, 0);
+        let (index, start) = split_position(self.end_position);
+        if index == self.blocks.len() {
+            self.blocks.push(vec![0; BLOCK_LENGTH as usize].into());
         }
-        let record = &mut self.bytes[start..start + length];
+        let record = &mut self.blocks[index][start..start + length];
         record[..8].copy_from_slice(&newest.position.to_le_bytes());
         record[8..12].copy_from_slice(&newest.number.to_le_bytes());
         let frame_length = u16::try_from(frame.len()).expect("responses have under 1 KiB");
@@ -62,7 +62,8 @@ impl MessageStore {
             if link.position + CAPACITY < self.end_position || messages.len() == MAX_RESEND_COUNT {
                 return (messages, Some(link.number));
             }
-            let record = &self.bytes[(link.position % CAPACITY) as usize..];
+            let (index, start) = split_position(link.position);
+            let record = &self.blocks[index][start..];
             let frame_length = u16::from_le_bytes(get_array(record, 12));
             let frame = &record[HEADER_LENGTH..][..frame_length.into()];
             messages.push(StoredMessage { number: link.number, frame });
@@ -71,6 +72,11 @@ impl MessageStore {
         }
         (messages, None)
     }
+}
+
+/// Returns the index of a block and an offset in it.
+fn split_position(position: u64) -> (usize, usize) {
+    ((position % CAPACITY / BLOCK_LENGTH) as usize, (position % BLOCK_LENGTH) as usize)
 }
 
 fn get_array<const LENGTH: usize>(record: &[u8], offset: usize) -> [u8; LENGTH] {
@@ -91,8 +97,8 @@ mod tests {
         }
         let (messages, missing_number) = store.find_messages(links[0], 1);
 
-        assert_eq!((messages.len(), missing_number), (279, Some(321)));
+        assert_eq!((messages.len(), missing_number), (256, Some(344)));
         assert!(messages.iter().all(|message| message.frame == [message.number as u8; 9]));
-        assert_eq!(store.find_messages(links[0], 322).1, None);
+        assert_eq!(store.find_messages(links[0], 345).1, None);
     }
 }
