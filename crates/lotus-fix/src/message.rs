@@ -160,18 +160,18 @@ impl<'a> Message<'a> {
     }
 
     /// Reads an optional field.
-    pub fn find<T: ParseValue<'a>>(&self, tag: u32) -> Result<Option<T>, FieldError> {
+    pub fn find_field<T: ParseValue<'a>>(&self, tag: u32) -> Result<Option<T>, FieldError> {
         let value = self.find_bytes(tag).and_then(|bytes| bytes.map(T::parse_value).transpose());
         value.map_err(|problem| FieldError { tag, problem })
     }
 
     /// Reads a required field.
-    pub fn get<T: ParseValue<'a>>(&self, tag: u32) -> Result<T, FieldError> {
-        self.find(tag)?.ok_or(FieldError { tag, problem: FieldProblem::Missing })
+    pub fn get_field<T: ParseValue<'a>>(&self, tag: u32) -> Result<T, FieldError> {
+        self.find_field(tag)?.ok_or(FieldError { tag, problem: FieldProblem::Missing })
     }
 
     /// Reads a Boolean field that is `N` by default.
     pub fn get_flag(&self, tag: u32) -> Result<bool, FieldError> {
-        Ok(self.find(tag)?.unwrap_or(false))
+        Ok(self.find_field(tag)?.unwrap_or(false))
     }
 }

@@ -29,7 +29,7 @@ impl Writer {
     }
 
     /// Appends a field.
-    pub fn put(&mut self, tag: u32, value: impl FormatValue) -> &mut Self {
+    pub fn put_value(&mut self, tag: u32, value: impl FormatValue) -> &mut Self {
         let mut buffer = ValueBuffer::new();
         value.format_value(&mut buffer);
         self.put_text(tag, buffer)
@@ -38,7 +38,7 @@ impl Writer {
     /// Appends a field, unless `value` is `None`.
     pub fn put_optional(&mut self, tag: u32, value: Option<impl FormatValue>) -> &mut Self {
         if let Some(value) = value {
-            self.put(tag, value);
+            self.put_value(tag, value);
         }
         self
     }

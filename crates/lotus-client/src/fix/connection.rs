@@ -29,7 +29,7 @@ fn create_logout(reason: LogoutReason, text: impl ToString) -> DisconnectReason 
 
 fn read_logout(message: &Message) -> DisconnectReason {
     use LogoutReason::*;
-    let text = message.get(tag::TEXT).unwrap_or("");
+    let text = message.get_field(tag::TEXT).unwrap_or("");
     let mut reasons =
         [Requested, BadCredentials, Superseded, IdleTimeout, SlowConsumer, Move].into_iter();
     let reason = reasons.find(|reason| text.starts_with(&format!("{reason:?}:")));
@@ -54,7 +54,8 @@ impl Connection {
     }
 
     fn send_test_request(&mut self, output: &mut Output, id: &str) {
-        self.link.send(output, TEST_REQUEST, |writer| _ = writer.put_text(tag::TEST_REQ_ID, id));
+        self.link
+            .send_message(output, TEST_REQUEST, |writer| _ = writer.put_text(tag::TEST_REQ_ID, id));
     }
 
     pub fn handle_logon(
@@ -88,11 +89,11 @@ impl Connection {
             match message.get_type() {
                 HEARTBEAT => {
                     self.is_replay_complete |=
-                        message.find(tag::TEST_REQ_ID)? == Some(REPLAY_COMPLETE_ID);
+                        message.find_field(tag::TEST_REQ_ID)? == Some(REPLAY_COMPLETE_ID);
                 }
                 TEST_REQUEST => {
-                    let id: &str = message.get(tag::TEST_REQ_ID)?;
-                    link.send(output, HEARTBEAT, |writer| {
+                    let id: &str = message.get_field(tag::TEST_REQ_ID)?;
+                    link.send_message(output, HEARTBEAT, |writer| {
                         _ = writer.put_text(tag::TEST_REQ_ID, id)
                     });
                 }

@@ -65,7 +65,7 @@ impl Ledger {
         let request_type =
             get_request_type(&request).filter(|_| !created_id.is_some_and(is_ambiguous));
         let (number, send_time) = (link.get_next_outbound(), output.wall_time);
-        link.send(output, request_type.ok_or(SendError::Unsupported)?, |writer| {
+        link.send_message(output, request_type.ok_or(SendError::Unsupported)?, |writer| {
             write_request(writer.put_time(tag::TRANSACT_TIME, send_time), &request);
         });
         self.creators.extend(created_id.map(|order_id| (order_id, number)));
@@ -80,7 +80,7 @@ impl Ledger {
         for entry in self.entries.iter().filter(|entry| numbers.contains(&entry.number)) {
             let request_type = get_request_type(&entry.request).expect("the request was sent");
             link.send_gap_fill(output, next_number..entry.number);
-            link.resend(output, (request_type, entry.number), entry.send_time, |writer| {
+            link.resend_message(output, (request_type, entry.number), entry.send_time, |writer| {
                 write_request(writer.put_time(tag::TRANSACT_TIME, entry.send_time), &entry.request);
             });
             next_number = entry.number + 1;
@@ -137,9 +137,9 @@ impl Ledger {
         message: &Message,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), FieldError> {
-        let (reason, text) = (read_reason(message)?, message.get::<&str>(tag::TEXT)?);
+        let (reason, text) = (read_reason(message)?, message.get_field::<&str>(tag::TEXT)?);
         let delay = text.rsplit_once('=').and_then(|(_, digits)| digits.parse().ok());
-        if let Some(index) = self.find_by_number(message.get(tag::REF_SEQ_NUM)?)
+        if let Some(index) = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?)
             && let Some((Request { request_id, .. }, partition)) =
                 self.resolve_request(index, Outcome::Declined, events)
         {
@@ -162,7 +162,7 @@ impl Ledger {
         // An earlier client of the session may have used names that are not numbers.
         let name = read_request_name(message).unwrap_or(None);
         let index = name.and_then(|name| self.find_by_name(name));
-        let Ok(ReportId { partition, number }) = message.get(id_tag) else {
+        let Ok(ReportId { partition, number }) = message.get_field(id_tag) else {
             if let Some(index) = index
                 && let reason = read_reason(message)?
                 && let Some((Request { request_id, .. }, partition)) =
@@ -183,10 +183,10 @@ impl Ledger {
         let request = index.map(|index| &self.entries[index].request);
         let report = Report {
             number,
-            timestamp: message.get(tag::TRANSACT_TIME)?,
+            timestamp: message.get_field(tag::TRANSACT_TIME)?,
             symbol: match request {
                 Some(request) if id_tag == tag::SECONDARY_ORDER_ID => request.symbol,
-                _ => message.get(tag::SYMBOL)?,
+                _ => message.get_field(tag::SYMBOL)?,
             },
             kind: read_report(message, request)?,
         };

@@ -29,31 +29,35 @@ pub(super) fn get_request_type(request: &Request) -> Option<&'static str> {
 
 pub(super) fn write_request(writer: &mut Writer, request: &Request) {
     let request_id = request.request_id.0;
-    writer.put(tag::SYMBOL, request.symbol);
+    writer.put_value(tag::SYMBOL, request.symbol);
     match request.action {
         Action::New { order_id, side, price, quantity, time_in_force, options } => {
             let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
-            writer.put(tag::CL_ORD_ID, order_id.0).put(tag::SIDE, side);
+            writer.put_value(tag::CL_ORD_ID, order_id.0).put_value(tag::SIDE, side);
             writer.put_text(tag::ORD_TYPE, if price.is_some() { "2" } else { "1" });
-            writer.put_optional(tag::PRICE, price).put(tag::ORDER_QTY, quantity);
+            writer.put_optional(tag::PRICE, price).put_value(tag::ORDER_QTY, quantity);
             writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
-            writer.put(tag::TIME_IN_FORCE, time_in_force)
+            writer.put_value(tag::TIME_IN_FORCE, time_in_force)
         }
         Action::Cancel { order_id, side } => {
-            writer.put(tag::CL_ORD_ID, request_id).put(tag::ORIG_CL_ORD_ID, order_id.0);
-            writer.put(tag::SIDE, side)
+            writer.put_value(tag::CL_ORD_ID, request_id).put_value(tag::ORIG_CL_ORD_ID, order_id.0);
+            writer.put_value(tag::SIDE, side)
         }
         Action::Replace { order_id, new_order_id, side, price, quantity } => {
-            writer.put(tag::CL_ORD_ID, new_order_id.0).put(tag::ORIG_CL_ORD_ID, order_id.0);
-            writer.put(tag::SIDE, side).put_text(tag::ORD_TYPE, "2");
-            writer.put(tag::PRICE, price).put(tag::ORDER_QTY, quantity)
+            writer
+                .put_value(tag::CL_ORD_ID, new_order_id.0)
+                .put_value(tag::ORIG_CL_ORD_ID, order_id.0);
+            writer.put_value(tag::SIDE, side).put_text(tag::ORD_TYPE, "2");
+            writer.put_value(tag::PRICE, price).put_value(tag::ORDER_QTY, quantity)
         }
-        Action::Protection(ProtectionAction::OrderStatus { order_id }) => {
-            writer.put(tag::CL_ORD_ID, order_id.0).put(tag::ORD_STATUS_REQ_ID, request_id)
-        }
+        Action::Protection(ProtectionAction::OrderStatus { order_id }) => writer
+            .put_value(tag::CL_ORD_ID, order_id.0)
+            .put_value(tag::ORD_STATUS_REQ_ID, request_id),
         Action::Protection(ProtectionAction::MassCancel { side, .. }) => {
-            writer.put(tag::CL_ORD_ID, request_id).put_text(tag::MASS_CANCEL_REQUEST_TYPE, "1");
+            writer
+                .put_value(tag::CL_ORD_ID, request_id)
+                .put_text(tag::MASS_CANCEL_REQUEST_TYPE, "1");
             writer.put_optional(tag::SIDE, side)
         }
         Action::Protection(action) => unreachable!("{action:?} has no message type"),
@@ -68,11 +72,13 @@ pub(super) enum RequestName {
 
 /// Returns the request that an `ExecutionReport`, cancel reject or mass cancel report answers.
 pub(super) fn read_request_name(message: &Message) -> Result<Option<RequestName>, FieldError> {
-    Ok(match (message.get_type(), message.find(tag::EXEC_TYPE)?) {
+    Ok(match (message.get_type(), message.find_field(tag::EXEC_TYPE)?) {
         (_, Some("F" | "C")) => None,
-        (_, Some("4")) if message.find::<&str>(tag::ORIG_CL_ORD_ID)?.is_none() => None,
-        (_, Some("I")) => Some(RequestName::Id(RequestId(message.get(tag::ORD_STATUS_REQ_ID)?))),
-        _ => Some(match message.get(tag::CL_ORD_ID)? {
+        (_, Some("4")) if message.find_field::<&str>(tag::ORIG_CL_ORD_ID)?.is_none() => None,
+        (_, Some("I")) => {
+            Some(RequestName::Id(RequestId(message.get_field(tag::ORD_STATUS_REQ_ID)?)))
+        }
+        _ => Some(match message.get_field(tag::CL_ORD_ID)? {
             id @ ..MIN_REQUEST_ID => RequestName::CreatedOrder(OrderId(id)),
             id => RequestName::Id(RequestId(id)),
         }),
@@ -84,7 +90,7 @@ pub(super) const MIN_REQUEST_ID: u64 = 1_000_000_000_000_000;
 
 /// Reads the name of a reason from the start of `Text`.
 pub(super) fn read_reason<T: DeserializeOwned>(message: &Message) -> Result<T, FieldError> {
-    let text: &str = message.get(tag::TEXT)?;
+    let text: &str = message.get_field(tag::TEXT)?;
     let name = text.split_once(':').map_or(text, |(name, _)| name);
     let error = FieldError { tag: tag::TEXT, problem: FieldProblem::OutOfRange };
     T::deserialize(name.into_deserializer()).map_err(|_: value::Error| error)
@@ -97,11 +103,11 @@ pub(super) fn read_report(
 ) -> Result<ReportKind, FieldError> {
     let request_id = request.map_or(RequestId(0), |request| request.request_id);
     let is_rejection = match message.get_type() {
-        message_type::EXECUTION_REPORT => message.get::<&str>(tag::ORD_STATUS)? == "8",
+        message_type::EXECUTION_REPORT => message.get_field::<&str>(tag::ORD_STATUS)? == "8",
         message_type::ORDER_CANCEL_REJECT => true,
-        _ if message.get::<u32>(tag::MASS_CANCEL_RESPONSE)? == 0 => true,
+        _ if message.get_field::<u32>(tag::MASS_CANCEL_RESPONSE)? == 0 => true,
         _ => {
-            let canceled_count = message.get(tag::TOTAL_AFFECTED_ORDERS)?;
+            let canceled_count = message.get_field(tag::TOTAL_AFFECTED_ORDERS)?;
             return Ok(ReportKind::MassCanceled { request_id, canceled_count });
         }
     };
@@ -109,24 +115,26 @@ pub(super) fn read_report(
         let order_id = request.map_or(OrderId(0), |request| request.action.get_order_id());
         return Ok(ReportKind::Rejected { request_id, order_id, reason: read_reason(message)? });
     }
-    let (order_id, side) = (OrderId(message.get(tag::CL_ORD_ID)?), message.get(tag::SIDE)?);
-    let previous_id = message.find(tag::ORIG_CL_ORD_ID)?.map_or(order_id, OrderId);
-    let sequence = Sequence(message.find(tag::SECONDARY_EXEC_ID)?.unwrap_or(0));
+    let (order_id, side) =
+        (OrderId(message.get_field(tag::CL_ORD_ID)?), message.get_field(tag::SIDE)?);
+    let previous_id = message.find_field(tag::ORIG_CL_ORD_ID)?.map_or(order_id, OrderId);
+    let sequence = Sequence(message.find_field(tag::SECONDARY_EXEC_ID)?.unwrap_or(0));
     let (quantity, executed_quantity): (Quantity, Quantity) =
-        (message.get(tag::ORDER_QTY)?, message.get(tag::CUM_QTY)?);
-    let (open_quantity, average_price) = (message.get(tag::LEAVES_QTY)?, message.get(tag::AVG_PX)?);
-    Ok(match message.get(tag::EXEC_TYPE)? {
+        (message.get_field(tag::ORDER_QTY)?, message.get_field(tag::CUM_QTY)?);
+    let (open_quantity, average_price) =
+        (message.get_field(tag::LEAVES_QTY)?, message.get_field(tag::AVG_PX)?);
+    Ok(match message.get_field(tag::EXEC_TYPE)? {
         "0" => ReportKind::Accepted {
             request_id,
             sequence,
             order_id,
             side,
-            price: message.find(tag::PRICE)?,
+            price: message.find_field(tag::PRICE)?,
             quantity,
-            time_in_force: message.get(tag::TIME_IN_FORCE)?,
+            time_in_force: message.get_field(tag::TIME_IN_FORCE)?,
             options: OrderOptions {
-                display_quantity: message.find(tag::MAX_FLOOR)?.unwrap_or(0),
-                is_post_only: message.find(tag::EXEC_INST)? == Some("6"),
+                display_quantity: message.find_field(tag::MAX_FLOOR)?.unwrap_or(0),
+                is_post_only: message.find_field(tag::EXEC_INST)? == Some("6"),
                 ..OrderOptions::NONE
             },
         },
@@ -136,7 +144,7 @@ pub(super) fn read_report(
             order_id: previous_id,
             new_order_id: order_id,
             side,
-            price: message.get(tag::PRICE)?,
+            price: message.get_field(tag::PRICE)?,
             open_quantity,
             executed_quantity,
             average_price,
@@ -145,12 +153,12 @@ pub(super) fn read_report(
             sequence,
             order_id,
             side,
-            price: message.get(tag::LAST_PX)?,
-            quantity: message.get(tag::LAST_QTY)?,
+            price: message.get_field(tag::LAST_PX)?,
+            quantity: message.get_field(tag::LAST_QTY)?,
             open_quantity,
             executed_quantity,
             average_price,
-            liquidity: match message.find(tag::LAST_LIQUIDITY_IND)? {
+            liquidity: match message.find_field(tag::LAST_LIQUIDITY_IND)? {
                 None => Liquidity::Auction,
                 Some("1") => Liquidity::Maker,
                 Some(_) => Liquidity::Taker,
@@ -160,11 +168,11 @@ pub(super) fn read_report(
             request_id,
             order_id,
             side,
-            price: message.get(tag::PRICE)?,
+            price: message.get_field(tag::PRICE)?,
             open_quantity,
             executed_quantity,
             average_price,
-            time_in_force: message.get(tag::TIME_IN_FORCE)?,
+            time_in_force: message.get_field(tag::TIME_IN_FORCE)?,
         },
         _ => ReportKind::Canceled {
             request_id: request.map(|request| request.request_id),

@@ -179,8 +179,10 @@ impl FixSessionState {
             .map(|id| CompId::from(id).expect("both names are short"));
         let (next_inbound, next_outbound) = self.numbers.unwrap_or((1, 1));
         let mut link = Link::new(ids, next_inbound, next_outbound, HEARTBEAT_SECONDS, now);
-        link.send(&mut self.output, message_type::LOGON, |writer| {
-            writer.put(tag::ENCRYPT_METHOD, 0_u32).put(tag::HEART_BT_INT, HEARTBEAT_SECONDS);
+        link.send_message(&mut self.output, message_type::LOGON, |writer| {
+            writer
+                .put_value(tag::ENCRYPT_METHOD, 0_u32)
+                .put_value(tag::HEART_BT_INT, HEARTBEAT_SECONDS);
             writer.put_optional(tag::RESET_SEQ_NUM_FLAG, self.numbers.is_none().then_some(true));
             writer.put_text(tag::PASSWORD, credentials.secret.expose_hex());
         });

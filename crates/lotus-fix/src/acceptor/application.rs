@@ -79,14 +79,14 @@ impl Application {
     }
 
     /// Sends an application message, and keeps it for a `ResendRequest`.
-    pub fn send(
+    pub fn send_response(
         &mut self,
         sender: &mut Sender,
         (message_type, Delivery { is_report, is_resend }): (&str, Delivery),
         write_body: impl FnOnce(&mut Writer),
     ) {
         let number = sender.link.get_next_outbound();
-        let frame = sender.link.send(sender.output, message_type, |writer| {
+        let frame = sender.link.send_message(sender.output, message_type, |writer| {
             write_body(writer.put_optional(tag::POSS_RESEND, is_resend.then_some(true)));
         });
         if let Some(frame) = frame {
@@ -104,17 +104,17 @@ impl Application {
         let message = received.message;
         match message.get_type() {
             HEARTBEAT => {
-                let id = message.get::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
+                let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }
-            TEST_REQUEST => match message.get(tag::TEST_REQ_ID)? {
+            TEST_REQUEST => match message.get_field(tag::TEST_REQ_ID)? {
                 REPLAY_COMPLETE_ID if !self.is_replayed(None) => self.is_replay_awaited = true,
                 id => sender.send_heartbeat(id),
             },
-            RESEND_REQUEST => self.resend(sender, sender.link.get_resend_range(message)?),
+            RESEND_REQUEST => self.resend_messages(sender, sender.link.get_resend_range(message)?),
             LOGOUT => _ = self.logout_deadline.get_or_insert(sender.output.now + LOGOUT_TIMEOUT),
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
             _ => self.handle_request(sender, received)?,
@@ -136,9 +136,9 @@ impl Application {
         self.confirmation.count_message();
         let Some(DecodedRequest { symbol, action, label }) = decode_request(message, number)?
         else {
-            self.send(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
+            self.send_response(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
                 writer
-                    .put(tag::REF_SEQ_NUM, number)
+                    .put_value(tag::REF_SEQ_NUM, number)
                     .put_text(tag::REF_MSG_TYPE, message.get_type());
                 writer.put_text(tag::BUSINESS_REJECT_REASON, "3");
                 writer.put_explanation("the venue does not support this message type");
@@ -161,7 +161,7 @@ impl Application {
             self.in_doubt.add_waiting(partition, label);
             sender.effects.extend(partitions.map(Effect::Attach));
         } else if arrival_time == 0 {
-            self.refuse(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
+            self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
         } else {
             let min_request_id =
                 RequestId(self.logon.epoch + u64::from(number - self.logon.number));
@@ -192,7 +192,7 @@ pub(super) fn is_replayed(
 
 impl Sender<'_> {
     pub fn send_heartbeat(&mut self, test_request_id: &str) {
-        self.link.send(self.output, HEARTBEAT, |writer| {
+        self.link.send_message(self.output, HEARTBEAT, |writer| {
             writer.put_text(tag::TEST_REQ_ID, test_request_id);
         });
     }

@@ -44,18 +44,19 @@ impl Logon {
             return Err(fail("the first message must be Logon"));
         }
         let number = message.get_number()?;
-        let comp_id: CompId = message.get(tag::SENDER_COMP_ID)?;
+        let comp_id: CompId = message.get_field(tag::SENDER_COMP_ID)?;
         Link::new(get_comp_ids(comp_id), 1, 1, 0, 0).check_header(message, wall_time)?;
         let session = u64::parse_value(comp_id.as_bytes()).ok().and_then(|id| id.try_into().ok());
         let session = session.ok_or_else(|| fail("SenderCompID must be the session's number"))?;
-        let secret = (message.get::<&str>(tag::PASSWORD).ok().and_then(|text| text.parse().ok()))
-            .ok_or_else(|| {
-            fail("Password (554) must be the session's 64 hexadecimal digits")
-        })?;
-        let heartbeat_seconds = message.get(tag::HEART_BT_INT)?;
+        let secret = (message
+            .get_field::<&str>(tag::PASSWORD)
+            .ok()
+            .and_then(|text| text.parse().ok()))
+        .ok_or_else(|| fail("Password (554) must be the session's 64 hexadecimal digits"))?;
+        let heartbeat_seconds = message.get_field(tag::HEART_BT_INT)?;
         let is_reset = message.get_flag(tag::RESET_SEQ_NUM_FLAG)?;
         for (tag, is_valid) in [
-            (tag::ENCRYPT_METHOD, message.get::<u32>(tag::ENCRYPT_METHOD)? == 0),
+            (tag::ENCRYPT_METHOD, message.get_field::<u32>(tag::ENCRYPT_METHOD)? == 0),
             (tag::HEART_BT_INT, (1..=MAX_HEARTBEAT_SECONDS).contains(&heartbeat_seconds)),
             (tag::MSG_SEQ_NUM, number == 1 || !is_reset),
         ] {
@@ -63,8 +64,8 @@ impl Logon {
                 return Err(FieldError { tag, problem: FieldProblem::OutOfRange }.into());
             }
         }
-        let Timestamp(mut sending_time) = message.get(tag::SENDING_TIME)?;
-        if !message.get::<&str>(tag::SENDING_TIME)?.contains('.') {
+        let Timestamp(mut sending_time) = message.get_field(tag::SENDING_TIME)?;
+        if !message.get_field::<&str>(tag::SENDING_TIME)?.contains('.') {
             // Two logons within one second must still be ordered.
             sending_time = wall_time.0.clamp(sending_time, sending_time + SECOND - 1);
         }
@@ -77,7 +78,7 @@ impl Logon {
             arrival_time,
             heartbeat_seconds,
             is_reset,
-            next_expected: message.find(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,
+            next_expected: message.find_field(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,
         })
     }
 
@@ -85,7 +86,7 @@ impl Logon {
     /// numbered 1. Any other `message` gets no answer.
     pub fn refuse(output: &mut Output, message: &Message, explanation: impl Display) {
         if let (message_type::LOGON, Ok(id)) =
-            (message.get_type(), message.get(tag::SENDER_COMP_ID))
+            (message.get_type(), message.get_field(tag::SENDER_COMP_ID))
         {
             Link::new(get_comp_ids(id), 1, 1, 0, 0).send_logout(output, explanation);
         }

@@ -148,14 +148,16 @@ impl Acceptor {
         }
         self.link.handle_logon(logon.number, logon.arrival_time)?;
         let next_inbound = logon.next_expected.map(|_| self.link.get_next_inbound());
-        self.link.send(&mut context.output, message_type::LOGON, |writer| {
-            writer.put(tag::ENCRYPT_METHOD, 0_u32).put(tag::HEART_BT_INT, logon.heartbeat_seconds);
+        self.link.send_message(&mut context.output, message_type::LOGON, |writer| {
+            writer
+                .put_value(tag::ENCRYPT_METHOD, 0_u32)
+                .put_value(tag::HEART_BT_INT, logon.heartbeat_seconds);
             writer.put_optional(tag::RESET_SEQ_NUM_FLAG, logon.is_reset.then_some(true));
             writer.put_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_inbound);
         });
         if let Some(expected) = logon.next_expected.filter(|first| (1..number).contains(first)) {
             self.application
-                .resend(&mut context.create_sender(&mut self.link), expected..number + 1);
+                .resend_messages(&mut context.create_sender(&mut self.link), expected..number + 1);
         }
         Ok(())
     }
@@ -222,8 +224,8 @@ impl Acceptor {
         let mut unanswered = oldest_number.into_iter().chain(in_doubt.get_oldest_number());
         unanswered.all(|number| number >= inbound_number).then(|| {
             confirmation.poll_test_request(now, link.get_next_outbound(), |id| {
-                link.send(&mut context.output, message_type::TEST_REQUEST, |writer| {
-                    writer.put(tag::TEST_REQ_ID, id);
+                link.send_message(&mut context.output, message_type::TEST_REQUEST, |writer| {
+                    writer.put_value(tag::TEST_REQ_ID, id);
                 });
             })
         })

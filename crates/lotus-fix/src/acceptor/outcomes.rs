@@ -46,9 +46,9 @@ impl Acceptor {
     ) {
         self.application.in_doubt.is_incomplete = true;
         let sender = &mut context.create_sender(&mut self.link);
-        self.application.send(sender, (NEWS, Delivery::default()), |writer| {
+        self.application.send_response(sender, (NEWS, Delivery::default()), |writer| {
             writer.put_text(tag::HEADLINE, "Reports expired");
-            writer.put(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(format_args!(
+            writer.put_value(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(format_args!(
                 "the reports of partition {partition} up to number {last_report_number} are no longer retained"
             ));
         });
@@ -77,7 +77,7 @@ impl Acceptor {
                 let id = ResponseId::Request(application.logon.epoch, label.message_number);
                 let response = Response { id, symbol, time: sender.output.wall_time, labels };
                 let header = (get_rejection_type(label.kind), Delivery::default());
-                return application.send(sender, header, |writer| {
+                return application.send_response(sender, header, |writer| {
                     response.write_rejection(writer, label, reason)
                 });
             }
@@ -86,7 +86,7 @@ impl Acceptor {
             RequestKind::CancelAll => {
                 application.collect_mass_cancel(sender, (symbol, label), Err(refusal), false);
             }
-            _ => application.refuse(sender, label, refusal, false),
+            _ => application.refuse_request(sender, label, refusal, false),
         }
     }
 
@@ -142,18 +142,22 @@ impl Application {
                 return self.collect_mass_cancel(sender, (symbol, request), outcome, is_resend);
             }
             (Some(request), ReportKind::MassCanceled { canceled_count, .. }) => {
-                self.send(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
+                self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
                     response.write_mass_cancel_report(writer, request, canceled_count, true);
                 });
             }
             (Some(request), ReportKind::Rejected { reason, .. }) => {
-                self.send(sender, (get_rejection_type(request.kind), delivery), |writer| {
-                    response.write_rejection(writer, request, reason);
-                });
+                self.send_response(
+                    sender,
+                    (get_rejection_type(request.kind), delivery),
+                    |writer| {
+                        response.write_rejection(writer, request, reason);
+                    },
+                );
             }
             // These answer a request in the native protocol, and change no order.
             (None, ReportKind::MassCanceled { .. } | ReportKind::Rejected { .. }) => {}
-            (_, kind) => self.send(sender, (EXECUTION_REPORT, delivery), |writer| {
+            (_, kind) => self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                 response.write_execution_report(writer, &kind);
             }),
         }
@@ -182,13 +186,13 @@ impl Application {
         self.mass_cancels.remove(&key);
         self.in_doubt.record_outcome(request);
         if let (Some(refusal), 0) = (refusal, canceled_count) {
-            return self.refuse(sender, request, refusal, is_resend);
+            return self.refuse_request(sender, request, refusal, is_resend);
         }
         let id = ResponseId::Request(self.logon.epoch, request.message_number);
         let labels = &ReportLabels::default();
         let response = Response { id, symbol, time: sender.output.wall_time, labels };
         let delivery = Delivery { is_report: false, is_resend };
-        self.send(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
+        self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
             response.write_mass_cancel_report(writer, request, canceled_count, refusal.is_none());
             if let Some((reason, _)) = refusal {
                 writer
@@ -197,7 +201,7 @@ impl Application {
         });
     }
 
-    pub fn refuse(
+    pub fn refuse_request(
         &mut self,
         sender: &mut Sender,
         request: &RequestLabel,
@@ -205,7 +209,7 @@ impl Application {
         is_resend: bool,
     ) {
         let header = (BUSINESS_MESSAGE_REJECT, Delivery { is_report: false, is_resend });
-        self.send(sender, header, |writer| {
+        self.send_response(sender, header, |writer| {
             let text = format_args!("{reason:?}: {reason}; retry_after_us={retry_after_us}");
             write_business_reject(writer, request, 4, text);
         });
@@ -218,7 +222,7 @@ impl Application {
         request: &RequestLabel,
         text: &str,
     ) {
-        self.send(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
+        self.send_response(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
             write_business_reject(
                 writer,
                 request,
@@ -233,7 +237,7 @@ impl Application {
         match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
             (true, _) => {}
             (false, false) => {
-                self.refuse(sender, request, (RefuseReason::DeadlineExpired, 0), true)
+                self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }
             (false, true) => {
                 self.reject_without_outcome(

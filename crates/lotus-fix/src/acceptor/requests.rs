@@ -47,12 +47,12 @@ pub(super) fn decode_request(
     message_number: u32,
 ) -> Result<Option<DecodedRequest>, FieldError> {
     let kind = match message.get_type() {
-        message_type::NEW_ORDER_SINGLE => RequestKind::New(message.get(tag::ORDER_QTY)?),
+        message_type::NEW_ORDER_SINGLE => RequestKind::New(message.get_field(tag::ORDER_QTY)?),
         message_type::ORDER_CANCEL_REQUEST => RequestKind::Cancel,
         message_type::ORDER_CANCEL_REPLACE_REQUEST => RequestKind::Replace,
         message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
         message_type::ORDER_MASS_CANCEL_REQUEST => {
-            match message.get(tag::MASS_CANCEL_REQUEST_TYPE)? {
+            match message.get_field(tag::MASS_CANCEL_REQUEST_TYPE)? {
                 "1" => RequestKind::CancelInstrument,
                 "7" => RequestKind::CancelAll,
                 _ => return reject_value(tag::MASS_CANCEL_REQUEST_TYPE),
@@ -70,15 +70,16 @@ pub(super) fn decode_request(
     let label = RequestLabel {
         kind,
         message_number,
-        side: message.find(tag::SIDE)?,
-        client_order_id: message.get(tag::CL_ORD_ID)?,
+        side: message.find_field(tag::SIDE)?,
+        client_order_id: message.get_field(tag::CL_ORD_ID)?,
         original_client_order_id: match kind {
-            RequestKind::Cancel | RequestKind::Replace => message.get(tag::ORIG_CL_ORD_ID)?,
-            RequestKind::Status => message.find(tag::ORD_STATUS_REQ_ID)?.unwrap_or_default(),
+            RequestKind::Cancel | RequestKind::Replace => message.get_field(tag::ORIG_CL_ORD_ID)?,
+            RequestKind::Status => message.find_field(tag::ORD_STATUS_REQ_ID)?.unwrap_or_default(),
             _ => ClientOrderId::new(),
         },
     };
-    let symbol = (kind != RequestKind::CancelAll).then(|| message.get(tag::SYMBOL)).transpose()?;
+    let symbol =
+        (kind != RequestKind::CancelAll).then(|| message.get_field(tag::SYMBOL)).transpose()?;
     Ok(Some(DecodedRequest { symbol, action: decode_action(message, &label)?, label }))
 }
 
@@ -92,7 +93,7 @@ fn decode_action(message: &Message, label: &RequestLabel) -> Result<Action, Fiel
             side: side?,
             price: decode_price(message)?,
             quantity,
-            time_in_force: message.find(tag::TIME_IN_FORCE)?.unwrap_or(TimeInForce::Day),
+            time_in_force: message.find_field(tag::TIME_IN_FORCE)?.unwrap_or(TimeInForce::Day),
             options: decode_options(message)?,
         },
         RequestKind::Cancel => Action::Cancel { order_id: get_original_id(), side: side? },
@@ -101,7 +102,7 @@ fn decode_action(message: &Message, label: &RequestLabel) -> Result<Action, Fiel
             new_order_id: get_own_id(),
             side: side?,
             price: decode_price(message)?.map_or(reject_value(tag::ORD_TYPE), Ok)?,
-            quantity: message.get(tag::ORDER_QTY)?,
+            quantity: message.get_field(tag::ORDER_QTY)?,
         },
         RequestKind::Status => {
             Action::Protection(ProtectionAction::OrderStatus { order_id: get_own_id() })
@@ -119,7 +120,7 @@ fn decode_price(message: &Message) -> Result<Option<Price>, FieldError> {
     if let Some(tag) = tags.find(|tag| UNSUPPORTED_ORDER_TAGS.contains(tag)) {
         return Err(FieldError { tag, problem: FieldProblem::Unsupported });
     }
-    match (message.get(tag::ORD_TYPE)?, message.find(tag::PRICE)?) {
+    match (message.get_field(tag::ORD_TYPE)?, message.find_field(tag::PRICE)?) {
         ("1", None | Some(Price(0))) => Ok(None),
         ("1", Some(_)) => reject_value(tag::PRICE),
         ("2", None) => Err(FieldError { tag: tag::PRICE, problem: FieldProblem::Missing }),
@@ -129,13 +130,13 @@ fn decode_price(message: &Message) -> Result<Option<Price>, FieldError> {
 }
 
 fn decode_options(message: &Message) -> Result<OrderOptions, FieldError> {
-    let is_post_only = match message.find(tag::EXEC_INST)? {
+    let is_post_only = match message.find_field(tag::EXEC_INST)? {
         None => false,
         Some("6") => true,
         Some(_) => return reject_value(tag::EXEC_INST),
     };
     // Elsewhere a MaxFloor of 0 hides an order, so it must not display all of it here.
-    let display_quantity = match message.find(tag::MAX_FLOOR)? {
+    let display_quantity = match message.find_field(tag::MAX_FLOOR)? {
         None => 0,
         Some(Quantity(quantity @ 1..=0xffff_ffff)) => quantity as u32,
         Some(_) => return reject_value(tag::MAX_FLOOR),

@@ -9,7 +9,7 @@ use crate::{Frame, split_frame, tag};
 use std::ops::Range;
 
 impl Application {
-    pub fn resend(&mut self, sender: &mut Sender, numbers: Range<u32>) {
+    pub fn resend_messages(&mut self, sender: &mut Sender, numbers: Range<u32>) {
         if numbers.is_empty() {
             return;
         }
@@ -23,7 +23,7 @@ impl Application {
         if numbers.start < self.replayed_numbers.start
             || missing_number >= Some(self.replayed_numbers.end)
         {
-            effects.push_back(self.rewind(numbers.start, link.get_next_outbound()));
+            effects.push_back(self.rewind_reports(numbers.start, link.get_next_outbound()));
         }
         // A report that a rewind covers would overtake older ones.
         messages.extend(
@@ -37,19 +37,24 @@ impl Application {
                 unreachable!("message {} was stored as a valid frame", stored.number);
             };
             link.send_gap_fill(output, next_number..stored.number);
-            let original_time = message.get(tag::SENDING_TIME).unwrap_or(output.wall_time);
-            link.resend(output, (message.get_type(), stored.number), original_time, |writer| {
-                let fields =
-                    message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME);
-                fields.skip(1).for_each(|(tag, value)| _ = writer.put_text(tag, value));
-            });
+            let original_time = message.get_field(tag::SENDING_TIME).unwrap_or(output.wall_time);
+            link.resend_message(
+                output,
+                (message.get_type(), stored.number),
+                original_time,
+                |writer| {
+                    let fields =
+                        message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME);
+                    fields.skip(1).for_each(|(tag, value)| _ = writer.put_text(tag, value));
+                },
+            );
             next_number = stored.number + 1;
         }
         link.send_gap_fill(output, next_number..numbers.end);
     }
 
     /// Returns to the latest known position before the message `first_number`.
-    fn rewind(&mut self, first_number: u32, next_outbound: u32) -> Effect {
+    fn rewind_reports(&mut self, first_number: u32, next_outbound: u32) -> Effect {
         let confirmed = &self.checkpoint.confirmed;
         let (start, report_numbers) = match confirmed.outbound_number <= first_number {
             true => (confirmed.outbound_number, &confirmed.report_numbers),

@@ -70,7 +70,7 @@ impl Response<'_> {
             ReportKind::Accepted { sequence, price: limit, time_in_force, options, .. } => {
                 price = limit;
                 let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
-                writer.put(tag::TIME_IN_FORCE, time_in_force);
+                writer.put_value(tag::TIME_IN_FORCE, time_in_force);
                 writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
                 writer.put_optional(tag::MAX_FLOOR, display_quantity);
                 ("0", Some(sequence))
@@ -100,13 +100,13 @@ impl Response<'_> {
                     // The value for an auction was added after FIX 4.4.
                     Liquidity::Auction => None,
                 };
-                writer.put(tag::LAST_PX, price).put(tag::LAST_QTY, quantity);
+                writer.put_value(tag::LAST_PX, price).put_value(tag::LAST_QTY, quantity);
                 writer.put_optional(tag::LAST_LIQUIDITY_IND, indicator);
                 ("F", Some(sequence))
             }
             ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
                 price = Some(limit);
-                writer.put(tag::TIME_IN_FORCE, time_in_force);
+                writer.put_value(tag::TIME_IN_FORCE, time_in_force);
                 ("I", None)
             }
             ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
@@ -117,7 +117,7 @@ impl Response<'_> {
         let request_name = self.labels.request.as_ref().map(|label| label.client_order_id.as_str());
         put_name(writer, tag::CL_ORD_ID, request_name.or(self.get_order_name()), order.order_id);
         let quantity = order.open_quantity.0 + order.executed_quantity.0 + removed_quantity;
-        writer.put(tag::ORDER_QTY, quantity).put_optional(tag::PRICE, price);
+        writer.put_value(tag::ORDER_QTY, quantity).put_optional(tag::PRICE, price);
         writer.put_optional(tag::SECONDARY_EXEC_ID, sequence.map(|sequence| sequence.0));
         self.write_state(
             writer,
@@ -133,7 +133,7 @@ impl Response<'_> {
     fn write_order_id(&self, writer: &mut Writer) {
         match self.labels.order {
             Some(OrderLabel { entry_sequence, .. }) => {
-                writer.put(tag::ORDER_ID, (self.symbol, entry_sequence.0))
+                writer.put_value(tag::ORDER_ID, (self.symbol, entry_sequence.0))
             }
             None => writer.put_text(tag::ORDER_ID, NO_ORDER_ID),
         };
@@ -142,10 +142,12 @@ impl Response<'_> {
     /// Writes the required fields of an `ExecutionReport`.
     fn write_state(&self, writer: &mut Writer, [kind, status]: [&str; 2], order: OrderState) {
         self.write_order_id(writer);
-        writer.put(tag::EXEC_ID, self.id).put_text(tag::EXEC_TYPE, kind);
-        writer.put_text(tag::ORD_STATUS, status).put(tag::SYMBOL, self.symbol);
-        writer.put(tag::SIDE, order.side).put(tag::LEAVES_QTY, order.open_quantity);
-        writer.put(tag::CUM_QTY, order.executed_quantity).put(tag::AVG_PX, order.average_price);
+        writer.put_value(tag::EXEC_ID, self.id).put_text(tag::EXEC_TYPE, kind);
+        writer.put_text(tag::ORD_STATUS, status).put_value(tag::SYMBOL, self.symbol);
+        writer.put_value(tag::SIDE, order.side).put_value(tag::LEAVES_QTY, order.open_quantity);
+        writer
+            .put_value(tag::CUM_QTY, order.executed_quantity)
+            .put_value(tag::AVG_PX, order.average_price);
         writer.put_time(tag::TRANSACT_TIME, self.time);
         if let Some(RequestLabel { kind: RequestKind::Status, original_client_order_id, .. }) =
             &self.labels.request
@@ -197,11 +199,11 @@ impl Response<'_> {
             _ => 99,
         };
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
-        writer.put(tag::ORD_REJ_REASON, code);
+        writer.put_value(tag::ORD_REJ_REASON, code);
         let mut execution_type = "I";
         if let RequestKind::New(quantity) = request.kind {
             execution_type = REJECTED;
-            writer.put(tag::ORDER_QTY, quantity);
+            writer.put_value(tag::ORDER_QTY, quantity);
         }
         let side = request.side.unwrap_or(Side::Buy);
         // The label of an order, after a duplicate id, is that of the earlier order.
@@ -228,10 +230,12 @@ impl Response<'_> {
         };
         let request_code = if request.kind == RequestKind::Cancel { "1" } else { "2" };
         self.write_order_id(writer);
-        writer.put(tag::SECONDARY_ORDER_ID, self.id).put_text(tag::ORD_STATUS, status);
+        writer.put_value(tag::SECONDARY_ORDER_ID, self.id).put_text(tag::ORD_STATUS, status);
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
         writer.put_text(tag::ORIG_CL_ORD_ID, request.original_client_order_id.as_str());
-        writer.put_text(tag::CXL_REJ_RESPONSE_TO, request_code).put(tag::CXL_REJ_REASON, code);
+        writer
+            .put_text(tag::CXL_REJ_RESPONSE_TO, request_code)
+            .put_value(tag::CXL_REJ_REASON, code);
         writer.put_time(tag::TRANSACT_TIME, self.time);
     }
 
@@ -245,11 +249,11 @@ impl Response<'_> {
     ) {
         let symbol = Some(self.symbol).filter(|_| request.kind == RequestKind::CancelInstrument);
         let scope = if symbol.is_some() { "1" } else { "7" };
-        writer.put(tag::ORDER_ID, self.id).put_optional(tag::SYMBOL, symbol);
+        writer.put_value(tag::ORDER_ID, self.id).put_optional(tag::SYMBOL, symbol);
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
         writer.put_text(tag::MASS_CANCEL_REQUEST_TYPE, scope).put_optional(tag::SIDE, request.side);
         writer.put_text(tag::MASS_CANCEL_RESPONSE, if is_complete { scope } else { "0" });
-        writer.put(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
+        writer.put_value(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
         writer.put_time(tag::TRANSACT_TIME, self.time);
     }
 }
@@ -258,7 +262,7 @@ impl Response<'_> {
 fn put_name(writer: &mut Writer, tag: u32, name: Option<&str>, order_id: OrderId) {
     match name {
         Some(name) => writer.put_text(tag, name),
-        None => writer.put(tag, order_id.0),
+        None => writer.put_value(tag, order_id.0),
     };
 }
 
@@ -306,8 +310,8 @@ pub(super) fn write_business_reject(
     reason_code: u32,
     explanation: impl Display,
 ) {
-    writer.put(tag::REF_SEQ_NUM, request.message_number);
+    writer.put_value(tag::REF_SEQ_NUM, request.message_number);
     writer.put_text(tag::REF_MSG_TYPE, get_message_type(request.kind));
     writer.put_text(tag::BUSINESS_REJECT_REF_ID, request.client_order_id.as_str());
-    writer.put(tag::BUSINESS_REJECT_REASON, reason_code).put_explanation(explanation);
+    writer.put_value(tag::BUSINESS_REJECT_REASON, reason_code).put_explanation(explanation);
 }

@@ -74,13 +74,13 @@ impl Link {
         for (tag, expected) in
             [(tag::SENDER_COMP_ID, &self.remote_id), (tag::TARGET_COMP_ID, &self.local_id)]
         {
-            let is_equal = message.get::<&str>(tag)? == expected.as_str();
+            let is_equal = message.get_field::<&str>(tag)? == expected.as_str();
             require(is_equal, tag, FieldProblem::WrongCompId)?;
         }
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
-        let sending_time: Timestamp = message.get(tag::SENDING_TIME)?;
+        let sending_time: Timestamp = message.get_field(tag::SENDING_TIME)?;
         let is_plausible = sending_time.0.abs_diff(now.0) <= MAX_CLOCK_DIFFERENCE
-            && (!is_duplicate || sending_time >= message.get(tag::ORIG_SENDING_TIME)?);
+            && (!is_duplicate || sending_time >= message.get_field(tag::ORIG_SENDING_TIME)?);
         require(is_plausible, tag::SENDING_TIME, FieldProblem::WrongTime)?;
         (message.iterate_fields())
             .try_for_each(|(tag, value)| require(!value.is_empty(), tag, FieldProblem::Empty))?;
@@ -110,7 +110,7 @@ impl Link {
     /// Returns the numbers that a `ResendRequest` asks for and that have been sent.
     pub fn get_resend_range(&self, request: &Message) -> Result<Range<u32>, FieldError> {
         let (first, last): (u32, u32) =
-            (request.get(tag::BEGIN_SEQ_NO)?, request.get(tag::END_SEQ_NO)?);
+            (request.get_field(tag::BEGIN_SEQ_NO)?, request.get_field(tag::END_SEQ_NO)?);
         match (first, last) {
             (1.., 0) => Ok(first..self.next_outbound),
             (1.., _) if first <= last => Ok(first..self.next_outbound.min(last + 1)),
@@ -140,7 +140,11 @@ impl Link {
         let is_handled = match message.get_type() {
             _ if header.is_err() => true,
             SEQUENCE_RESET if message.get_flag(tag::GAP_FILL_FLAG) == Ok(false) => {
-                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+                self.dispatch_message(
+                    output,
+                    Received { message, number, arrival_time },
+                    &mut handle,
+                );
                 self.drain_queue(output, &mut handle);
                 return Ok(());
             }
@@ -152,7 +156,11 @@ impl Link {
                 return Err(self.describe_low_number(number));
             }
             LOGOUT | RESEND_REQUEST if number != expected => {
-                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+                self.dispatch_message(
+                    output,
+                    Received { message, number, arrival_time },
+                    &mut handle,
+                );
                 true
             }
             _ => false,
@@ -174,7 +182,11 @@ impl Link {
             self.inbound.next_number += 1;
             self.inbound.last_arrival_time = arrival_time;
             if !is_handled {
-                self.dispatch(output, Received { message, number, arrival_time }, &mut handle);
+                self.dispatch_message(
+                    output,
+                    Received { message, number, arrival_time },
+                    &mut handle,
+                );
             }
             self.drain_queue(output, &mut handle);
         }
@@ -203,12 +215,12 @@ impl Link {
             gap.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
             (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
             if let Frame::Message(message) = &split_frame(&frame) {
-                self.dispatch(output, Received { message, number, arrival_time }, handle);
+                self.dispatch_message(output, Received { message, number, arrival_time }, handle);
             }
         }
     }
 
-    fn dispatch(
+    fn dispatch_message(
         &mut self,
         output: &mut Output,
         received: Received,
@@ -225,7 +237,7 @@ impl Link {
     }
 
     fn apply_sequence_reset(&mut self, message: &Message) -> Result<(), FieldError> {
-        let next_number = message.get(tag::NEW_SEQ_NO)?;
+        let next_number = message.get_field(tag::NEW_SEQ_NO)?;
         if next_number < self.inbound.next_number {
             return Err(FieldError { tag: tag::NEW_SEQ_NO, problem: FieldProblem::OutOfRange });
         }
@@ -237,8 +249,8 @@ impl Link {
 impl Message<'_> {
     /// Returns `MsgSeqNum`, if the message is of FIX 4.4.
     pub fn get_number(&self) -> Result<u32, Disconnect> {
-        match self.get(tag::BEGIN_STRING) {
-            Ok("FIX.4.4") => Ok(self.get(tag::MSG_SEQ_NUM)?),
+        match self.get_field(tag::BEGIN_STRING) {
+            Ok("FIX.4.4") => Ok(self.get_field(tag::MSG_SEQ_NUM)?),
             _ => Err(Disconnect::Violation("BeginString must be FIX.4.4".to_owned())),
         }
     }

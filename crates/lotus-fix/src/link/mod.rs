@@ -122,7 +122,7 @@ impl Link {
         let writer = output.writer.start_message(message_type);
         writer.put_text(tag::SENDER_COMP_ID, self.local_id.as_str());
         writer.put_text(tag::TARGET_COMP_ID, self.remote_id.as_str());
-        writer.put(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, output.wall_time);
+        writer.put_value(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, output.wall_time);
         write_fields(writer);
         let frame = writer.finish_message();
         output.bytes.extend_from_slice(frame);
@@ -131,7 +131,7 @@ impl Link {
 
     /// Sends a message with the next number, and returns its frame. If no number is left, it
     /// returns `None` and [`check_timers`](Self::check_timers) fails from then on.
-    pub fn send<'a>(
+    pub fn send_message<'a>(
         &mut self,
         output: &'a mut Output,
         message_type: &str,
@@ -146,7 +146,7 @@ impl Link {
     }
 
     /// Sends a message again under its type and number, as a possible duplicate.
-    pub fn resend(
+    pub fn resend_message(
         &mut self,
         output: &mut Output,
         type_and_number: (&str, u32),
@@ -156,7 +156,9 @@ impl Link {
         // The receiver logs out if the original is later, as it is after a step of the clock.
         let original_time = original_time.min(output.wall_time);
         self.write_message(output, type_and_number, |writer| {
-            writer.put(tag::POSS_DUP_FLAG, true).put_time(tag::ORIG_SENDING_TIME, original_time);
+            writer
+                .put_value(tag::POSS_DUP_FLAG, true)
+                .put_time(tag::ORIG_SENDING_TIME, original_time);
             write_fields(writer);
         });
     }
@@ -165,15 +167,17 @@ impl Link {
     pub fn send_gap_fill(&mut self, output: &mut Output, numbers: Range<u32>) {
         if !numbers.is_empty() {
             let header = (message_type::SEQUENCE_RESET, numbers.start);
-            self.resend(output, header, output.wall_time, |writer| {
-                writer.put(tag::GAP_FILL_FLAG, true).put(tag::NEW_SEQ_NO, numbers.end);
+            self.resend_message(output, header, output.wall_time, |writer| {
+                writer.put_value(tag::GAP_FILL_FLAG, true).put_value(tag::NEW_SEQ_NO, numbers.end);
             });
         }
     }
 
     /// Sends `Logout`.
     pub fn send_logout(&mut self, output: &mut Output, explanation: impl Display) {
-        self.send(output, message_type::LOGOUT, |writer| _ = writer.put_explanation(explanation));
+        self.send_message(output, message_type::LOGOUT, |writer| {
+            _ = writer.put_explanation(explanation)
+        });
     }
 
     /// Sends a session-level `Reject` of `message`, whose number is `number`.
@@ -183,10 +187,12 @@ impl Link {
         (message, number): (&Message, u32),
         error: FieldError,
     ) {
-        self.send(output, message_type::REJECT, |writer| {
-            writer.put(tag::REF_SEQ_NUM, number).put(tag::REF_TAG_ID, error.tag);
+        self.send_message(output, message_type::REJECT, |writer| {
+            writer.put_value(tag::REF_SEQ_NUM, number).put_value(tag::REF_TAG_ID, error.tag);
             writer.put_text(tag::REF_MSG_TYPE, message.get_type());
-            writer.put(tag::SESSION_REJECT_REASON, error.problem.get_code()).put_explanation(error);
+            writer
+                .put_value(tag::SESSION_REJECT_REASON, error.problem.get_code())
+                .put_explanation(error);
         });
     }
 
@@ -200,12 +206,12 @@ impl Link {
             if self.probe_time.replace(now).is_some() {
                 return Err(Disconnect::Timeout("no reply to a TestRequest"));
             }
-            self.send(output, message_type::TEST_REQUEST, |writer| {
+            self.send_message(output, message_type::TEST_REQUEST, |writer| {
                 writer.put_text(tag::TEST_REQ_ID, "Idle");
             });
         }
         if now >= self.last_send_time + self.heartbeat_interval {
-            self.send(output, message_type::HEARTBEAT, |_| {});
+            self.send_message(output, message_type::HEARTBEAT, |_| {});
         }
         if self.is_exhausted {
             return Err(Disconnect::NumbersExhausted);
@@ -227,8 +233,8 @@ impl Link {
         gap.attempt_count += 1;
         gap.requested_number = first_missing;
         gap.request_time = output.now + RESEND_INTERVAL;
-        self.send(output, message_type::RESEND_REQUEST, |writer| {
-            writer.put(tag::BEGIN_SEQ_NO, first_missing).put(tag::END_SEQ_NO, 0_u32);
+        self.send_message(output, message_type::RESEND_REQUEST, |writer| {
+            writer.put_value(tag::BEGIN_SEQ_NO, first_missing).put_value(tag::END_SEQ_NO, 0_u32);
         });
         Ok(output.now + RESEND_INTERVAL)
     }

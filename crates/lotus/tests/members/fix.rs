@@ -46,10 +46,13 @@ impl RawSession {
             }
         };
         match resent_number {
-            Some(number) => {
-                self.link.resend(&mut output, (message_type, number), Timestamp(0), write_fields)
-            }
-            None => _ = self.link.send(&mut output, message_type, write_fields),
+            Some(number) => self.link.resend_message(
+                &mut output,
+                (message_type, number),
+                Timestamp(0),
+                write_fields,
+            ),
+            None => _ = self.link.send_message(&mut output, message_type, write_fields),
         }
         self.stream.write_all(&output.bytes).unwrap();
     }
