@@ -9,7 +9,7 @@ use lotus_config::{
 };
 use lotus_control::NodeFault;
 use lotus_types::{FirmId, Price, Quantity, Secret, Symbol, Timestamp, TradingCalendar};
-use lotus_venue::{MarketRequest, NodeStatus};
+use lotus_venue::{MarketRequest, NodeStatus, OperatorCommand, ReferenceChange, TradeQuery};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -191,11 +191,14 @@ fn check_json<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
     normalize(input).inspect(|bytes| assert_eq!(normalize(bytes).as_ref(), Some(bytes))).is_some()
 }
 
-/// A fault request, a market request and a status response survive a round trip.
+/// The operator's requests and a status response survive a round trip.
 pub fn check_admin_json(input: &[u8]) -> bool {
     check_json::<NodeFault>(input)
         || check_json::<MarketRequest>(input)
         || check_json::<NodeStatus>(input)
+        || check_json::<OperatorCommand>(input)
+        || check_json::<ReferenceChange>(input)
+        || check_json::<TradeQuery>(input)
 }
 
 pub fn create_admin_json_seeds() -> Vec<Vec<u8>> {
@@ -205,6 +208,9 @@ pub fn create_admin_json_seeds() -> Vec<Vec<u8>> {
         r#"{"kind":"set_sync_delay","delay_us":50000}"#,
         r#"{"kind":"crash_process","target":{"instrument":"ACME"}}"#,
         r#"{"kind":"clear"}"#,
+        r#"{"command_id":1,"action":{"kill_switch":{"firm":2,"is_engaged":true}}}"#,
+        r#"{"add_firm":[7,"Seven"]}"#,
+        r#"{"day_number":1,"firm":null,"after_index":0}"#,
     ];
     let status = serde_json::to_vec(&crate::node::start_cluster().1[0].get_status()).unwrap();
     let market_request = r#"{"type":"resume","symbol":"ACME","auction_ms":500}"#.into();

@@ -3,7 +3,9 @@
 use crate::chunks::{join_chunks, split_chunks};
 use crate::samples::{self, ACTIONS, INSTRUMENT, ORIGIN};
 use lotus_book::Book;
-use lotus_types::{BookControl, TradingPhase};
+use lotus_types::{
+    Action, BookControl, CancelScope, OrderId, ProtectionAction, Side, TradingPhase,
+};
 use lotus_venue::fuzzing;
 
 pub fn create_frame_seeds() -> Vec<Vec<u8>> {
@@ -15,7 +17,13 @@ pub fn check_log(input: &[u8]) -> bool {
 }
 
 pub fn create_log_seeds() -> Vec<Vec<u8>> {
-    vec![join_chunks(&fuzzing::create_log(INSTRUMENT, &ACTIONS))]
+    let protection = [
+        ProtectionAction::OrderStatus { order_id: OrderId(1) },
+        ProtectionAction::MassCancel { scope: CancelScope::Firm, side: Some(Side::Buy) },
+        ProtectionAction::KillSwitch { is_engaged: true },
+    ];
+    let actions = [&ACTIONS[..], &protection.map(Action::Protection)].concat();
+    vec![join_chunks(&fuzzing::create_log(INSTRUMENT, &actions))]
 }
 
 pub fn create_snapshot_seeds() -> Vec<Vec<u8>> {

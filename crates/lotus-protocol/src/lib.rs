@@ -46,3 +46,5 @@ pub const MAX_TEXT_LENGTH: usize = 512;
 
 /// A connection is closed after this many heartbeat intervals without a message from the client.
 pub const IDLE_INTERVAL_COUNT: u32 = 3;
+/// The `from_number` of a subscription that starts with the current trading day's first message.
+pub const DAY_START_NUMBER: u64 = u64::MAX;

@@ -4,8 +4,8 @@ use crate::plan::Plan;
 use crate::random::Random;
 use crate::simulation::Simulation;
 use lotus_types::{
-    CancelScope, FirmId, Instrument, OperatorAction, PartitionId, ProtectionAction, Quantity,
-    RateLimits, RiskLimits, SessionId, Side, Symbol,
+    CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, ProtectionAction,
+    Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
 };
 use lotus_venue::{FirmLimits, OperatorCommand, ReferenceChange, VenueOptions};
 use std::collections::BTreeMap;
@@ -106,6 +106,21 @@ impl Simulation {
             self.network.wake_host(host, now);
         }
         counts
+    }
+
+    /// Checks that the drop copy has reached the firm's last report in `journal`.
+    pub fn check_drop_copy_delivery(
+        &self,
+        partition: PartitionId,
+        journal: &[JournalRecord],
+    ) -> Result<(), String> {
+        self.subscribers.iter().flat_map(|subscriber| &subscriber.drop_copy).try_for_each(|client| {
+            let is_own = |record: &&_| matches!(record, JournalRecord::Report(session, _) if self.plan.get_firm(session.0 as usize) == client.firm);
+            let expected = Some(journal.iter().filter(is_own).count() as u64 + 1);
+            let actual = client.get_next_number(partition);
+            let error = || format!("drop copy {partition} is at {actual:?}, expected {expected:?}");
+            (actual >= expected).then_some(()).ok_or_else(error)
+        })
     }
 
     /// Returns the least log time from an attach to its cancel on disconnect. A step of a wall

@@ -3,7 +3,7 @@
 //! The loop always runs the host with the earliest wakeup, and ties go to the lowest index, so a
 //! [`Plan`] and a sequence of calls determine everything.
 
-use crate::client::{ClientContext, Member, Receivers, Subscriber, Workload};
+use crate::client::{ClientContext, DropCopyClient, Member, Receivers, Subscriber, Workload};
 use crate::diagnostics::{self, Position};
 use crate::network::{HostIndex, Network};
 use crate::node::SimulatedNode;
@@ -64,7 +64,11 @@ impl Simulation {
         let create_subscriber = |index| {
             let symbols = plan.instruments.iter().map(|instrument| instrument.symbol).collect();
             let options = plan.create_subscriber_options(random);
-            Subscriber::new(plan.get_subscriber_host(index), options, symbols, random.fork())
+            let host = plan.get_subscriber_host(index);
+            let mut subscriber = Subscriber::new(host, options.clone(), symbols, random.fork());
+            subscriber.drop_copy = (index == 0 && plan.protection_percent > 0)
+                .then(|| DropCopyClient::new(host, options, plan.get_firm(0)));
+            subscriber
         };
         let subscribers = (0..plan.subscriber_count).map(create_subscriber).collect();
         let create_node = |host| SimulatedNode::new(host, &plan, random.fork());

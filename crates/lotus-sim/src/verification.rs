@@ -211,6 +211,7 @@ impl Simulation {
                 check_streams(&receivers.list_records(partition), journal)
                     .map_err(|cause| format!("channel {partition}: {cause}"))?;
             }
+            self.check_drop_copy_delivery(partition, journal)?;
             let is_feed = |record: &&JournalRecord| matches!(record, JournalRecord::Feed(_));
             let expected = Some(journal.iter().filter(is_feed).count() as u64 + 1);
             let get_number = |subscriber: &Subscriber| subscriber.get_next_number(partition);

@@ -6,7 +6,7 @@
 
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
 use crate::{InstrumentSnapshot, RestingOrder};
-use lotus_protocol::{ClientMessage, ServerMessage};
+use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
 use lotus_types::{DropCopy, PartitionId, SessionId};
 use std::net::SocketAddr;
 
@@ -79,6 +79,9 @@ impl Channel {
         let (partition, count) = (self.partition, count.unwrap_or(0));
         Some(match start {
             Start::Live => ClientMessage::Subscribe { partition, from_number: 0, count },
+            Start::TradingDay => {
+                ClientMessage::Subscribe { partition, from_number: DAY_START_NUMBER, count }
+            }
             Start::Number(from_number) => {
                 ClientMessage::Subscribe { partition, from_number, count }
             }
@@ -151,7 +154,7 @@ impl Channel {
         let (actual_number, item) = match *message {
             ServerMessage::Subscribed { next_number, .. } => {
                 assignment.is_streaming = true;
-                if subscription.start == Start::Live {
+                if matches!(subscription.start, Start::Live | Start::TradingDay) {
                     subscription.start = Start::Number(next_number);
                 }
                 (next_number, None)

@@ -16,7 +16,7 @@ use crate::{
 };
 use channel::{Channel, Reaction};
 use link::Link;
-use lotus_protocol::{MAX_PARTITION_COUNT, ServerMessage};
+use lotus_protocol::{DAY_START_NUMBER, MAX_PARTITION_COUNT, ServerMessage};
 use lotus_types::PartitionId;
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
@@ -77,7 +77,7 @@ impl SubscriberState {
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
         match self.channels.get(usize::from(partition.0))?.subscription?.start {
             Start::Number(number) => Some(number),
-            Start::Live | Start::Snapshot(_) => None,
+            Start::Live | Start::TradingDay | Start::Snapshot(_) => None,
         }
     }
 
@@ -94,7 +94,7 @@ impl SubscriberState {
         let index = usize::from(partition.0);
         let channel = (self.channels.get(index))
             .ok_or(SubscribeError::UnknownPartition { partition, partition_count })?;
-        if subscription.start == Start::Number(0) {
+        if matches!(subscription.start, Start::Number(0 | DAY_START_NUMBER)) {
             return Err(SubscribeError::ZeroNumber);
         }
         if self.options.is_drop_copy && matches!(subscription.start, Start::Snapshot(_)) {

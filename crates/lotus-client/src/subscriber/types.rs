@@ -45,6 +45,8 @@ impl SubscriberOptions {
 pub enum Start {
     /// At the next message published.
     Live,
+    /// At the first message of the current trading day, which is always retained.
+    TradingDay,
     /// At this message number, from 1.
     Number(u64),
     /// After a snapshot of one instrument, or of all the channel's. The messages that follow cover
@@ -81,7 +83,7 @@ pub enum SubscribeError {
         /// Number of channels.
         partition_count: u16,
     },
-    /// `Start::Number(0)`.
+    /// `Start::Number` with 0, or with the reserved 2^64 - 1.
     #[error("message numbers start at 1")]
     ZeroNumber,
     /// A snapshot's position is in the market-data channel.

@@ -2,11 +2,13 @@
 //!
 //! Their clocks show true time.
 
+mod drop_copy;
 mod member;
 mod receivers;
 mod subscriber;
 mod workload;
 
+pub(crate) use drop_copy::DropCopyClient;
 pub(crate) use member::{Member, MemberOptions};
 pub(crate) use receivers::Receivers;
 pub(crate) use subscriber::Subscriber;

@@ -1,6 +1,6 @@
 //! A feed subscriber that follows every channel and records everything.
 
-use super::{ClientContext, Driver};
+use super::{ClientContext, Driver, DropCopyClient};
 use crate::network::HostIndex;
 use crate::random::Random;
 use lotus_check::{
@@ -11,6 +11,7 @@ use lotus_types::{PartitionId, Symbol};
 
 pub(crate) struct Subscriber {
     driver: Driver<SubscriberState>,
+    pub drop_copy: Option<DropCopyClient>,
     random: Random,
     symbols: Vec<Symbol>,
     /// The recorded stream of each partition and how it started.
@@ -27,7 +28,7 @@ impl Subscriber {
     ) -> Self {
         let driver = Driver::new(host, SubscriberState::new(options, 0));
         let last_stream_id = SubscriberId(host as u32 * 1_000_000);
-        Self { driver, random, symbols, streams: Vec::new(), last_stream_id }
+        Self { driver, random, symbols, streams: Vec::new(), drop_copy: None, last_stream_id }
     }
 
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
@@ -36,6 +37,7 @@ impl Subscriber {
 
     /// Restarts the stream of `partition` live, from an old number or from a snapshot.
     pub fn resubscribe(&mut self, partition: PartitionId, context: &mut ClientContext<'_>) {
+        self.drop_copy.iter_mut().for_each(|client| client.resubscribe(partition, context.now));
         let old_number = self.random.draw_uniform(1..=self.get_next_number(partition).unwrap_or(1));
         let symbol = self.random.choose(&self.symbols);
         let is_in_partition = (self.driver.machine.get_partition_count())
@@ -76,6 +78,7 @@ impl Subscriber {
     }
 
     pub fn run(&mut self, context: &mut ClientContext<'_>) {
+        self.drop_copy.iter_mut().for_each(|client| client.run(context));
         for event in self.driver.poll_events(context.network, context.now) {
             self.handle_event(event, context);
         }

@@ -5,11 +5,11 @@
 
 use crate::history::HistoryError;
 use crate::ledger::{ItchChannel, ItchLease};
-use crate::partition::Partition;
+use crate::partition::{Partition, ReadResult};
 use lotus_itch::{Content, SessionName};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{ExitReason, Job, JobQueue, Waker};
-use lotus_types::FeedMessage;
+use lotus_types::{DropCopy, FeedMessage, FirmId};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -21,6 +21,8 @@ const MAX_READ_COUNT: u64 = 2048;
 pub(super) enum Encoding {
     Native,
     Itch,
+    /// The reports to this firm.
+    DropCopy(FirmId),
 }
 
 impl From<Content> for Encoding {
@@ -33,6 +35,7 @@ impl From<Content> for Encoding {
 pub(super) enum ChannelMessage {
     Native(FeedMessage),
     Itch(lotus_itch::Message),
+    DropCopy(DropCopy),
 }
 
 impl ChannelMessage {
@@ -41,6 +44,10 @@ impl ChannelMessage {
         match self {
             Self::Native(message) => ServerMessage::Feed(*message).encode(output),
             Self::Itch(message) => message.encode(output),
+            &Self::DropCopy(DropCopy { number, session, report }) => {
+                ServerMessage::DropCopy { number, session }.encode(output);
+                ServerMessage::Report(report).encode(output);
+            }
         }
     }
 }
@@ -99,12 +106,27 @@ pub(super) struct Cursor {
     job: Option<Job<Result<Recomputed, HistoryError>>>,
     recomputed: Recomputed,
     lease: Option<ItchLease>,
+    /// What the firm's next report wakes, in a drop copy.
+    copy_waker: Option<Rc<Waker>>,
 }
 
 impl Cursor {
     pub fn new(partition: Rc<Partition>, encoding: Encoding) -> Self {
         let recomputed = Recomputed::default();
-        Self { partition, position: 1, encoding, job: None, recomputed, lease: None }
+        Self {
+            partition,
+            position: 1,
+            encoding,
+            job: None,
+            recomputed,
+            lease: None,
+            copy_waker: None,
+        }
+    }
+
+    /// Returns a cursor in the drop copy of `firm`, whose new reports fire `waker`.
+    pub fn for_drop_copy(partition: Rc<Partition>, firm: FirmId, waker: Waker) -> Self {
+        Self { copy_waker: Some(Rc::new(waker)), ..Self::new(partition, Encoding::DropCopy(firm)) }
     }
 
     pub fn has_job(&self) -> bool {
@@ -180,6 +202,21 @@ impl Cursor {
                 let get = |position| itch.get_message(position).copied().map(ChannelMessage::Itch);
                 (reader.read_source(get), itch.get_next_position())
             }),
+            &mut Encoding::DropCopy(firm) => {
+                let numbers = *position..end_position;
+                let result = self.copy_waker.as_ref().and_then(|waker| {
+                    partition.read_drop_copies(firm, waker, numbers, |copy| {
+                        if copy.number == *position && consume(ChannelMessage::DropCopy(copy)) {
+                            *position += 1;
+                        }
+                    })
+                });
+                return Ok(match result {
+                    Some(ReadResult::Incomplete) => Wait::Nothing,
+                    Some(ReadResult::Evicted) => history_wait,
+                    Some(ReadResult::CaughtUp) | None => Wait::Wakeup,
+                });
+            }
         };
         Ok(match result {
             Some((true, _)) => Wait::Nothing,
@@ -191,6 +228,9 @@ impl Cursor {
 
     /// Fires `waker` once when the channel changes. `serial` identifies the reader's process.
     pub fn wake_on_change(&self, serial: u64, waker: &Waker) {
+        if self.copy_waker.is_some() {
+            return;
+        }
         let publisher = &self.partition.publisher;
         let _ = publisher.call(|publisher, _| publisher.wake_on_change(serial, waker.clone()));
     }
@@ -210,6 +250,10 @@ impl Cursor {
                 Encoding::Itch => {
                     let messages = history.find_itch_messages(channel, positions)?;
                     messages.map(ChannelMessage::Itch).collect()
+                }
+                Encoding::DropCopy(firm) => {
+                    let copies = history.find_drop_copies(firm, positions)?;
+                    copies.into_iter().map(ChannelMessage::DropCopy).collect()
                 }
             };
             Ok(Recomputed { first_position, messages })

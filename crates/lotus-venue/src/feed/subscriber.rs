@@ -11,9 +11,12 @@ use super::snapshot::{Chunks, encode_snapshot};
 use crate::connection::{Connection, Logout, authenticate};
 use crate::history::HistoryError;
 use crate::partition::Partition;
-use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage, SubscribeRejectReason};
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
-use lotus_types::{PartitionId, Symbol};
+use crate::reference::Grant;
+use lotus_protocol::{
+    ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
+};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time, Waker};
+use lotus_types::{FirmId, PartitionId, Secret, SessionId, Symbol};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -30,7 +33,10 @@ type SnapshotJob = Job<Result<Chunks, HistoryError>>;
 pub(super) struct Subscriber {
     server: Rc<FeedServer>,
     connection: Rc<Connection>,
-    is_logged_in: bool,
+    /// `None` before the login.
+    grant: Option<Grant>,
+    /// The firm whose reports the channels carry instead of market data.
+    drop_copy_firm: Option<FirmId>,
     channels: BTreeMap<PartitionId, Channel>,
     snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
     snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
@@ -48,7 +54,8 @@ impl Subscriber {
                 server.options.session_heartbeat_interval,
             )),
             server,
-            is_logged_in: false,
+            grant: None,
+            drop_copy_firm: None,
             channels: BTreeMap::new(),
             snapshot_requests: VecDeque::new(),
             snapshot_job: None,
@@ -58,13 +65,18 @@ impl Subscriber {
         }
     }
 
-    fn handle_client_message(&mut self, message: ClientMessage, now: Time) -> Result<(), Logout> {
-        match (self.is_logged_in, message) {
+    fn handle_client_message(
+        &mut self,
+        message: ClientMessage,
+        context: &Context<Self>,
+    ) -> Result<(), Logout> {
+        let now = context.get_time();
+        match (self.grant.is_some(), message) {
             (false, ClientMessage::FeedLogin { protocol_version, session, secret }) => {
-                authenticate(&self.server.logins, protocol_version, session, &secret)?;
-                self.connection.socket.set_authenticated(session.0);
-                self.is_logged_in = true;
-                self.send_directory();
+                self.log_in(protocol_version, session, &secret)?;
+            }
+            (false, ClientMessage::DropCopyLogin { protocol_version, session, secret }) => {
+                self.drop_copy_firm = Some(self.log_in(protocol_version, session, &secret)?);
             }
             (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
             (false, _) => return Err(Logout::for_unexpected_message("FeedLogin")),
@@ -73,7 +85,9 @@ impl Subscriber {
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
             (true, ClientMessage::Subscribe { partition, from_number, count }) => {
-                if let Err(reason) = self.subscribe(partition, from_number, count) {
+                if let Err(reason) =
+                    self.subscribe(partition, from_number, count, context.get_waker())
+                {
                     self.channels.remove(&partition);
                     self.connection.send(&ServerMessage::SubscribeRejected { partition, reason });
                 }
@@ -97,6 +111,19 @@ impl Subscriber {
             }
         }
         Ok(())
+    }
+
+    fn log_in(
+        &mut self,
+        protocol_version: u16,
+        session: SessionId,
+        secret: &Secret,
+    ) -> Result<FirmId, Logout> {
+        let firm = authenticate(&self.server.logins, protocol_version, session, secret)?;
+        self.connection.socket.set_authenticated(session.0);
+        self.grant = Some(self.server.logins.create_grant(session));
+        self.send_directory();
+        Ok(firm)
     }
 
     fn send_directory(&self) {
@@ -129,18 +156,31 @@ impl Subscriber {
         id: PartitionId,
         from_number: u64,
         count: u64,
+        waker: Waker,
     ) -> Result<(), SubscribeRejectReason> {
         let partition = self.find_current_partition(id)?;
-        let next_number = match from_number {
-            0 => partition.applier.call(|applier, _| applier.get_counts().1 + 1).unwrap_or(1),
-            _ => from_number,
-        };
+        let next_number =
+            partition.access_ledger(|ledger| match (from_number, self.drop_copy_firm) {
+                (0, None) => ledger.feed_number + 1,
+                (0, Some(firm)) => ledger.sessions.count_firm_reports(firm) + 1,
+                (DAY_START_NUMBER, None) => {
+                    ledger.trading_day.get_last_boundary().map_or(0, |last| last.feed_number) + 1
+                }
+                (DAY_START_NUMBER, Some(firm)) => {
+                    ledger.sessions.firms.count_earlier_reports(firm) + 1
+                }
+                _ => from_number,
+            });
+        let next_number = next_number.ok_or(SubscribeRejectReason::Unavailable)?;
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
         self.connection.send(&ServerMessage::Subscribed { partition: id, next_number });
         // A running job is kept, so that a subscriber cannot start more by subscribing again.
         let previous = self.channels.remove(&id).map(|channel| channel.cursor);
         let mut cursor = (previous.filter(|cursor| Rc::ptr_eq(&cursor.partition, &partition)))
-            .unwrap_or_else(|| Cursor::new(partition, Encoding::Native));
+            .unwrap_or_else(|| match self.drop_copy_firm {
+                Some(firm) => Cursor::for_drop_copy(partition, firm, waker),
+                None => Cursor::new(partition, Encoding::Native),
+            });
         cursor.position = next_number;
         self.channels.insert(id, Channel { cursor, end_number, has_sent: false });
         Ok(())
@@ -237,9 +277,12 @@ impl Process for Subscriber {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (connection, now) = (self.connection.clone(), context.get_time());
+        if self.grant.as_ref().is_some_and(|grant| !self.server.logins.is_current(grant)) {
+            return Err(connection.log_out(LogoutReason::Revoked.into()));
+        }
         let mut has_more = connection
             .read_messages(now, MESSAGES_PER_ACTIVATION, |message, _| {
-                self.handle_client_message(message, now)
+                self.handle_client_message(message, context)
             })
             .map_err(|logout| connection.log_out(logout))?;
         if connection.socket.is_closed() {

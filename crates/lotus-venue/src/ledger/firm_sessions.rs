@@ -10,6 +10,15 @@ struct Firm {
     /// Added, modulo 2^64, to the report numbers of `sessions` to count the firm's reports. It is
     /// nonzero only if the configuration has moved a session between firms.
     report_offset: u64,
+    /// The firm's reports before the current trading day.
+    earlier_report_count: u64,
+}
+
+impl Firm {
+    fn count_reports(&self, get_last_number: impl Fn(SessionId) -> u64) -> u64 {
+        let numbers = self.sessions.iter().copied().map(get_last_number);
+        numbers.fold(self.report_offset, u64::wrapping_add)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,9 +46,18 @@ impl FirmSessions {
     /// Returns the number of the firm's last drop copy. It is derived from the sessions' report
     /// numbers, so that numbering a report touches nothing of the firm.
     pub fn count_reports(&self, firm: FirmId, get_last_number: impl Fn(SessionId) -> u64) -> u64 {
-        self.0.get(&firm).map_or(0, |Firm { sessions, report_offset }| {
-            sessions.iter().copied().map(get_last_number).fold(*report_offset, u64::wrapping_add)
-        })
+        self.0.get(&firm).map_or(0, |firm| firm.count_reports(get_last_number))
+    }
+
+    /// Returns the number of the firm's last drop copy before the current trading day.
+    pub fn count_earlier_reports(&self, firm: FirmId) -> u64 {
+        self.0.get(&firm).map_or(0, |firm| firm.earlier_report_count)
+    }
+
+    pub fn end_day(&mut self, get_last_number: impl Fn(SessionId) -> u64) {
+        for firm in self.0.values_mut() {
+            firm.earlier_report_count = firm.count_reports(&get_last_number);
+        }
     }
 }
 

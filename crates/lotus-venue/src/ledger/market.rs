@@ -223,6 +223,7 @@ impl Ledger {
         };
         self.trading_day.last_boundary = Some(boundary);
         self.protection.risk.reset_traded_notionals();
+        self.sessions.end_day();
         step.sink.handle_day_end(&boundary);
         self.start_next_itch_session(step)
     }

@@ -110,6 +110,12 @@ impl SessionTable {
         self.firms.count_reports(firm, |session| self.get_last_report_number(session))
     }
 
+    pub fn end_day(&mut self) {
+        self.firms.end_day(|session| {
+            self.records.get(session).map_or(0, |record| record.last_report_number)
+        });
+    }
+
     pub fn get_report_count(&self) -> u64 {
         self.report_count
     }

@@ -74,6 +74,13 @@ impl Applier {
         }
     }
 
+    pub(super) fn get_state_mut(&mut self) -> Option<&mut PartitionState> {
+        match &mut self.phase {
+            Phase::Running(state) => Some(state),
+            _ => None,
+        }
+    }
+
     pub fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
             Phase::Running(_) if self.serving_term.is_some() => PartitionPhase::Trading,
@@ -90,10 +97,7 @@ impl Applier {
     }
 
     pub(super) fn get_ledger_mut(&mut self) -> Option<&mut Ledger> {
-        match &mut self.phase {
-            Phase::Running(state) => Some(&mut state.ledger),
-            _ => None,
-        }
+        Some(&mut self.get_state_mut()?.ledger)
     }
 
     pub fn capture_history(&self) -> Option<History> {

@@ -17,6 +17,7 @@
 mod admission;
 mod applier;
 mod barriers;
+mod drop_copy;
 mod instrument;
 mod market;
 mod publisher;
@@ -28,6 +29,7 @@ mod state;
 mod streams;
 
 pub(crate) use applier::Applier;
+pub(crate) use drop_copy::ReadResult;
 pub(crate) use publisher::Publisher;
 
 use crate::history::{History, HistoryError};

@@ -1,6 +1,7 @@
 //! A replica's live state, and the step that applies committed entries to it.
 
 use super::Partition;
+use super::drop_copy::DropCopyIndex;
 use super::instrument::OwnedBooks;
 use super::snapshots::Snapshotter;
 use super::streams::Streams;
@@ -22,6 +23,7 @@ const MASS_CANCEL_SLICE_COST: u32 = 256;
 pub(super) struct PartitionState {
     pub ledger: Ledger,
     pub reports: Ring<RoutedReport>,
+    pub drop_copies: DropCopyIndex,
     pub snapshotter: Snapshotter,
     /// The feed messages of the current slice.
     feed_messages: Vec<FeedMessage>,
@@ -44,7 +46,13 @@ impl PartitionState {
         replay.books.books.into_iter().for_each(|book| books.install_book(book));
         let _ = partition.publisher.call(|publisher, _| publisher.set_ring(Some(feed)));
         let snapshotter = Snapshotter::Idle(schedule);
-        Self { ledger: replay.ledger, reports, snapshotter, feed_messages: Vec::new() }
+        Self {
+            ledger: replay.ledger,
+            reports,
+            snapshotter,
+            drop_copies: DropCopyIndex::default(),
+            feed_messages: Vec::new(),
+        }
     }
 
     pub fn capture_history(&self, partition: &Partition) -> History {
@@ -84,6 +92,7 @@ impl PartitionState {
             }
         };
         streams.flush();
+        self.drop_copies.index_reports(reports, ledger);
         if !feed_messages.is_empty() || ledger.itch.get_next_position() > itch_position {
             let _ = partition.publisher.call(|publisher, _| publisher.publish(feed_messages));
             feed_messages.clear();

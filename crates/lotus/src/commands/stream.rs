@@ -11,6 +11,9 @@ pub struct StreamArguments {
     /// Start each channel at this message number, 1 being its first [default: live]
     #[arg(long = "from", value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
     pub from_number: Option<u64>,
+    /// Start each channel at the beginning of the current trading day
+    #[arg(long, conflicts_with = "from_number")]
+    pub today: bool,
     /// Stop after printing this many events
     #[arg(long)]
     pub count: Option<u64>,
@@ -30,8 +33,9 @@ impl StreamArguments {
         channels: impl IntoIterator<Item = PartitionId>,
         write_event: impl Fn(&mut BufWriter<StdoutLock>, SubscriberEvent) -> Option<io::Result<()>>,
     ) -> anyhow::Result<()> {
+        let start = if self.today { Start::TradingDay } else { Start::Live };
         for partition in channels {
-            subscriber.subscribe(partition, self.from_number.map_or(Start::Live, Start::Number))?;
+            subscriber.subscribe(partition, self.from_number.map_or(start, Start::Number))?;
         }
 
         let mut output = BufWriter::new(io::stdout().lock());

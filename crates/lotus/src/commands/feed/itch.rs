@@ -38,7 +38,7 @@ pub struct ItchArguments {
     #[arg(long)]
     transport: Option<TransportName>,
     /// Start each channel with a GLIMPSE snapshot
-    #[arg(long, requires = "is_itch", conflicts_with = "from_number")]
+    #[arg(long, requires = "is_itch", conflicts_with_all = ["from_number", "today"])]
     snapshot: bool,
     /// The ITCH session that --from counts in, 1 being the first [default: the current one]
     #[arg(long, requires_all = ["is_itch", "from_number"], value_parser = clap::value_parser!(u32).range(1..100_000))]
@@ -157,6 +157,7 @@ fn get_start(arguments: &Arguments, partition: PartitionId) -> StreamPosition {
     let Arguments { itch, symbols, stream: StreamArguments { from_number, .. }, .. } = arguments;
     let (content, sequence) = match *from_number {
         _ if !itch.is_itch => (Content::Native, from_number.unwrap_or(0)),
+        _ if arguments.stream.today => (Content::Itch, 1),
         // Selecting ITCH messages by symbol needs the directory.
         None if itch.snapshot || !symbols.is_empty() => (Content::Glimpse, 1),
         _ => (Content::Itch, from_number.unwrap_or(0)),
@@ -182,6 +183,9 @@ impl<'a> MessageWriter<'a> {
             && arguments.stream.from_number > Some(1)
         {
             return Err(UsageError("with --itch and a SYMBOL, --from must be 1".to_owned()).into());
+        }
+        if arguments.stream.today && !arguments.itch.is_itch {
+            return Err(UsageError("on this transport, --today needs --itch".to_owned()).into());
         }
         let output: Box<dyn Write> = match &arguments.itch.output {
             Some(path) => Box::new(

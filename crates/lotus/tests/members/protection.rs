@@ -1,0 +1,190 @@
+//! Mass cancels, kill switches, limits, cancel on disconnect, and the isolation of firms.
+
+use crate::venue::*;
+use lotus_client::*;
+use lotus_types::*;
+use std::time::{Duration, Instant};
+
+/// `AAPL` and `MSFT` are in different partitions.
+const SYMBOLS: [Symbol; 2] = [SYMBOL, Symbol(*b"MSFT\0\0\0\0")];
+
+impl Venue {
+    /// Adds a login, and returns the arguments with which a member command uses it.
+    pub fn add_login(&self, session: u32, firm: u32) -> String {
+        let file = self.directory.path().join(format!("{session}.secret"));
+        let secret = format!("--secret-file {}", file.display());
+        self.run_command(&format!("admin add-login {session} --firm {firm} {secret}"), 0);
+        format!("--session {session} {secret}")
+    }
+
+    pub fn assert_output(&self, arguments: &str, expected_status: i32, expected_text: &str) {
+        let text = self.run_command(arguments, expected_status);
+        assert!(text.contains(expected_text), "{arguments}: {text:?} lacks {expected_text:?}");
+    }
+
+    pub fn count_orders(&self) -> usize {
+        let snapshot = self.connect_subscriber().fetch_snapshot(SYMBOL, TIMEOUT).unwrap();
+        snapshot.instruments[0].orders.len()
+    }
+
+    pub fn connect_drop_copy(&self, session: usize) -> Subscriber {
+        let addresses = self.cluster.get_config().list_feed_addresses();
+        let options = SubscriberOptions::new(addresses, self.get_credentials(session));
+        let mut subscriber =
+            Subscriber::connect(SubscriberOptions { is_drop_copy: true, ..options }, TIMEOUT)
+                .unwrap();
+        subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Number(1)).unwrap();
+        subscriber
+    }
+}
+
+pub fn receive_copy(subscriber: &mut Subscriber) -> DropCopy {
+    loop {
+        match subscriber.receive(TIMEOUT).unwrap().expect("no drop copy arrived") {
+            SubscriberEvent::DropCopy { copy, .. } => return copy,
+            SubscriberEvent::Anomaly(anomaly) => panic!("{anomaly}"),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn confines_mass_cancels_kill_switches_and_status_to_the_own_firm() {
+    assert_ne!(SYMBOL.get_partition(PARTITION_COUNT), SYMBOLS[1].get_partition(PARTITION_COUNT));
+    let venue = Venue::start_with(&SYMBOLS, |_| {});
+    let colleague = venue.add_login(9, 0);
+    for order in ["buy AAPL 10 99 --order-id 1", "sell AAPL 10 101", "buy MSFT 10 99 --tif gtc"] {
+        venue.run_command(&format!("order new {order}"), 0);
+        venue.run_command(&format!("order new {order} {colleague}"), 0);
+    }
+
+    venue.assert_output("order status AAPL 1 --session 1", 3, "no live order");
+    venue.assert_output("order mass-cancel --firm --session 1", 0, ": 0 orders canceled");
+    venue.assert_output("order kill-switch engage --session 1", 0, ": 0 orders canceled");
+    venue.assert_output("order new buy AAPL 1 99 --session 1", 3, "kill switch is engaged");
+    venue.run_command("order kill-switch release", 0);
+    venue.assert_output("order new buy AAPL 1 99 --session 1", 3, "kill switch is engaged");
+    venue.run_command("order kill-switch release --session 1", 0);
+    venue.run_command("order new buy AAPL 1 99 --session 1", 0);
+
+    venue.assert_output("order status AAPL 1", 0, "order 1, buy 10 open at 99.00, 0 executed");
+    venue.assert_output("order mass-cancel AAPL --side sell --firm", 0, ": 2 orders canceled");
+    venue.assert_output("order mass-cancel", 0, ": 2 orders canceled");
+    venue.assert_output("order mass-cancel NOPE", 3, "not listed");
+    venue.assert_output("admin kill-switch engage 77", 1, "firm 77 does not exist");
+    venue.assert_output("admin kill-switch engage 0", 0, "Canceled 2 orders");
+    venue.assert_output("admin firms", 0, "\n0,Firm 0,active,released,engaged,1000000,");
+    venue.run_command("order kill-switch release", 0);
+    venue.assert_output("order new buy MSFT 1 99", 3, "kill switch is engaged");
+    venue.run_command("admin kill-switch release 0", 0);
+    venue.run_command("order new buy MSFT 1 99", 0);
+    venue.assert_output("admin mass-cancel --firm 0 --symbol AAPL", 0, "Canceled 0 orders");
+    venue.assert_output("admin mass-cancel --all", 0, "Canceled 2 orders");
+
+    venue.cluster.stop().unwrap();
+    let mut export = std::process::Command::new(env!("CARGO_BIN_EXE_lotus"));
+    export.args(["journal", "export", "--kind", "commands", "--dir"]).arg(venue.directory.path());
+    let rows = String::from_utf8(export.output().unwrap().stdout).unwrap();
+    let counts = [",new,", ",cancel,", ",mass_cancel,"].map(|action| rows.matches(action).count());
+    assert_eq!(counts, [11, 8, 7], "{rows}");
+}
+
+#[test]
+fn applies_a_firms_limits_to_its_live_sessions_only() {
+    let venue = Venue::start();
+    venue.assert_output("order new buy AAPL 1000001 1", 3, "max_order_quantity");
+    venue.assert_output("order new buy AAPL 200001 100", 3, "max_order_notional");
+    let mut client = venue.connect_client(1, 0);
+    venue.run_command("admin set-limits 1 --max-open-orders 1 --max-traded-notional 1000", 0);
+    let mut find_rejection =
+        |order_id| match submit_action(&mut client, create_order(order_id, Side::Buy, 10, "100"))
+            .kind
+        {
+            ReportKind::Rejected { reason, .. } => Some(reason),
+            _ => None,
+        };
+    assert_eq!([1, 2].map(&mut find_rejection), [None, Some(RejectReason::OpenOrderLimit)]);
+    venue.run_command("order new sell AAPL 10 100", 0);
+    assert_eq!(find_rejection(3), Some(RejectReason::TradedNotionalLimit));
+    venue.run_command("order new sell AAPL 10 101", 0);
+    venue.run_command("admin end-day", 0);
+    venue.run_command("admin phase continuous", 0);
+    assert_eq!(find_rejection(4), None);
+
+    venue.run_command("admin set-limits 1 --reset --session-rate 1", 0);
+    let outcomes =
+        (5..100).map(|id| client.submit(SYMBOL, create_order(id, Side::Buy, 1, "99"), TIMEOUT));
+    let refusal =
+        outcomes.map(Result::unwrap).find(|outcome| !matches!(outcome, Outcome::Report(_)));
+    assert!(matches!(refusal, Some(Outcome::Refused { reason: RefuseReason::Throttled, .. })));
+    let cancel = Action::Cancel { order_id: OrderId(4), side: Side::Buy };
+    assert!(matches!(client.submit(SYMBOL, cancel, TIMEOUT), Ok(Outcome::Report(_))));
+}
+
+#[test]
+fn cancels_the_orders_of_a_client_that_dies_with_its_gateway() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.disconnect_grace_period = Duration::from_millis(300);
+        settings.session_heartbeat_interval = Duration::from_secs(1);
+    });
+    venue.run_command("order new buy AAPL 10 99 --order-id 1", 0);
+    let mut client = venue.connect_client(1, 2);
+    submit_action(&mut client, create_order(1, Side::Buy, 10, "98"));
+    venue.cluster.kill_nodes(&[2]).unwrap();
+    drop(client);
+
+    let start = Instant::now();
+    while venue.count_orders() > 1 {
+        assert!(start.elapsed() < TIMEOUT, "the order still rests");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let mut client = venue.connect_client(1, 0);
+    let [_, canceled] = [(); 2].map(|()| receive_report(&mut client).kind);
+    assert!(matches!(canceled, ReportKind::Canceled { reason: CancelReason::Disconnected, .. }));
+    venue.assert_output("order status AAPL 1", 0, "10 open");
+}
+
+#[test]
+fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
+    let venue = Venue::start();
+    let (colleague, mut live) = (venue.add_login(9, 0), venue.connect_drop_copy(0));
+    let mut client = venue.connect_client(0, 0);
+    let accepted = submit_action(&mut client, create_order(u64::MAX, Side::Sell, 10, "100"));
+    assert_eq!(
+        receive_copy(&mut live),
+        DropCopy { number: 1, session: SessionId(0), report: accepted }
+    );
+    let status = lotus_control::ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT);
+    let leader = status.partitions[usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)].leader;
+    venue.cluster.kill_nodes(&[leader.unwrap()]).unwrap();
+    venue.run_command("order new buy AAPL 4 100 --session 1 --order-id 7", 0);
+    venue.run_command(&format!("order new sell AAPL 5 101 {colleague}"), 0);
+
+    let copies = [(); 2].map(|()| receive_copy(&mut live));
+    assert_eq!(copies.map(|copy| (copy.number, copy.session.0)), [(2, 0), (3, 9)]);
+    let text = venue.run_command("drop-copy --session 1 --from 1 --count 2", 0);
+    assert_eq!(text.matches(" session 1 AAPL ").count(), 2, "{text}");
+    assert!(text.ends_with("executed: order 7, 4 at 100.00 as taker, 0 open\n"), "{text}");
+
+    venue.run_command("admin end-day", 0);
+    venue.run_command("admin phase continuous", 0);
+    venue.run_command("order new buy AAPL 1 100 --session 2 --order-id 1", 0);
+    venue.run_command("order new sell AAPL 1 100 --session 3", 0);
+    venue.run_command("order new buy AAPL 1 99 --session 1 --order-id 8", 0);
+    venue.assert_output("drop-copy --session 1 --today --count 1", 0, "accepted: order 8,");
+    let list_rows = |options: &str| {
+        let path = venue.directory.path().join("trades.csv");
+        venue.run_command(&format!("admin trade-file {}{options}", path.display()), 0);
+        let text = std::fs::read_to_string(path).unwrap();
+        Vec::from_iter(
+            text.lines().skip(1).map(|row| row.splitn(4, ',').last().unwrap().to_owned()),
+        )
+    };
+    let expected = [
+        "AAPL,sell,4,100.00,maker,0,Firm 0,0,#18446744073709551615,",
+        "AAPL,buy,4,100.00,taker,1,Firm 1,1,#7,",
+    ];
+    assert_eq!(list_rows(""), expected);
+    assert_eq!(list_rows(" --firm 1"), expected[1..]);
+    assert_eq!(list_rows(" --firm 2 --day 2"), ["AAPL,buy,1,100.00,maker,2,Firm 2,2,#1,"]);
+}
