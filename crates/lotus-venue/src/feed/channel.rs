@@ -29,8 +29,11 @@ impl Channel {
             Wait::Nothing | Wait::History => {}
             Wait::Wakeup => self.cursor.wake_on_change(serial, waker),
             Wait::Unavailable => {
-                let (partition, reason) =
-                    (self.cursor.partition.id, SubscribeRejectReason::Unavailable);
+                let partition = self.cursor.partition.id;
+                let reason = match self.cursor.is_expired {
+                    true => SubscribeRejectReason::Expired,
+                    false => SubscribeRejectReason::Unavailable,
+                };
                 connection.send(&ServerMessage::SubscribeRejected { partition, reason });
                 self.end_number = self.cursor.position;
             }

@@ -102,6 +102,8 @@ pub(super) struct Cursor {
     pub partition: Rc<Partition>,
     /// The next message to read, from 1. In the native encoding it is the message's number.
     pub position: u64,
+    /// Whether the last [`Wait::Unavailable`] was because no replica retains the message.
+    pub is_expired: bool,
     encoding: Encoding,
     job: Option<Job<Result<Recomputed, HistoryError>>>,
     recomputed: Recomputed,
@@ -116,6 +118,7 @@ impl Cursor {
         Self {
             partition,
             position: 1,
+            is_expired: false,
             encoding,
             job: None,
             recomputed,
@@ -143,6 +146,10 @@ impl Cursor {
         let Some(job) = &self.job else { return Ok(Wait::History) };
         let Some(result) = job.try_take() else { return Ok(Wait::Wakeup) };
         self.job = None;
+        self.is_expired = matches!(result, Ok(Err(HistoryError::Expired(_))));
+        if self.is_expired {
+            return Ok(Wait::Unavailable);
+        }
         let Some(recomputed) = self.partition.unwrap_history_result(result)? else {
             return Ok(Wait::Unavailable);
         };

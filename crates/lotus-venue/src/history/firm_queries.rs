@@ -61,7 +61,7 @@ impl History {
         let mut replay = self.start_replay(|ledger| count_reports(ledger) < numbers.start)?;
         let (mut number, mut copies) = (count_reports(&replay.ledger), Vec::new());
         if number >= numbers.start {
-            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+            return Err(self.explain_late_start(&replay));
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
         let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
@@ -110,7 +110,7 @@ impl History {
         };
         let mut replay = self.start_replay(is_early_enough)?;
         if !is_early_enough(&replay.ledger) {
-            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+            return Err(self.explain_late_start(&replay));
         }
         let day_number = replay.ledger.trading_day.get_day_number();
         let mut collector = Collector { day_number, executions: Vec::new() };

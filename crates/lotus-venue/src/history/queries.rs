@@ -43,7 +43,7 @@ impl History {
     }
 
     /// Returns why no replay can start before `earliest`.
-    fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
+    pub(super) fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
         let (index, first_index) =
             (earliest.ledger.applied_index, self.log.archive.get_coverage().first_index);
         match first_index > 1 && index <= first_index {
