@@ -62,24 +62,7 @@ impl BookPair {
                 self.book.apply_control(control, &mut events);
                 assert_same_events(&events, self.reference.apply_control(control));
             }
-            Step::Expire(limit) => {
-                let mut next_cursor = Some(ExpiryCursor::default());
-                while let Some(cursor) = next_cursor {
-                    let previous_count = events.len();
-                    next_cursor = self.book.expire_orders(cursor, limit, &mut events);
-                    assert!(events.len() - previous_count <= limit);
-                }
-                let mut orders: Vec<_> = self.reference.iterate_orders().copied().collect();
-                orders.retain(|order| order.time_in_force == TimeInForce::Day);
-                let expected = orders.iter().filter_map(|order| {
-                    self.reference.cancel_order(
-                        order.session,
-                        order.order_id,
-                        CancelReason::Expired,
-                    )
-                });
-                assert_same_events(&events, &expected.collect::<Vec<_>>());
-            }
+            Step::Expire(limit) => self.expire_orders(limit),
             Step::Restore(hash_seed) => {
                 let (mut bytes, mut restored_bytes) = (Vec::new(), Vec::new());
                 self.book.encode(&mut bytes);
@@ -88,6 +71,27 @@ impl BookPair {
                 assert_eq!(restored_bytes, bytes);
             }
         }
+    }
+
+    /// Between steps, cancels up to three of the next day orders, which can remove the order, the
+    /// level and the branch that the cursor names.
+    fn expire_orders(&mut self, limit: usize) {
+        let mut orders: Vec<_> = self.reference.iterate_orders().copied().collect();
+        orders.retain(|order| order.time_in_force == TimeInForce::Day);
+        let (mut orders, mut next_cursor) = (orders.into_iter(), Some(ExpiryCursor::default()));
+        while let Some(cursor) = next_cursor {
+            let mut events = Vec::new();
+            next_cursor = self.book.expire_orders(cursor, limit, &mut events);
+            let expected = orders.by_ref().take(events.len().min(limit)).filter_map(|order| {
+                self.reference.cancel_order(order.session, order.order_id, CancelReason::Expired)
+            });
+            assert_same_events(&events, &expected.collect::<Vec<_>>());
+            let cancel_count = orders.len() % 4;
+            for order in orders.by_ref().take(cancel_count) {
+                self.run_step(Step::Apply(order.session, create_cancel(order.order_id.0)));
+            }
+        }
+        assert_eq!(orders.next(), None, "a day order has not expired");
     }
 
     fn assert_same_state(&self) {

@@ -85,6 +85,7 @@ impl PartitionChecker {
             JournalRecord::Report(session, report) => {
                 if let ReportKind::Canceled { reason: CancelReason::Expired, .. } = report.kind {
                     self.subscribers.check_snapshots(&self.model, &mut self.violations);
+                    self.subscribers.record_cause(Some(report.timestamp), &self.model);
                     self.model.expire_order(*session, report, &mut self.violations);
                 }
                 self.model.check_report((*session, *report), &mut self.violations);
@@ -99,6 +100,7 @@ impl PartitionChecker {
             }
             JournalRecord::Control { timestamp, symbol, control } => {
                 self.subscribers.check_snapshots(&self.model, &mut self.violations);
+                self.subscribers.record_cause(Some(*timestamp), &self.model);
                 self.model.check_control(*timestamp, *symbol, *control, &mut self.violations);
             }
             JournalRecord::Skipped(symbol) => {
@@ -113,6 +115,7 @@ impl PartitionChecker {
             &JournalRecord::Protection(timestamp, event) => {
                 let Self { model, subscribers, options, violations, .. } = self;
                 subscribers.check_snapshots(model, violations);
+                subscribers.record_cause(None, model);
                 model.check_protection_event(
                     timestamp,
                     event,
@@ -140,6 +143,7 @@ impl PartitionChecker {
         if applied.outcome == Err(RejectReason::InternalError) && !options.has_poisoned_commands {
             add_violation!(violations, "a command was skipped: {applied:?}");
         }
+        subscribers.record_cause(None, model);
         model.check_request(applied, violations);
     }
 
@@ -147,7 +151,7 @@ impl PartitionChecker {
     pub fn finish(mut self) -> CheckResult {
         self.model.check_output_complete(&mut self.violations);
         for history in self.sessions.values() {
-            history.check_end(&mut self.violations);
+            history.check_end(self.model.last_timestamp, &mut self.violations);
         }
         self.subscribers.check_end(&self.model, &mut self.violations);
         self.drop_copies.check_end(&mut self.violations);

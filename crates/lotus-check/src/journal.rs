@@ -17,7 +17,8 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
-    last_timestamp: Timestamp,
+    /// Log timestamp of the last request.
+    pub(crate) last_timestamp: Timestamp,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
     pub(crate) output: ExpectedOutput,

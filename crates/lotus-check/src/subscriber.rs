@@ -6,7 +6,7 @@ use crate::recording::{
 };
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
-use lotus_types::{FeedMessage, Symbol};
+use lotus_types::{FeedMessage, Symbol, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -22,6 +22,9 @@ struct Stream {
 #[derive(Default)]
 pub(crate) struct Subscribers {
     streams: BTreeMap<SubscriberId, Stream>,
+    /// Number of the first message that the trading day has produced since the last request. That
+    /// output continues after the subscribers have left, so they need not have received it.
+    first_trailing_number: Option<u64>,
     /// Unchecked snapshots by `next_number`.
     snapshots: BTreeMap<u64, Vec<(SubscriberId, Snapshot)>>,
     /// Empty instruments of snapshots. A listing takes no feed number, so theirs may still follow.
@@ -57,6 +60,13 @@ impl Subscribers {
                 }
             }
         }
+    }
+
+    /// Notes the cause of the next messages: the trading day at `day_timestamp`, or else a member.
+    pub(crate) fn record_cause(&mut self, day_timestamp: Option<Timestamp>, model: &JournalModel) {
+        let first_number = self.first_trailing_number.unwrap_or(model.get_last_feed_number() + 1);
+        self.first_trailing_number =
+            (day_timestamp > Some(model.last_timestamp)).then_some(first_number);
     }
 
     pub(crate) fn check_message(&mut self, expected: &FeedMessage, violations: &mut Violations) {
@@ -123,7 +133,8 @@ impl Subscribers {
         for symbol in self.unlisted_symbols.iter().filter(|id| !model.books.contains_key(id)) {
             add_violation!(violations, "snapshot of {symbol}: the symbol is not listed");
         }
-        let last_number = model.get_last_feed_number();
+        let last_number =
+            self.first_trailing_number.map_or(model.get_last_feed_number(), |number| number - 1);
         for (subscriber, stream) in &self.streams {
             let next_number = stream.next_number.unwrap_or(1);
             if let Some(message) = stream.messages.get_front() {
