@@ -71,3 +71,12 @@ and feed event built. The last two rows come after an unrelated change to the or
 The aim was no cost, and **about 35 instructions (6%) remain** in the shallow flow and 59 (8%) in the deep one. The
 guess that the larger event was copied through the stack was wrong: reserving before the push changed nothing, and
 building it inside `extend` cost 28 more.
+
+## Checks
+
+- The comparison with the reference book and 12,000 simulator seeds found no bug. Of nine planted ones, eight were
+  caught. The ninth, in the search for the level after the expiry's cursor, needs that level's branch to vanish between
+  two steps. The comparison now cancels orders between steps, and catches it.
+- Reading the code found that the applier's slice counted commands, so a standby that was behind could expire
+  130,000 orders in one turn. It now also counts feed messages.
+- A benchmark that ended during an auction failed its history check: the feed no longer stops with the last request.
