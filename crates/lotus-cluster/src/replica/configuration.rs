@@ -25,11 +25,12 @@ pub(super) trait ConfigurationExt {
         !self.get_voters().is_empty()
     }
 
-    /// Returns how many voters must lose data for a committed entry to be lost. An even number of
-    /// voters may be the uncommitted successor of an odd number, whose quorum is smaller.
+    /// Returns how many voters must lose data for a committed entry to be lost.
     fn get_loss_threshold(&self) -> usize {
         let voter_count = self.get_voters().len();
-        voter_count.div_ceil(2).max(voter_count.min(2))
+        // The last step may be an uncommitted promotion, before which the quorum was smaller.
+        let may_have_grown = self.get_nonvoters().is_empty() && voter_count > 2;
+        raft::majority(voter_count - usize::from(may_have_grown))
     }
 }
 

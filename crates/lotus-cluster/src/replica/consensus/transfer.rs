@@ -62,7 +62,9 @@ impl Consensus {
         leader: Option<NodeId>,
     ) {
         let source = self.peers.iter().min_by_key(|peer| {
-            let is_healthy = peer.readiness > Readiness::Stalled;
+            // Two replicas that lack the same snapshot would otherwise ask each other forever.
+            let is_healthy =
+                peer.readiness > Readiness::Stalled && peer.readiness != Readiness::Backfilling;
             (!peer.view.is_reachable(), !is_healthy, is_healthy == (Some(peer.node) == leader))
         });
         self.transfer = source.map(|source| Transfer {

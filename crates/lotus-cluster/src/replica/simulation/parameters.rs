@@ -47,7 +47,7 @@ impl Parameters {
         let mut choose = |values: &[u64]| *values.choose(random).expect("there are values");
         let archive_batch_bytes = choose(&[2, 8, 1000]) * ENTRY_BYTES;
         let min_retained_bytes = choose(&[1, 4, 16, 1000]) * ENTRY_BYTES;
-        Self {
+        let mut parameters = Self {
             spare_count: choose(&[0, 0, 0, 1, 1, 2, 2, 3]) as _,
             voter_count: choose(&[1, 2, 5, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]) as _,
             options: ReplicaOptions {
@@ -70,6 +70,17 @@ impl Parameters {
             proposal_interval: Duration::from_millis(choose(&[6, 20, 80])),
             batching_percent: choose(&[0, 50]) as u32,
             snapshot_interval: choose(&[3, 10, u64::MAX]),
+        };
+        if parameters.spare_count > 0 {
+            // A new voter copies the whole log, and must do so at twice the rate of the proposals.
+            let Self { network_delay, sync_delay, job_delay, proposal_interval, .. } = parameters;
+            let round_trip = 2 * network_delay + sync_delay.max(2 * job_delay);
+            let min_bytes =
+                (4 * round_trip).div_duration_f64(proposal_interval).ceil() as u64 * ENTRY_BYTES;
+            let options = &mut parameters.options;
+            options.window_bytes = options.window_bytes.max(min_bytes);
+            options.catch_up_chunk_bytes = options.catch_up_chunk_bytes.max(min_bytes as usize);
         }
+        parameters
     }
 }
