@@ -22,6 +22,7 @@ pub struct Node {
     root: Supervisor,
     peers: Peers,
     journal: Journal,
+    replicas: Replicas,
     control: Control,
     dispatcher: Rc<Dispatcher>,
     pub(crate) reference: Rc<Reference>,
@@ -108,7 +109,16 @@ impl Node {
         let follower =
             Follower::start(root, reference.clone(), dispatcher.clone(), partition_count);
         peers.register(Service::Application, dispatcher.clone());
-        Self { root: root.clone(), peers, journal, control, dispatcher, reference, follower }
+        Self {
+            root: root.clone(),
+            peers,
+            journal,
+            replicas,
+            control,
+            dispatcher,
+            reference,
+            follower,
+        }
     }
 
     /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
@@ -119,6 +129,11 @@ impl Node {
 
     pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
         self.dispatcher.partitions.values().cloned().collect()
+    }
+
+    /// Returns the node's replicas, including that of the control group.
+    pub fn get_replicas(&self) -> &Replicas {
+        &self.replicas
     }
 
     /// Returns the node's copy of the control state.

@@ -73,12 +73,6 @@ impl Group {
         self.get_consensus().is_settled()
     }
 
-    /// Makes this replica hand over and, from now on, lead only if no other can.
-    pub fn prepare_to_stop(&self) {
-        self.state.consensus.borrow_mut().prepare_to_stop();
-        self.address.wake();
-    }
-
     /// Fires `waker` whenever the commit index, the archived index, the term, the leader, the
     /// serving term, [`is_low_on_space`](Self::is_low_on_space) or
     /// [`is_recovering`](Self::is_recovering) has changed. A subscription lasts as
@@ -87,8 +81,8 @@ impl Group {
         self.state.subscribers.borrow_mut().push(waker);
     }
 
-    /// Returns the term in which this replica accepts proposals: it leads, has committed an entry
-    /// of that term, has a quorum available and is not handing over.
+    /// Returns the term in which this replica accepts proposals: it leads, knows that all entries
+    /// of earlier terms are committed, has a quorum available and is not handing over.
     ///
     /// After `None`, the same term can return. Its earlier proposals are then still in the log.
     pub fn get_serving_term(&self) -> Option<u64> {

@@ -141,4 +141,8 @@ define_planted_bugs! {
     IgnoreLossOfHalf,
     /// A replica takes part although a forced recovery discarded entries that it has committed.
     IgnoreDivergence,
+    /// The target of a hand-over leads before its vote for itself is durable.
+    LeadBeforeVoteIsDurable,
+    /// A new leader serves while entries of earlier terms are not known to be committed.
+    ServeBeforeEarlierCommits,
 }

@@ -93,6 +93,26 @@ impl Replicas {
         Self { services, router, tombstone_address }
     }
 
+    /// Returns this node's replica of `group`, if it is started.
+    pub fn get_group(&self, group: GroupId) -> Option<Group> {
+        self.router.groups.borrow().get(&group).cloned()
+    }
+
+    /// Makes every started replica hand over and, from now on, lead only if no other can.
+    pub fn prepare_to_stop(&self) {
+        for Group { state, address } in self.router.groups.borrow().values() {
+            state.consensus.borrow_mut().prepare_to_stop();
+            address.wake();
+        }
+    }
+
+    /// Returns whether a hand-over that [`prepare_to_stop`](Self::prepare_to_stop) requested is
+    /// possible and has not completed.
+    pub fn is_handing_over(&self) -> bool {
+        let groups = self.router.groups.borrow();
+        groups.values().any(|group| group.state.consensus.borrow().is_handing_over())
+    }
+
     /// Returns the groups that this node stores but does not run.
     pub fn list_stored_groups(&self) -> Vec<GroupId> {
         self.services.tombstones.groups.borrow().keys().copied().collect()

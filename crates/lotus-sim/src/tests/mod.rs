@@ -2,6 +2,7 @@
 
 mod data_loss;
 mod fix;
+mod handover;
 mod market_data;
 mod planted_bugs;
 mod protection;

@@ -36,6 +36,10 @@ pub(super) struct Election {
     pub history: LeaderHistory,
     /// The ticks since the last message from a leader.
     pub silent_ticks: u32,
+    /// The last index of the log when this replica became leader.
+    pub inherited_index: u64,
+    /// The write that holds this replica's vote for itself in a hand-over.
+    pub vote_write: u64,
     /// When to campaign; `None` while there is a leader.
     campaign_deadline: Option<Time>,
     /// When a leader that cannot reach a quorum steps down.
@@ -130,12 +134,14 @@ impl Consensus {
             // Raft broadcasts every commit until it has ruled out a pending configuration change.
             self.raft.pending_conf_index = 0;
             self.membership.change_index = self.get_log().get_last_index();
+            self.election.inherited_index = self.get_log().get_last_index() - 1;
             self.peers.iter_mut().for_each(|peer| peer.standby = Standby::default());
+            self.assume_matching_logs();
         }
     }
 
     /// Returns whether this replica has voted in an election that can still succeed.
-    fn is_vote_pending(&self) -> bool {
+    pub(super) fn is_vote_pending(&self) -> bool {
         let has_term_had_leader =
             self.election.history.last.is_some_and(|(_, term)| term == self.raft.term);
         let is_candidate = |peer: &super::Peer| {
@@ -227,7 +233,24 @@ impl Consensus {
         self.election.silent_ticks > TICKS_PER_TIMEOUT
     }
 
+    pub(super) fn is_vote_durable(&self) -> bool {
+        self.persistence.is_durable(self.election.vote_write)
+            || is_planted!(self, LeadBeforeVoteIsDurable)
+    }
+
+    fn count_deferred_votes(&mut self) {
+        for peer_index in 0..self.peers.len() {
+            if let Some(term) = self.peers[peer_index].deferred_vote_term.take() {
+                let body = RaftBody::VoteResponse { is_pre_vote: false, is_granted: true };
+                self.handle_raft_message(self.peers[peer_index].node, term, body);
+            }
+        }
+    }
+
     pub(super) fn advance_election(&mut self) {
+        if self.raft.state == StateRole::Candidate && self.is_vote_durable() {
+            self.count_deferred_votes();
+        }
         if self.is_leader() {
             self.check_quorum();
         } else if self.election.campaign_deadline.is_some_and(|deadline| deadline <= self.now) {

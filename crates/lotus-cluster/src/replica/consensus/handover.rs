@@ -3,6 +3,10 @@
 //! The leader stops serving, waits until the target has synced the whole log, and tells it to
 //! campaign. Each phase has a short deadline, after which the leader serves again. Raft's own
 //! `transfer_leader` is not used because it refuses proposals for a whole election timeout.
+//!
+//! The pause lasts two syncs. The first commits the log. In the second, the target and the other
+//! voters sync their votes concurrently. The target then serves without waiting for its first
+//! entry, because it knows that everything before it is committed.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -79,6 +83,14 @@ impl Consensus {
         self.handover.request_expiry = now + self.options.election_timeout;
     }
 
+    /// Returns whether a stopping replica should stay for a hand-over or its election.
+    pub fn is_handing_over(&self) -> bool {
+        let can_take_over =
+            |peer: &Peer| peer.is_available() && peer.readiness > Readiness::Ineligible;
+        let is_needed = self.is_leader() || (self.get_leader().is_none() && self.is_vote_pending());
+        is_needed && self.iterate_voting_peers().any(can_take_over)
+    }
+
     pub(super) fn advance_handover(&mut self) {
         if self.get_claimed_term().is_none() {
             return;
@@ -95,11 +107,14 @@ impl Consensus {
             self.handover.retry_time = self.now + self.options.election_timeout / 2;
             return;
         }
+        let last_index = self.get_log().get_last_index();
         if !attempt.is_target_campaigning
-            && self.get_progress(attempt.target).matched == self.get_log().get_last_index()
+            && self.get_progress(attempt.target).matched == last_index
+            && (self.raft.raft_log.committed == last_index || self.is_disk_stalled())
         {
             attempt.is_target_campaigning = true;
             attempt.deadline = self.get_phase_deadline(target);
+            self.send_heartbeat(attempt.target, false);
             self.raft.send_timeout_now(get_raft_id(attempt.target));
             self.collect_raft_output();
         }

@@ -50,6 +50,8 @@ pub(super) struct Peer {
     pub has_failed: bool,
     /// A vote request that arrived while this replica still had a leader: arrival, term, request.
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
+    /// The term of a granted vote that arrived before this replica's own vote was durable.
+    pub deferred_vote_term: Option<u64>,
     pub standby: Standby,
 }
 
@@ -77,6 +79,7 @@ impl Peer {
             readiness: Readiness::Unavailable,
             has_failed: false,
             deferred_request: None,
+            deferred_vote_term: None,
             standby: Standby::default(),
         }
     }
@@ -215,7 +218,7 @@ impl Consensus {
         }
         let peer = self.get_peer_mut(node);
         peer.readiness = Readiness::Unavailable;
-        peer.deferred_request = None;
+        (peer.deferred_request, peer.deferred_vote_term) = (None, None);
         self.forget_recovery_peer(node);
         self.send(node, if self.is_leader() { Message::ReadinessRequest } else { Message::Resync });
         self.synchronize_peer(node);

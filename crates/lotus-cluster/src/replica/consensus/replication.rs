@@ -8,7 +8,7 @@ use super::Consensus;
 use super::peer::{Peer, PeerRole, Standby};
 use crate::NodeId;
 use crate::replica::Readiness;
-use crate::replica::message::{Message, RaftBody, get_node_id, get_raft_id};
+use crate::replica::message::{Message, RaftBody, VoteKind, VoteRequest, get_node_id, get_raft_id};
 use crate::replica::planted_bug::is_planted;
 
 impl Consensus {
@@ -22,9 +22,13 @@ impl Consensus {
         Some(self.get_log().get_last_index())
     }
 
-    /// Returns the term in which this replica leads and has committed an entry.
+    /// Returns the term in which this replica leads and knows that all entries of earlier terms
+    /// are committed.
     pub fn get_claimed_term(&self) -> Option<u64> {
-        (self.is_leader() && self.raft.commit_to_current_term()).then_some(self.raft.term)
+        let required_index = self.election.inherited_index + u64::from(self.is_recovering());
+        let is_current = self.raft.raft_log.committed >= required_index
+            || is_planted!(self, ServeBeforeEarlierCommits);
+        (self.is_leader() && is_current).then_some(self.raft.term)
     }
 
     /// Returns the term in which this replica accepts proposals.
@@ -54,6 +58,11 @@ impl Consensus {
         }
         match body {
             RaftBody::VoteRequest(request) => self.handle_vote_request(from, term, request),
+            RaftBody::VoteResponse { is_pre_vote: false, is_granted: true }
+                if !self.is_vote_durable() =>
+            {
+                self.get_peer_mut(from).deferred_vote_term = Some(term);
+            }
             RaftBody::AppendRejected { .. } => {
                 self.step_raft(from, term, body);
                 self.report_if_behind(from);
@@ -65,6 +74,9 @@ impl Consensus {
     pub(super) fn step_raft(&mut self, from: NodeId, term: u64, body: RaftBody) {
         if self.is_standby(from) && term == self.raft.term {
             self.get_peer_mut(from).standby.silent_ticks = 0;
+            if let RaftBody::AppendRejected { index, .. } = body {
+                self.resume_probing(from, index);
+            }
             self.open_window(from, Some(&body));
         }
         let is_notice = matches!(body, RaftBody::Heartbeat { needs_response: false, .. });
@@ -88,7 +100,11 @@ impl Consensus {
         for message in messages.drain(..) {
             let (to, term) = (get_node_id(message.to).expect("a peer"), message.term);
             let body = RaftBody::convert_from_raft(message);
-            if body.needs_sync() {
+            if let RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, .. }) = body {
+                // The responses wait for the sync instead.
+                self.election.vote_write = self.get_covering_write();
+                self.send_raft_message(to, term, body);
+            } else if body.needs_sync() {
                 self.hold_message(to, term, body);
             } else {
                 self.send_raft_message(to, term, body);
@@ -132,12 +148,41 @@ impl Consensus {
         self.raft.prs().get(get_raft_id(node)).expect("every standby has a progress")
     }
 
+    /// Lets a new leader that serves at once send entries before its first one is acknowledged.
+    /// Raft would wait a whole sync for that acknowledgement.
+    pub(super) fn assume_matching_logs(&mut self) {
+        let next_index = self.get_log().get_last_index() + 1;
+        let voters = self.membership.voters & self.select_nodes(Peer::is_available);
+        if self.get_claimed_term().is_some() {
+            for node in (voters - self.node.into()).iter() {
+                let progress = self.get_progress_mut(node);
+                progress.become_replicate();
+                progress.next_idx = next_index;
+            }
+        }
+    }
+
+    /// Undoes that assumption after a rejection of `index`, from which Raft would restart at 1.
+    fn resume_probing(&mut self, node: NodeId, index: u64) {
+        let progress = self.get_progress_mut(node);
+        if progress.state == ProgressState::Replicate && progress.matched == 0 {
+            progress.become_probe();
+            progress.next_idx = index + 1;
+        }
+    }
+
+    fn get_progress_mut(&mut self, node: NodeId) -> &mut Progress {
+        self.raft.mut_prs().get_mut(get_raft_id(node)).expect("every standby has a progress")
+    }
+
     /// Limits what Raft can send to `node` next, taking into account its unhandled `response`.
     fn open_window(&mut self, node: NodeId, response: Option<&RaftBody>) {
         let progress = self.get_progress(node);
         let matched_index = match response {
             Some(RaftBody::AppendAccepted { index }) => Some(progress.matched.max(*index)),
-            _ => (progress.state == ProgressState::Replicate).then_some(progress.matched),
+            _ if progress.state != ProgressState::Replicate => None,
+            _ if progress.matched == 0 => Some(self.election.inherited_index),
+            _ => Some(progress.matched),
         };
         let is_congested = self.find_peer(node).is_some_and(|peer| peer.view.is_congested);
         let bound = self.get_send_bound(node);
@@ -159,7 +204,7 @@ impl Consensus {
             return;
         }
         let next_index = self.get_log().get_last_index() + 1;
-        let progress = self.raft.mut_prs().get_mut(get_raft_id(node)).expect("a standby");
+        let progress = self.get_progress_mut(node);
         progress.matched = 0;
         progress.become_probe();
         progress.next_idx = next_index;
@@ -203,7 +248,7 @@ impl Consensus {
         self.get_progress(node).matched.min(self.raft.raft_log.committed)
     }
 
-    fn send_heartbeat(&mut self, node: NodeId, needs_response: bool) {
+    pub(super) fn send_heartbeat(&mut self, node: NodeId, needs_response: bool) {
         let body = RaftBody::Heartbeat { commit: self.get_safe_commit(node), needs_response };
         self.send_raft_message(node, self.raft.term, body);
     }

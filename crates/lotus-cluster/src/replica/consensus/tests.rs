@@ -158,6 +158,14 @@ impl Fixture {
         self.receive(FIRST, Message::Raft { term, body });
     }
 
+    /// Receives a hand-over from the leader of `term`, and then its vote.
+    fn take_over(&mut self, term: u64) {
+        self.sent.clear();
+        self.receive(FIRST, Message::Raft { term, body: RaftBody::TimeoutNow });
+        let body = RaftBody::VoteResponse { is_pre_vote: false, is_granted: true };
+        self.receive(FIRST, Message::Raft { term: term + 1, body });
+    }
+
     /// Waits for a copy request and returns the chunk that holds the whole log `terms`.
     fn prepare_chunk(&mut self, terms: &[u64]) -> CopyChunk {
         self.advance_ticks(6);
@@ -384,6 +392,25 @@ check_rules! {
         // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
         fixture.receive_append(2, &[2, 2], 0);
         assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));
+    }
+
+    LeadBeforeVoteIsDurable => fn syncs_own_vote_during_the_election_of_a_handover(bug) {
+        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
+        fixture.receive_append(2, &[2], 3);
+        fixture.is_disk_hung = true;
+        fixture.take_over(2);
+        assert!(fixture.has_sent(|body| matches!(body, RaftBody::VoteRequest(_))));
+        assert_eq!(fixture.consensus.get_leader(), None);
+        fixture.resume_disk();
+        assert_eq!(fixture.consensus.get_claimed_term(), Some(3));
+    }
+
+    ServeBeforeEarlierCommits => fn claims_no_leadership_while_an_inherited_entry_is_uncommitted(bug) {
+        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
+        fixture.receive_append(2, &[2, 2], 3);
+        fixture.take_over(2);
+        assert_eq!(fixture.consensus.get_leader(), Some(LOCAL));
+        assert_eq!(fixture.consensus.get_claimed_term(), None);
     }
 
     SkipOwnEntries => fn requests_no_snapshot_while_the_log_has_unarchived_entries(bug) {

@@ -13,6 +13,10 @@ use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
 use lotus_venue::Node;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long a stopping node waits for other nodes to take over its groups.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Run one node in the foreground, until SIGTERM or SIGINT
 #[derive(clap::Args)]
@@ -60,8 +64,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
     }
     tracing::info!(node = node_id, "stopping on a signal");
+    hand_over_groups(&mut running)?;
     running.driver.shut_down();
     running.node.close().context("cannot record a clean stop")
+}
+
+/// Moves every leadership to another node, so that the stop causes no failover.
+fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Result<()> {
+    let (replicas, start) = (node.get_replicas(), Instant::now());
+    replicas.prepare_to_stop();
+    while replicas.is_handing_over() {
+        if start.elapsed() > HANDOVER_TIMEOUT {
+            tracing::warn!("stopping with a hand-over incomplete after {HANDOVER_TIMEOUT:?}");
+            break;
+        }
+        driver.run_iteration().context("cannot poll for I/O")?;
+        if let Some(reason) = driver.get_runtime().get_exit_reason() {
+            bail!("the node failed during its hand-over: {reason}");
+        }
+    }
+    Ok(())
 }
 
 fn start_node(

@@ -84,7 +84,8 @@ check_rules! {
         scenario.deliver_target(&[1, 2, 3], 1..5);
         scenario.inject(&[Crash(0)]);
         scenario.wait_until(ELECTION_TIMEOUT, |world| world.checker.configurations.len() > 1);
-        assert_eq!(scenario.0.find_leader(), Some(1));
+        let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
+        assert_eq!(last_entry.term, scenario.get_status(1).term);
     }
 
     PromoteLaggingLearner => fn keeps_voters_while_the_learner_lags(bug) {
@@ -191,7 +192,8 @@ fn doubles_the_return_delay_of_a_flapping_leader() {
         scenario.inject(&[Start(0)]);
         scenario.advance(factor * RETURN_DELAY);
         assert_eq!(scenario.0.find_leader(), Some(1), "factor {factor}");
-        scenario.wait_for_leader(0, ELECTION_TIMEOUT);
+        scenario.advance(ELECTION_TIMEOUT);
+        assert_eq!(scenario.0.find_leader(), Some(0), "factor {factor}");
     }
     // A long leadership resets the delay.
     scenario.advance(17 * RETURN_DELAY);

@@ -1,0 +1,102 @@
+//! Planned hand-overs, as a member sees them.
+
+use super::scenarios::{
+    PARTITION, REPLICAS, ROUND_TRIP, Roles, create_kill, create_order, find_violations,
+    list_reports, run_fault,
+};
+use crate::network::HostIndex;
+use crate::plan::Plan;
+use crate::random::{MICROSECOND, MILLISECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_cluster::{GroupId, NodeId, ReplicaOptions};
+use lotus_types::Side;
+use lotus_venue::VenueOptions;
+
+const SEED_COUNT: u64 = 20;
+const ORDER_INTERVAL: u64 = 50 * MICROSECOND;
+const ORDER_COUNT: u64 = 600;
+const HANDOVER_ORDER: u64 = 200;
+
+/// Sets the default limits, a round trip of about 0.1 ms, and the slowest syncs with which no order
+/// can miss its deadline: an order waits for three writes, each of which can queue behind another.
+fn set_typical_timing(plan: &mut Plan) {
+    (plan.venue, plan.replica) = (VenueOptions::default(), ReplicaOptions::default());
+    (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
+    (plan.max_sync_latency, plan.network.window_size) = (700 * MICROSECOND, 256 << 10);
+    plan.store = lotus_journal::StoreOptions { segment_size: 4 << 20, ..Default::default() };
+}
+
+/// Sends a steady stream of orders across `start_handover`, and returns the longest time that one
+/// waited for its acceptance, before and after. Panics if one is not accepted.
+fn measure_worst_latencies(
+    simulation: &mut Simulation,
+    start_handover: impl Fn(&mut Simulation),
+) -> Result<[u64; 2], Vec<String>> {
+    let (symbol, mut worst_latencies) = (simulation.plan.instruments[0].symbol, [0; 2]);
+    for step in 0..ORDER_COUNT + ROUND_TRIP / ORDER_INTERVAL {
+        if step == HANDOVER_ORDER {
+            start_handover(simulation);
+        }
+        if step < ORDER_COUNT {
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                member.send_request(symbol, create_order(step + 1, Side::Buy, 10), context);
+            });
+        }
+        let accepted_count = list_reports(simulation).len() as u64;
+        simulation.run_for(ORDER_INTERVAL)?;
+        if accepted_count < ORDER_COUNT {
+            let worst = &mut worst_latencies[usize::from(step >= HANDOVER_ORDER)];
+            *worst = ((step + 1 - accepted_count) * ORDER_INTERVAL).max(*worst);
+        }
+    }
+    assert_eq!(list_reports(simulation).len() as u64, ORDER_COUNT, "orders were refused");
+    Ok(worst_latencies)
+}
+
+fn check_handover(
+    select_target: fn(Roles) -> HostIndex,
+    start_handover: impl Fn(&mut Simulation, Roles),
+) {
+    for seed in 0..SEED_COUNT {
+        let script = |simulation: &mut Simulation, roles: Roles| -> Verdict {
+            let [before, after] = measure_worst_latencies(simulation, |simulation| {
+                start_handover(simulation, roles)
+            })?;
+            assert!(
+                after < before + 5 * MILLISECOND,
+                "the worst latency rose from {before} to {after} ns"
+            );
+            assert_eq!(simulation.find_leader(PARTITION), Some(select_target(roles)));
+            // The final checks expect the preferred leader.
+            run_fault(simulation, &create_kill(&REPLICAS), MILLISECOND)
+        };
+        assert_eq!(find_violations(seed, set_typical_timing, script), [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn moves_leadership_in_under_five_milliseconds_without_a_refusal() {
+    check_handover(
+        |roles| roles.third,
+        |simulation, Roles { leader, successor, third }| {
+            let nodes: [HostIndex; 3] = [third, successor, leader];
+            for node in nodes {
+                simulation.nodes[node].access_venue(simulation.now, |venue| {
+                    let group = venue.get_replicas().get_group(GroupId(PARTITION.0)).unwrap();
+                    group.set_target_voters(&nodes.map(|node| NodeId(node as u16)));
+                });
+            }
+        },
+    );
+}
+
+#[test]
+fn hands_over_before_a_stop_in_under_five_milliseconds_without_a_refusal() {
+    check_handover(
+        |roles| roles.successor,
+        |simulation, Roles { leader, .. }| {
+            simulation.nodes[leader]
+                .access_venue(simulation.now, |venue| venue.get_replicas().prepare_to_stop());
+        },
+    );
+}
