@@ -23,6 +23,9 @@ const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
 pub struct ForceRecoveryRequest {
     /// Must be true.
     pub accept_data_loss: bool,
+    /// Whether to make the node's replica the only voter, because a majority is lost for good.
+    #[serde(default)]
+    pub is_majority_lost: bool,
 }
 
 /// The answer to a [`ForceRecoveryRequest`].
@@ -79,8 +82,19 @@ impl AdminClient {
     /// Calls `POST /partitions/{partition}/force-recovery`, which can lose acknowledged orders.
     /// Returns false if the node's replica was not waiting, and so was not changed.
     pub fn force_recovery(&self, partition: PartitionId) -> Result<bool> {
+        self.request_override(partition, false)
+    }
+
+    /// Like [`force_recovery`](Self::force_recovery), but makes the node's replica the only voter.
+    /// Returns false if it can reach a majority, and so was not changed.
+    pub fn force_sole_voter(&self, partition: PartitionId) -> Result<bool> {
+        self.request_override(partition, true)
+    }
+
+    fn request_override(&self, partition: PartitionId, is_majority_lost: bool) -> Result<bool> {
         let path = format!("/partitions/{partition}/force-recovery");
-        let request = serde_json::to_vec(&ForceRecoveryRequest { accept_data_loss: true })?;
+        let request =
+            serde_json::to_vec(&ForceRecoveryRequest { accept_data_loss: true, is_majority_lost })?;
         let body = self.send_request("POST", &path, request)?;
         Ok(serde_json::from_slice::<ForceRecoveryResponse>(&body)?.is_forced)
     }

@@ -36,9 +36,15 @@ impl Venue {
         self.wait_for_status(|status| status.is_trading && status.is_replicated())
     }
 
+    /// A replica can also be forced while a link is still coming up, so this waits until every
+    /// running node has answered every probe.
     fn wait_until_operator_is_needed(&self) {
         self.wait_for_status(|status| {
-            status.partitions.iter().all(|partition| partition.can_force_recovery())
+            let is_down = |id: &u16| status.nodes[usize::from(*id)].error.is_some();
+            let replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
+            let mut probing_replicas = replicas.filter(|replica| replica.state == "probing");
+            probing_replicas.all(|replica| replica.waiting_for.iter().all(is_down))
+                && status.partitions.iter().all(|partition| partition.can_force_recovery())
         });
     }
 
@@ -97,6 +103,60 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
 }
 
 #[test]
+fn continues_from_one_survivor_and_regains_three_copies() {
+    let venue = Venue::start();
+    venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);
+    venue.wait_for_status(|status| {
+        let mut replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
+        status.is_replicated() && replicas.all(|replica| replica.lag == Some(0))
+    });
+    let command = "admin force-recovery --majority-lost";
+    let text = venue.run_operator_command(&format!("{command} --accept-data-loss"), 1);
+    assert!(text.contains("cannot reach a majority"), "{text}");
+    assert!(!venue.cluster.get_admin_client(2).force_sole_voter(PartitionId(0)).unwrap());
+
+    venue.cluster.kill_nodes(&[0, 1]).unwrap();
+    venue.wait_for_status(|status| {
+        !status.nodes[2].status.to_string().contains(r#""can_force_sole_voter":false"#)
+    });
+    let text = venue.run_operator_command(command, 2);
+    assert!(text.contains("Partition 1 continues from node 2; entries after"), "{text}");
+    assert!(text.contains("The control group") && text.contains("on one disk only"), "{text}");
+    venue.run_operator_command(&format!("{command} --accept-data-loss"), 0);
+    venue.wait_for_status(|status| status.is_trading);
+
+    for node in [0, 1] {
+        venue.cluster.wipe_node(node).unwrap();
+        venue.cluster.start_node(node).unwrap();
+    }
+    venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
+    venue.wait_for_status(|status| {
+        let count_settled = |node: &lotus_control::NodeReport| {
+            node.status.to_string().matches(r#""is_settled":true"#).count()
+        };
+        status.nodes.iter().map(count_settled).sum::<usize>() == usize::from(PARTITION_COUNT) + 1
+    });
+    venue.cluster.kill_nodes(&[2]).unwrap();
+    venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 2"), 0);
+    venue.verify_journals();
+}
+
+#[test]
+fn hands_over_its_partitions_before_it_exits_on_sigterm() {
+    let venue = Venue::start();
+    // With only two nodes running, a failover after the stop could not elect a leader.
+    venue.wait_until_replicated();
+    venue.cluster.kill_nodes(&[2]).unwrap();
+    let before = venue.wait_for_status(|status| status.is_trading);
+    venue.cluster.stop_nodes(&[0]).unwrap();
+
+    let after = venue.wait_for_status(|status| status.nodes[1].error.is_none());
+    let terms = before.partitions.iter().zip(&after.partitions);
+    let moved: Vec<_> = terms.filter(|(before, _)| before.leader == Some(0)).collect();
+    assert!(!moved.is_empty() && moved.iter().all(|(old, new)| new.term > old.term), "{moved:?}");
+}
+
+#[test]
 fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.durability = Durability::Written);
     venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);
@@ -114,15 +174,7 @@ fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
     venue.start_after_reboot(&[0, 1, 2]);
     venue.wait_until_operator_is_needed();
-    // A replica also waits while its links come up. Only a completed probe reveals the data loss.
-    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
-    let text = loop {
-        let text = venue.run_operator_command("status", 0);
-        if !text.contains("probing") || std::time::Instant::now() > deadline {
-            break text;
-        }
-        std::thread::sleep(std::time::Duration::from_millis(20));
-    };
+    let text = venue.run_operator_command("status", 0);
     assert!(text.contains("an operator, because nodes [0, 1, 2], a majority, may have"), "{text}");
 
     venue.run_operator_command("admin force-recovery --accept-data-loss", 0);

@@ -1,9 +1,14 @@
 //! `lotus admin force-recovery`.
 
+mod survivors;
+
+use self::survivors::{Survivor, find_survivors, list_replicas};
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use anyhow::{Result, bail, ensure};
+use lotus_cluster::CONTROL_GROUP;
 use lotus_control::{ClusterStatus, LocalCluster, PartitionSummary};
+use lotus_types::PartitionId;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -18,6 +23,10 @@ orders, cancels and trades that are in none of those logs are lost for good, and
 report numbers are used again, so members and subscribers must reconcile and start afresh.
 Empty the data directory of each missing node before it returns: its log may contradict the new one.";
 
+const MAJORITY_WARNING: &str = "\
+Make sure that the missing nodes are stopped and not merely cut off, or the venue trades twice.
+Until other replicas have joined, an acknowledged order is on one disk only.";
+
 /// Resume partitions that wait for a missing node or for lost data; can lose acknowledged orders
 ///
 /// Without --accept-data-loss it only shows the waiting partitions and what may be lost.
@@ -29,6 +38,9 @@ pub struct ForceRecoveryArguments {
     /// Only this partition; repeatable. The default is every waiting partition
     #[arg(long = "partition", value_name = "N")]
     partitions: Vec<u16>,
+    /// Continue from one surviving replica where a majority is lost for good
+    #[arg(long)]
+    majority_lost: bool,
     /// Confirm that acknowledged orders, cancels and trades may be lost
     #[arg(long)]
     accept_data_loss: bool,
@@ -39,12 +51,32 @@ pub struct ForceRecoveryArguments {
 
 pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = LocalCluster::open(&arguments.directory)?;
-    let waiting = find_waiting_partitions(&cluster, arguments)?;
+    let count = cluster.get_config().partition_count;
+    if let Some(id) = arguments.partitions.iter().find(|id| **id >= count) {
+        bail!(UsageError(format!("--partition {id} is not below the partition count {count}")));
+    }
+    if arguments.majority_lost {
+        return force_survivors(&cluster, arguments);
+    }
+    let status = ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT);
+    let mut control_replicas = list_replicas(&status)?;
+    control_replicas.retain(|(group, _, replica)| {
+        *group == CONTROL_GROUP && replica.can_force_recovery && arguments.partitions.is_empty()
+    });
+    let waiting = match find_waiting_partitions(status, arguments) {
+        Err(_) if !control_replicas.is_empty() => Vec::new(),
+        waiting => waiting?,
+    };
     let mut output = io::stdout().lock();
     write_waits(&mut output, waiting.iter())?;
-    writeln!(output, "{LOSS_WARNING}")?;
-    if !arguments.accept_data_loss {
-        bail!(UsageError("nothing was changed; to proceed, add --accept-data-loss".to_owned()));
+    for (_, node, _) in &control_replicas {
+        writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
+    }
+    confirm_data_loss(&mut output, arguments)?;
+    for (_, node, _) in control_replicas {
+        if cluster.get_admin_client(node).force_recovery(PartitionId(CONTROL_GROUP.0))? {
+            writeln!(output, "Forced the recovery of the control group on node {node}.")?;
+        }
     }
 
     let ids: Vec<_> = waiting.iter().map(|partition| partition.id.0).collect();
@@ -79,23 +111,61 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     }
 }
 
+fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments) -> Result<()> {
+    writeln!(output, "{LOSS_WARNING}")?;
+    if !arguments.accept_data_loss {
+        bail!(UsageError("nothing was changed; to proceed, add --accept-data-loss".to_owned()));
+    }
+    Ok(())
+}
+
+fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -> Result<()> {
+    let fetch_replicas =
+        || list_replicas(&ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT));
+    let (mut survivors, ids) = (find_survivors(fetch_replicas()?), &arguments.partitions);
+    survivors.retain(|survivor| ids.is_empty() || ids.contains(&survivor.group.0));
+    ensure!(
+        !survivors.is_empty(),
+        "no selected partition has a running replica that holds data and cannot reach a majority"
+    );
+    let mut output = io::stdout().lock();
+    survivors.iter().try_for_each(|survivor| writeln!(output, "{survivor}"))?;
+    writeln!(output, "{MAJORITY_WARNING}")?;
+    confirm_data_loss(&mut output, arguments)?;
+    for Survivor { group, node, .. } in &survivors {
+        ensure!(
+            cluster.get_admin_client(*node).force_sole_voter(PartitionId(group.0))?,
+            "node {node} refused, because the state of group {group} has changed; run this again"
+        );
+    }
+    let start = Instant::now();
+    while let Some(Survivor { group, node, .. }) = survivors.first() {
+        let seconds = arguments.timeout_seconds;
+        ensure!(
+            start.elapsed().as_secs() < seconds,
+            "node {node} does not lead group {group} after {seconds} s"
+        );
+        std::thread::sleep(POLL_INTERVAL);
+        for (group, _, replica) in fetch_replicas()? {
+            survivors.retain(|survivor| survivor.group != group || !replica.is_serving);
+        }
+    }
+    writeln!(output, "The survivors lead. Start empty nodes to restore the other copies.")?;
+    Ok(writeln!(output, "A gateway accepts logins only while it reaches a majority of the nodes.")?)
+}
+
 /// Returns the selected partitions that an override applies to, and fails if there is none.
 fn find_waiting_partitions(
-    cluster: &LocalCluster,
+    ClusterStatus { mut partitions, .. }: ClusterStatus,
     ForceRecoveryArguments { partitions: ids, directory, .. }: &ForceRecoveryArguments,
 ) -> Result<Vec<PartitionSummary>> {
-    let count = cluster.get_config().partition_count;
-    if let Some(id) = ids.iter().find(|id| **id >= count) {
-        bail!(UsageError(format!("--partition {id} is not below the partition count {count}")));
-    }
-    let mut partitions = ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT).partitions;
     partitions.retain(|partition| {
         (ids.is_empty() || ids.contains(&partition.id.0)) && partition.can_force_recovery()
     });
     ensure!(
         !partitions.is_empty(),
         "no selected partition waits for an override, which needs a running majority of its \
-         replicas; see `lotus status --dir {}`",
+         replicas or --majority-lost; see `lotus status --dir {}`",
         directory.display()
     );
     Ok(partitions)

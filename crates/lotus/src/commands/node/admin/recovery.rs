@@ -1,12 +1,12 @@
-//! `POST /partitions/{partition}/force-recovery`.
+//! `POST /partitions/{partition}/force-recovery`. The number 65535 names the control group.
 
 use super::{Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use lotus_cluster::GroupId;
 use lotus_control::{ForceRecoveryRequest, ForceRecoveryResponse};
-use lotus_types::PartitionId;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new().route("/partitions/{partition}/force-recovery", post(force_recovery))
@@ -22,7 +22,10 @@ async fn force_recovery(
         return Err((StatusCode::UNPROCESSABLE_ENTITY, message.to_owned()));
     }
     let force = move |running: &mut RunningNode| {
-        let is_forced = running.node.force_recovery(PartitionId(partition));
+        let group = running.node.get_replicas().get_group(GroupId(partition));
+        let is_forced = group.is_some_and(|group| {
+            if request.is_majority_lost { group.force_sole_voter() } else { group.force_recovery() }
+        });
         tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
         ForceRecoveryResponse { is_forced }
     };

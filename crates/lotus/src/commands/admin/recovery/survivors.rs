@@ -1,0 +1,57 @@
+//! Chooses the replica from which a group continues after it has lost a majority.
+
+use anyhow::Result;
+use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus};
+use lotus_control::ClusterStatus;
+use lotus_venue::NodeStatus;
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// A running replica's group, node and state.
+pub(super) type Replica = (GroupId, u16, GroupStatus);
+
+/// The most up-to-date running replica of a group that has no reachable majority.
+pub(super) struct Survivor {
+    pub group: GroupId,
+    pub node: u16,
+    status: GroupStatus,
+}
+
+/// Returns every replica on the nodes that answered, including those of the control group.
+pub(super) fn list_replicas(status: &ClusterStatus) -> Result<Vec<Replica>> {
+    let mut replicas = Vec::new();
+    for node in status.nodes.iter().filter(|node| node.error.is_none()) {
+        let NodeStatus { partitions, control, .. } = serde_json::from_value(node.status.clone())?;
+        for partition in partitions {
+            replicas.push((GroupId(partition.partition.0), node.id, partition.replica));
+        }
+        replicas.extend(control.replica.map(|replica| (CONTROL_GROUP, node.id, replica)));
+    }
+    Ok(replicas)
+}
+
+pub(super) fn find_survivors(mut replicas: Vec<Replica>) -> Vec<Survivor> {
+    replicas.sort_by_key(|(_, _, status)| (status.last_term, status.last_index));
+    let mut best_replicas = BTreeMap::new();
+    for (group, node, status) in replicas {
+        best_replicas.insert(group, Survivor { group, node, status });
+    }
+    best_replicas.into_values().filter(|best| best.status.can_force_sole_voter).collect()
+}
+
+impl fmt::Display for Survivor {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { group, node, status: GroupStatus { voters, last_index, .. } } = self;
+        match *group {
+            CONTROL_GROUP => write!(formatter, "The control group (nodes and reference data)")?,
+            _ => write!(formatter, "Partition {group}")?,
+        }
+        let mut others: Vec<_> =
+            voters.iter().map(|voter| voter.0).filter(|id| id != node).collect();
+        others.sort();
+        write!(
+            formatter,
+            " continues from node {node}; entries after {last_index} on nodes {others:?} are lost."
+        )
+    }
+}
