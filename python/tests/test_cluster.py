@@ -14,6 +14,7 @@ import pytest
 from lotus_exchange import (
     Credentials,
     Disconnected,
+    DropCopySubscriber,
     FeedSubscriber,
     Level,
     LoggedIn,
@@ -131,6 +132,7 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
     async with (
         Session(options, cancel_on_disconnect=False) as session,
         FeedSubscriber(feed_options, ["AAPL"], is_from_start=True) as feed,
+        DropCopySubscriber(feed_options) as drop_copy,
     ):
         for order_id in range(300):
             side, price = generator.choice(list(Side)), PRICE + TICK * generator.randrange(8)
@@ -149,6 +151,7 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
         outcomes = await asyncio.gather(*tasks)
         last = await enter_order(session, Side.BUY, 1, PRICE - TICK, order_id=300)
         book = await follow_book(feed, lambda book: book.last_sequence == last.sequence)
+        copies = [await drop_copy.receive_event() for _ in range(last.number)]
     events = [event async for event in session]
     if fault is signal.SIGSTOP:
         assert any(isinstance(outcome, Voided) for outcome in outcomes)
@@ -160,6 +163,9 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
     assert any(isinstance(report, Executed) for report in reports)
     accepted = [outcome for outcome in [*outcomes, last] if isinstance(outcome, Accepted)]
     assert accepted == [report for report in reports if isinstance(report, Accepted)]
+    assert [copy.report for copy in copies] == reports
+    async with DropCopySubscriber(feed_options, {copies[9].partition: copies[9].number}) as resumed:
+        assert await resumed.receive_event() == copies[10]
     async with Session(options, cancel_on_disconnect=False) as replay:
         assert await receive_replay(replay) == reports
     async with FeedSubscriber(feed_options, ["AAPL"]) as late_feed:

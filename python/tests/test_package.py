@@ -153,3 +153,15 @@ async def test_voids_only_earlier_requests_that_their_partition_did_not_replay()
     assert all(
         isinstance(future.exception(), InDoubtError) for future in (other_partition, current)
     )
+
+
+async def test_does_not_void_a_request_whose_report_may_have_expired():
+    ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
+    ledger.accept_login(1)
+    ledger.add_request(1, "*0", outcome)
+    ledger.begin_login()
+
+    ledger.handle_message(messages.ReportsExpired(partition=0, last_report_number=5))
+    ledger.handle_message(create_replay_complete(5))
+
+    assert isinstance(outcome.exception(), InDoubtError)

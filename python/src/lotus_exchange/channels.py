@@ -34,6 +34,8 @@ from .messages import (
 _MAX_QUEUED_EVENTS = 1 << 16
 UNKNOWN_NUMBER = 0
 """The next number of a channel until its snapshot is complete."""
+DAY_START_NUMBER = 2**64 - 1
+"""Asks for the first message of the current trading day. `Subscribed` then has its number."""
 
 
 @dataclass
@@ -139,7 +141,7 @@ class ChannelSubscriber(Client[Event]):
     def _move_channel(self, channel: Channel) -> None:
         failed_address, channel.address = channel.address, None
         connection = self._connections.get(failed_address or "")
-        if connection is not None and channel.next_number != UNKNOWN_NUMBER:
+        if connection is not None and channel.next_number not in (UNKNOWN_NUMBER, DAY_START_NUMBER):
             # This replaces the stream with one that ends after the next message.
             connection.send_message(Subscribe(partition=channel.partition, from_number=0, count=1))
 
@@ -198,7 +200,11 @@ class ChannelSubscriber(Client[Event]):
                     self._move_channel(channel)
             case ChannelInfo():
                 self._replicas[message.partition] = list(map(_format_address, message.addresses))
-            case ChannelHeartbeat() | Heartbeat() | Subscribed():
+            case Subscribed():
+                channel = self._find_channel(address, message.partition)
+                if channel is not None and channel.next_number == DAY_START_NUMBER:
+                    channel.next_number = message.next_number
+            case ChannelHeartbeat() | Heartbeat():
                 pass
             case _:
                 await self._handle_payload(address, connection, message)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from .channels import ChannelSubscriber
+from .channels import DAY_START_NUMBER, ChannelSubscriber
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
@@ -25,17 +25,20 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
 
     `last_numbers` has the last `DropCopyReport.number` already processed, by partition. Any other
-    partition is replayed from its first report.
+    partition is replayed from the start of the trading day.
     """
 
     def __init__(
         self, options: ConnectionOptions, last_numbers: Mapping[int, int] | None = None
     ) -> None:
         super().__init__(options, DropCopyLogin)
-        self._last_numbers = dict(last_numbers or {})
+        self._first_numbers = {index: number + 1 for index, number in (last_numbers or {}).items()}
 
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
-        return {index: self._last_numbers.get(index, 0) + 1 for index in range(partition_count)}
+        return {
+            index: self._first_numbers.get(index, DAY_START_NUMBER)
+            for index in range(partition_count)
+        }
 
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
         report = await connection.receive_message()

@@ -24,6 +24,7 @@ from .messages import (
     NewOrder,
     Replace,
     Report,
+    ReportsExpired,
 )
 
 _MAX_QUEUED_EVENTS = 1 << 20
@@ -91,6 +92,8 @@ class FailoverSession(Client[SessionEvent]):
     def _record_delivery(self, event: SessionEvent) -> None:
         if isinstance(event, Report):
             self._delivered_numbers[self._ledger.get_partition(event.symbol)] = event.number
+        elif isinstance(event, ReportsExpired):
+            self._delivered_numbers[event.partition] = event.last_report_number
 
     def _stop(self, cause: Exception) -> None:
         super()._stop(cause)
