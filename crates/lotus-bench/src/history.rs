@@ -44,7 +44,7 @@ pub(crate) fn check_history(
     };
     empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
     anyhow::ensure!(
-        (0..config.partition_count).all(|id| journals.has_whole_history(PartitionId(id))),
+        (0..config.partition_count).all(|id| journals.get_start_index(PartitionId(id)) == 0),
         "the history cannot be checked, because retention has removed its first day"
     );
     // The largest partition takes longest, so it starts first.

@@ -79,6 +79,7 @@ pub fn read_secret(path: &Path) -> Result<Secret, ConfigError> {
 pub enum WriteMode {
     /// It causes an error, so of two concurrent creations only one succeeds.
     Create,
+    /// It is replaced.
     Replace,
 }
 

@@ -116,6 +116,14 @@ fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
 }
 
 impl ReferenceData {
+    /// Replaces the files of the instruments, firms and logins, in that order.
+    pub fn write_files(&self, paths: [&std::path::PathBuf; 3]) -> Result<(), ConfigError> {
+        let contents = [self.format_instruments(), self.format_firms(), self.format_logins()];
+        (paths.into_iter().zip(contents)).try_for_each(|(path, bytes)| {
+            crate::write_file(path, &bytes, crate::WriteMode::Replace)
+        })
+    }
+
     pub(crate) fn format_instruments(&self) -> Vec<u8> {
         format_table(INSTRUMENT_COLUMNS, &self.instruments, |instrument| {
             let Instrument { symbol, tick_size, lot_size } = instrument;

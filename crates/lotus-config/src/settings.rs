@@ -111,6 +111,19 @@ pub struct Settings {
     /// Size of one write-ahead log segment, in bytes.
     #[serde(with = "size_text")]
     pub journal_segment_size: u64,
+    /// Where each node copies the journal of closed days, relative to the cluster file.
+    pub archive_directory: Option<std::path::PathBuf>,
+    /// The closed days that stay in the data directories; all of them if it is absent.
+    pub retained_days: Option<u32>,
+    /// Allows `retained_days` without an `archive_directory`, which frees the most space but deletes
+    /// the only record of older trades. For test venues (`journal/retention-and-backup.md`).
+    pub discard_unarchived_days: bool,
+    /// The available disk space, in bytes, below which a node raises an alert.
+    #[serde(with = "size_text")]
+    pub disk_warning_size: u64,
+    /// The available disk space, in bytes, that is reserved for cancels.
+    #[serde(with = "size_text")]
+    pub disk_reserve_size: u64,
     /// Whether the scheduler spins instead of sleeping while requests are frequent and its core is
     /// uncontended. It lowers the median acknowledgement by about 0.3 ms (`journal/io-loop.md`).
     /// It is off because a loaded node then uses a whole core, which would exhaust a container's
@@ -168,6 +181,11 @@ impl Default for Settings {
             election_timeout: Duration::from_millis(500),
             leader_return_delay: Duration::from_secs(10),
             journal_segment_size: 16 << 20,
+            archive_directory: None,
+            retained_days: None,
+            discard_unarchived_days: false,
+            disk_warning_size: 4 << 30,
+            disk_reserve_size: 512 << 20,
             busy_poll: false,
             fault_injection: false,
             development: false,

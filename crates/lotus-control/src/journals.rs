@@ -1,16 +1,20 @@
-//! Opens the journals of a stopped cluster for offline reading.
+//! Opens the journals of a stopped cluster, an archived day or a backup for offline reading.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
-use lotus_journal::{ClusterId, Identity, OsFileSystem, read_store};
+use lotus_journal::{ClusterId, Identity, OsFileSystem, StoreContents, read_identity, read_store};
 use lotus_venue::audit::ClusterJournals;
+use lotus_venue::journal_copy::CopyName;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 
 /// The journals of a cluster, and the nodes that contributed none.
 pub struct OpenedJournals {
     /// The logs of the nodes that could be read. They hold every acknowledged request.
     pub journals: ClusterJournals,
+    /// The number of partitions.
+    pub partition_count: u16,
     /// Why each unreadable data directory could not be read.
     pub errors: Vec<anyhow::Error>,
     /// The nodes whose data directory is missing or empty.
@@ -48,5 +52,39 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
          missing: nodes {empty_nodes:?} have no data{}",
         errors.iter().map(|error| format!("; {error}")).collect::<String>()
     );
-    Ok(OpenedJournals { journals: ClusterJournals::new(stores), errors, empty_nodes })
+    let partition_count = config.partition_count;
+    Ok(OpenedJournals {
+        journals: ClusterJournals::new(stores),
+        partition_count,
+        errors,
+        empty_nodes,
+    })
+}
+
+/// Reads an archived day or a backup.
+pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
+    let copies = read_copies(directory)?;
+    let partition_count = copies[0].0.partition_count;
+    let journals = ClusterJournals::new(copies.into_iter().map(|(name, store)| (name.node, store)));
+    Ok(OpenedJournals { journals, partition_count, errors: Vec::new(), empty_nodes: Vec::new() })
+}
+
+/// Returns the finished copies in `directory`. Fails unless every partition has one.
+pub(crate) fn read_copies(directory: &Path) -> Result<Vec<(CopyName, StoreContents)>> {
+    let (mut copies, shown) = (Vec::new(), directory.display());
+    let describe = || format!("{shown} holds no cluster, archived day or backup");
+    for entry in std::fs::read_dir(directory).with_context(describe)? {
+        let entry = entry?;
+        let Some(name) = entry.file_name().to_str().and_then(CopyName::parse) else { continue };
+        let (file_system, path) = (Arc::new(OsFileSystem), entry.path());
+        if let Some(identity) = read_identity(file_system.clone(), &path)? {
+            copies.push((name, read_store(file_system, &path, identity)?));
+        }
+    }
+    copies.sort_by_key(|(name, _)| (name.partition, name.node));
+    let partition_count = copies.first().with_context(describe)?.0.partition_count;
+    let is_missing = |id: &u16| !copies.iter().any(|(name, _)| name.partition.0 == *id);
+    let missing: Vec<_> = (0..partition_count).filter(is_missing).collect();
+    ensure!(missing.is_empty(), "{shown} has no finished copy of partitions {missing:?}");
+    Ok(copies)
 }

@@ -2,6 +2,7 @@
 //! calls the nodes' admin API.
 
 mod admin;
+mod backup;
 mod cpus;
 mod create;
 mod fault;
@@ -15,10 +16,11 @@ mod status;
 mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
+pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, restore_cluster};
 pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
 pub use create::{LocalClusterOptions, compute_placement, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
-pub use journals::{OpenedJournals, open_journals};
+pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::LocalCluster;
 pub use market::{MarketResponse, execute_market_request, fetch_market_status};
 pub use protection::{

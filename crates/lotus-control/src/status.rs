@@ -44,6 +44,8 @@ pub struct NodeReport {
     pub rss_bytes: Option<u64>,
     /// The number of partitions whose leader its gateway cannot reach.
     pub unreachable_partition_count: u16,
+    /// The conditions of its storage that need an operator.
+    pub warnings: Vec<String>,
     /// Why it did not answer.
     pub error: Option<String>,
     /// The complete answer, or null.
@@ -131,6 +133,7 @@ impl ClusterStatus {
                     .map_or(0, |gateway| {
                         config.partition_count.saturating_sub(gateway.open_partition_count as u16)
                     }),
+                warnings: view.as_ref().map_or(Vec::new(), |view| list_warnings(&view.status)),
                 error,
                 status: status.unwrap_or_default(),
             });
@@ -248,6 +251,17 @@ impl PartitionSummary {
         };
         self.replicas.iter().map(describe_replica).collect::<Vec<_>>().join(", ")
     }
+}
+
+fn list_warnings(status: &NodeStatus) -> Vec<String> {
+    let disk_warning = (status.disk.level > lotus_journal::DiskLevel::Normal).then(|| {
+        let megabytes = status.disk.available_bytes.unwrap_or(0) / 1_000_000;
+        format!("the disk is {}, with {megabytes} MB available", format_variant(status.disk.level))
+    });
+    let retention_warning = status.partitions.iter().find_map(|partition| {
+        Some(format!("a closed day is not archived: {}", partition.retention.error.as_ref()?))
+    });
+    disk_warning.into_iter().chain(retention_warning).collect()
 }
 
 fn summarize_partition(

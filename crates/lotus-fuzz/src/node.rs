@@ -50,6 +50,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
     let options = NodeOptions {
         market: Default::default(),
+        retention: Default::default(),
         cluster: ClusterOptions {
             node: NodeId(node),
             cluster_id: identity.cluster_id,

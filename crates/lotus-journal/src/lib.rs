@@ -22,6 +22,7 @@ mod log;
 mod options;
 mod pacing;
 mod read_window;
+mod restore;
 mod state_file;
 mod store;
 mod types;
@@ -33,8 +34,9 @@ pub use error::{Error, Result};
 pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
 pub use journal::Journal;
 pub use options::StoreOptions;
+pub use restore::{read_identity, restore_store};
 pub use state_file::StateFile;
-pub use store::{Store, StoreContents, create_store, open_store, read_store, restore_store};
+pub use store::{Store, StoreContents, create_store, open_store, read_store};
 pub use types::{
     ClusterId, Configuration, Durability, Entry, GroupId, HardState, Identity, LogPosition,
     StoredGroup, Ticket,

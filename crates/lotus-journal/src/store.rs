@@ -16,8 +16,8 @@ use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
 use crate::log::writer::LogWriter;
 use crate::{
-    Archive, ArchiveCopy, Archives, Configuration, DirectoryLock, Durability, Error, FileSystem,
-    GroupId, Identity, LogDevice, Result, StoreOptions, StoredGroup,
+    Archive, Archives, Configuration, DirectoryLock, Durability, Error, FileSystem, GroupId,
+    Identity, LogDevice, Result, StoreOptions, StoredGroup,
 };
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
@@ -39,37 +39,7 @@ pub fn create_store(
     let create_group = |&(group, base_configuration)| {
         (group, StoredGroup { base_configuration, is_created: true, ..StoredGroup::default() })
     };
-    initialize_store(Directory::new(file_system, directory, identity), |_| {
-        Ok(groups.iter().map(create_group).collect())
-    })
-}
-
-/// Like [`create_store`], but each group starts with the retained history of its archive. Every
-/// replica of a group must be restored from the same archive.
-pub fn restore_store(
-    file_system: Arc<dyn FileSystem>,
-    directory: &Path,
-    identity: Identity,
-    groups: &[(GroupId, Configuration, Archive)],
-) -> Result<()> {
-    initialize_store(Directory::new(file_system, directory, identity), |root| {
-        let restore_group =
-            |(group, configuration, archive): &(GroupId, Configuration, Archive)| {
-                let indexes =
-                    archive.get_coverage().first_index..=archive.get_last_position().index;
-                let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, Vec::new())?;
-                copy.configuration = Some(*configuration);
-                while copy.copy_part()? {}
-                Ok((*group, copy.get_stored_group()))
-            };
-        groups.iter().map(restore_group).collect()
-    })
-}
-
-fn initialize_store(
-    root: Directory,
-    create_groups: impl FnOnce(&Directory) -> Result<BTreeMap<GroupId, StoredGroup>>,
-) -> Result<()> {
+    let root = Directory::new(file_system, directory, identity);
     root.create()?;
     let _lock = root.lock()?;
     let log = root.get_child(LOG_DIRECTORY);
@@ -78,7 +48,8 @@ fn initialize_store(
         return Err(Error::AlreadyExists { path: root.path });
     }
     log.create()?;
-    Manifest { groups: create_groups(&root)?, ..Manifest::default() }.write(&log)
+    Manifest { groups: groups.iter().map(create_group).collect(), ..Manifest::default() }
+        .write(&log)
 }
 
 /// Locks and recovers a data directory, and prepares its log for writing. An empty or missing

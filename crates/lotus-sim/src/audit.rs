@@ -1,10 +1,11 @@
 //! Reads the nodes' disks with the venue's offline tools.
 
-use crate::plan::DATA_DIRECTORY;
+use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::simulation::Simulation;
-use lotus_journal::{StoreContents, read_store};
-use lotus_types::JournalRecord;
+use lotus_journal::{StoreContents, read_identity, read_store};
+use lotus_types::{JournalRecord, PartitionId};
 use lotus_venue::audit::ClusterJournals;
+use lotus_venue::journal_copy::CopyName;
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +17,30 @@ impl Simulation {
         read_store(files, Path::new(DATA_DIRECTORY), self.plan.get_identity(node))
     }
 
+    /// Returns the history up to the end of day at `last_index`, from the nodes' archive directories.
+    fn read_removed_days(
+        &self,
+        partition: PartitionId,
+        last_index: u64,
+    ) -> Result<Vec<JournalRecord>, Box<dyn Error>> {
+        let (mut records, mut index, mut day_number) = (Vec::new(), 0, 1);
+        while index < last_index {
+            let mut copies = Vec::new();
+            for (host, node) in self.nodes.iter().zip(0..) {
+                let name = CopyName { partition, partition_count: self.plan.partition_count, node };
+                let path = Path::new(ARCHIVE_DIRECTORY).join(format!("day-{day_number:06}/{name}"));
+                let files = Arc::new(host.copy_disk());
+                if let Some(identity) = read_identity(files.clone(), &path)? {
+                    copies.push((node, read_store(files, &path, identity)?));
+                }
+            }
+            let day = ClusterJournals::new(copies);
+            (index, day_number) = (day.verify_partition(partition)?.last_index, day_number + 1);
+            day.replay_partition(partition, |record| records.push(record))?;
+        }
+        Ok(records)
+    }
+
     /// Checks that the replicas' logs, books and snapshots agree, and returns each partition's
     /// history.
     pub fn read_journals(&self) -> Result<Vec<Vec<JournalRecord>>, Box<dyn Error>> {
@@ -23,7 +48,8 @@ impl Simulation {
         let journals = ClusterJournals::new(stores.collect::<lotus_journal::Result<Vec<_>>>()?);
         let read_partition = |partition| {
             journals.verify_partition(partition)?;
-            let mut records = Vec::new();
+            let mut records =
+                self.read_removed_days(partition, journals.get_start_index(partition))?;
             journals.replay_partition(partition, |record| records.push(record))?;
             Ok(records)
         };

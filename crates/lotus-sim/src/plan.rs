@@ -10,10 +10,11 @@ use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, Placemen
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
-use lotus_venue::{MarketOptions, NodeOptions, VenueOptions};
+use lotus_venue::{MarketOptions, NodeOptions, RetentionOptions, VenueOptions};
 use std::time::Duration;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
+pub(crate) const ARCHIVE_DIRECTORY: &str = "/archive";
 const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub(crate) const SECRET: Secret = Secret([2; 32]);
@@ -40,6 +41,7 @@ pub(crate) struct Plan {
     /// The share of requests that are mass cancels, kill switch or status requests.
     pub protection_percent: u32,
     pub market: MarketOptions,
+    pub retention: RetentionOptions,
     /// Whether members use order options and an operator interrupts trading.
     pub has_market_features: bool,
     /// If some members use FIX, the share of their reads and writes that lose a message.
@@ -87,6 +89,7 @@ impl Plan {
             },
             protection_percent: 0,
             market: MarketOptions::default(),
+            retention: RetentionOptions::default(),
             has_market_features: false,
             fix_garble_percent: None,
             market_data: None,
@@ -188,6 +191,7 @@ impl Plan {
             replica: self.replica,
             venue: self.venue,
             market: self.market.clone(),
+            retention: self.retention.clone(),
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
             fix_address: Some(get_address(node, Service::Fix)),
             itch_address: Some(get_address(node, Service::Itch)),

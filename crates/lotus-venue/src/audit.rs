@@ -121,9 +121,9 @@ impl ClusterJournals {
             .map(drop)
     }
 
-    /// Returns whether the partition's history starts with its first entry, and not with a snapshot.
-    pub fn has_whole_history(&self, partition: PartitionId) -> bool {
-        self.get_replicas(partition).is_ok_and(|replicas| find_start_index(replicas) == 0)
+    /// Returns the index of the snapshot with which the partition's retained history starts, or 0.
+    pub fn get_start_index(&self, partition: PartitionId) -> u64 {
+        self.get_replicas(partition).map_or(0, find_start_index)
     }
 
     /// Replays every replica's retained history. Each one's books, sessions and counters must

@@ -20,6 +20,7 @@ mod frames;
 pub mod fuzzing;
 mod gateway;
 mod history;
+pub mod journal_copy;
 mod ledger;
 mod market;
 mod node;
@@ -31,7 +32,7 @@ mod reference;
 mod status;
 
 pub use feed::MoldOptions;
-pub use history::{HistoryError, TradePage, TradeQuery, TradeSide};
+pub use history::{HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
 pub use ledger::{ApplyError, CommandPosition, FirmRisk};
 pub use market::{Interruption, MarketError, MarketOptions, MarketRequest, MarketStatus};
 pub use node::Node;
@@ -41,4 +42,4 @@ pub use reference::{
     FirmLimits, FirmRecord, LoginRecord, Logins, ReferenceChange, ReferenceError, ReferenceRecord,
     SecretHashes,
 };
-pub use status::{GatewayStatus, NodeStatus, PartitionPhase, PartitionStatus};
+pub use status::{GatewayStatus, NodeStatus, PartitionPhase, PartitionStatus, RetentionStatus};

@@ -3,6 +3,7 @@
 use crate::dispatch::Dispatcher;
 use crate::feed::FeedServer;
 use crate::gateway::Gateway;
+use crate::journal_copy::Backup;
 use crate::market::{MarketError, MarketRequest, MarketStatus};
 use crate::options::NodeOptions;
 use crate::partition::{Partition, PartitionOptions};
@@ -39,6 +40,7 @@ impl Node {
             replica,
             venue,
             market,
+            retention,
             order_address,
             fix_address,
             feed_addresses,
@@ -68,6 +70,7 @@ impl Node {
             peers: peers.clone(),
             venue,
             market,
+            retention,
             login_count: logins.get_count(),
         };
         let partitions: BTreeMap<_, _> = (peers
@@ -147,6 +150,7 @@ impl Node {
             node: self.peers.get_local_node(),
             membership: self.peers.get_status(),
             control: self.control.get_status(),
+            disk: self.journal.get_disk_status(),
             partitions: self
                 .dispatcher
                 .partitions
@@ -174,6 +178,15 @@ impl Node {
         (self.dispatcher.partitions.values())
             .filter(|partition| target.is_none_or(|id| id == partition.id))
             .try_for_each(|partition| partition.submit_market_request(request))
+    }
+
+    /// Captures the committed history of this node's replica of `partition`, if it has one.
+    pub fn capture_backup(&self, partition: PartitionId) -> Option<Backup> {
+        let partitions = self.list_partitions();
+        partitions
+            .iter()
+            .find(|hosted| hosted.id == partition)
+            .map(|hosted| Backup::capture(hosted))
     }
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can

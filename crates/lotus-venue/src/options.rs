@@ -21,6 +21,8 @@ pub struct NodeOptions {
     pub venue: VenueOptions,
     /// The trading rules and the schedule.
     pub market: MarketOptions,
+    /// What happens to the journal of closed days.
+    pub retention: crate::RetentionOptions,
     /// Where members log in, or `None` if the node is not a gateway.
     pub order_address: Option<SocketAddr>,
     /// Where a gateway accepts FIX sessions, if it does.

@@ -2,6 +2,7 @@
 
 use lotus_cluster::replica::GroupStatus;
 use lotus_cluster::{ControlStatus, MembershipStatus, NodeId};
+use lotus_journal::DiskStatus;
 use lotus_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ pub struct NodeStatus {
     pub membership: MembershipStatus,
     /// Its view of the control group.
     pub control: ControlStatus,
+    /// The space on its disk.
+    pub disk: DiskStatus,
     /// Its replicas.
     pub partitions: Vec<PartitionStatus>,
     /// Its gateway, if it has that role.
@@ -33,6 +36,17 @@ pub struct PartitionStatus {
     pub feed_number: u64,
     /// The state of its log.
     pub replica: GroupStatus,
+    /// The state of its closed days.
+    pub retention: RetentionStatus,
+}
+
+/// How far a replica is with the snapshots, copies and removals that follow closed days.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RetentionStatus {
+    /// The closed days for which it has finished.
+    pub finished_day_count: usize,
+    /// Why the last attempt for the next day failed.
+    pub error: Option<String>,
 }
 
 /// What a replica does with its log.

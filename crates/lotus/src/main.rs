@@ -50,6 +50,8 @@ define_commands! {
     Book => book,
     DropCopy => drop_copy,
     Journal => journal,
+    Backup => backup,
+    Restore => restore,
     Admin => admin,
 }
 

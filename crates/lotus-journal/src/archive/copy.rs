@@ -1,10 +1,12 @@
 //! Copying a range of an archive into another data directory, in resumable steps.
 
+use std::io::ErrorKind;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 
 use super::{Archive, scan_archive};
 use crate::directory::Directory;
+use crate::error::IoContext;
 use crate::log::manifest::Manifest;
 use crate::read_window::WINDOW_SIZE;
 use crate::store::{LOG_DIRECTORY, get_group_directory};
@@ -28,21 +30,29 @@ pub struct ArchiveCopy {
 }
 
 impl Archive {
-    /// Returns whether `path` holds a [finished](ArchiveCopy::finish) copy.
-    pub fn has_copy(&self, path: &Path) -> Result<bool> {
-        Manifest::is_present(&self.0.directory.with_path(path).get_child(LOG_DIRECTORY))
+    /// Returns whether `path` holds a [finished](ArchiveCopy::finish) copy of this archive that ends
+    /// at `last_index`.
+    pub fn has_copy(&self, path: &Path, last_index: u64) -> Result<bool> {
+        let log = self.0.directory.with_path(path).get_child(LOG_DIRECTORY);
+        let is_expected = |stored: &StoredGroup| stored.base.index == last_index;
+        Ok(Manifest::is_present(&log)?
+            && Manifest::read(&log)?.groups.get(&self.0.group).is_some_and(is_expected))
     }
 
     /// Starts or resumes a copy of the entries at `indexes`, the last of which may be in `tail`,
     /// into a data directory of its own. Unless they start at 1, the copy also has the snapshot at
-    /// their first index.
+    /// their first index. A finished copy is never changed.
     pub fn start_copy(
         &self,
         path: &Path,
         indexes: RangeInclusive<u64>,
         tail: Vec<Entry>,
     ) -> Result<ArchiveCopy> {
-        ArchiveCopy::start(self, self.0.directory.with_path(path), indexes, tail)
+        let root = self.0.directory.with_path(path);
+        if Manifest::is_present(&root.get_child(LOG_DIRECTORY))? {
+            return Err(Error::AlreadyExists { path: root.path });
+        }
+        ArchiveCopy::start(self, root, indexes, tail)
     }
 }
 
@@ -73,8 +83,13 @@ impl ArchiveCopy {
         })
     }
 
-    /// Copies the next part, and returns whether more remain.
+    /// Copies the next part, and returns whether more remain. A running node leaves
+    /// `disk_reserve_size` free, because the copy may be on the disk of its store.
     pub fn copy_part(&mut self) -> Result<bool> {
+        let reserve_size = self.source.0.options.map_or(0, |options| options.disk_reserve_size);
+        if self.root.read_available_bytes()? < reserve_size {
+            return Err(ErrorKind::StorageFull.into()).add_context("copy to", &self.root.path);
+        }
         let (first_index, last_index) = self.indexes.clone().into_inner();
         if let Some(offset) = self.snapshot_offset {
             let (part, pieces) =

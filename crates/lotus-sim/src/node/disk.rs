@@ -1,8 +1,10 @@
 //! The disk of a node, which outlives its OS process, and the ways in which it loses data.
 
-use crate::plan::DATA_DIRECTORY;
+use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::random::Random;
-use lotus_journal::{Identity, MemoryFileSystem, Store, StoreOptions, open_store, read_store};
+use lotus_journal::{
+    FileSystem, Identity, MemoryFileSystem, OpenMode, Store, StoreOptions, open_store, read_store,
+};
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
@@ -57,12 +59,21 @@ impl Disk {
         self.backup.0.set_capacity(None);
     }
 
+    /// The archive directory stands for other storage, so its files survive.
+    fn replace_files(&mut self, files: MemoryFileSystem, has_latent_damage: bool) {
+        let old_files = std::mem::replace(&mut self.files, files);
+        self.has_latent_damage = has_latent_damage;
+        for (path, _) in old_files.list_files() {
+            if path.starts_with(ARCHIVE_DIRECTORY) {
+                copy_file(&old_files, &self.files, &path).expect("the new disk has no fault");
+            }
+        }
+    }
+
     pub fn apply_damage(&mut self, damage: Damage, random: &mut Random) {
         match damage {
-            Damage::Wipe => (self.files, self.has_latent_damage) = (MemoryFileSystem::new(), false),
-            Damage::Rollback => {
-                (self.files, self.has_latent_damage) = (self.backup.0.copy_disk(), self.backup.1)
-            }
+            Damage::Wipe => self.replace_files(MemoryFileSystem::new(), false),
+            Damage::Rollback => self.replace_files(self.backup.0.copy_disk(), self.backup.1),
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
                 files.retain(|(_, length)| *length > 0);
@@ -81,4 +92,21 @@ impl Disk {
             }
         }
     }
+}
+
+fn copy_file(
+    source: &MemoryFileSystem,
+    target: &MemoryFileSystem,
+    path: &Path,
+) -> std::io::Result<()> {
+    let file = source.open_file(path, OpenMode::Read)?;
+    let mut bytes = vec![0; file.get_length()? as usize];
+    file.read_at(&mut bytes, 0)?;
+    let directories = Vec::from_iter(path.ancestors().skip(1));
+    // Some of them exist.
+    directories.iter().rev().for_each(|directory| _ = target.create_directory(directory));
+    let file = target.open_file(path, OpenMode::Create)?;
+    file.write_at(&bytes, 0)?;
+    file.sync_data()?;
+    directories.iter().try_for_each(|directory| target.sync_directory(directory))
 }

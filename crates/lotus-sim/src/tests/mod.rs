@@ -7,6 +7,7 @@ mod market_data;
 mod planted_bugs;
 mod protection;
 mod regressions;
+mod retention;
 mod scenarios;
 mod seeds;
 mod storage;

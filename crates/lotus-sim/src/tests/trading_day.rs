@@ -20,7 +20,7 @@ fn assert_correct(
 }
 
 /// Repeats `request` until it is complete, as `lotus admin` does.
-fn execute_request(simulation: &mut Simulation, request: MarketRequest) -> Verdict {
+pub(super) fn execute_request(simulation: &mut Simulation, request: MarketRequest) -> Verdict {
     simulation.wait_until(10 * SECOND, |simulation| {
         let status = simulation.get_market_status(PARTITION);
         if status.as_ref().is_some_and(|status| request.is_complete(status)) {

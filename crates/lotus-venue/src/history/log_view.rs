@@ -14,7 +14,7 @@ pub(crate) struct LogView {
     /// Offline, the archives of the other replicas, which supply what `archive` lacks.
     pub other_archives: Vec<Archive>,
     pub archived_index: u64,
-    tail: Vec<Entry>,
+    pub tail: Vec<Entry>,
 }
 
 impl LogView {

@@ -3,6 +3,7 @@
 //! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
 //! pure function of the log, so rebuilds, snapshots, old replays and audits are all one [`Replay`].
 
+mod closed_days;
 mod firm_queries;
 mod log_view;
 mod queries;
@@ -10,6 +11,8 @@ mod rebuild;
 mod replay;
 mod ring;
 
+pub(crate) use closed_days::ClosedDays;
+pub use closed_days::RetentionOptions;
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, get_skipped_position};
 pub(crate) use queries::{FoundReports, History, ReplayRequest};

@@ -118,7 +118,7 @@ impl History {
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
         let mut replay = self.start_replay(|ledger| ledger.feed_number < numbers.start)?;
         if replay.ledger.feed_number >= numbers.start {
-            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+            return Err(self.explain_late_start(&replay));
         }
         let mut collector = Collector(numbers.start..end, Vec::new());
         replay
@@ -136,7 +136,7 @@ impl History {
         let (start, end) = (positions.start, positions.start + count);
         let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
         if replay.ledger.itch.get_next_position() > start {
-            return Err(HistoryError::MissingEntry(replay.ledger.applied_index));
+            return Err(self.explain_late_start(&replay));
         }
         let _lease = replay.ledger.itch.record_messages(channel, start..end, count as usize);
         replay.run(&self.log, &mut (), |replay, _| {

@@ -79,9 +79,11 @@ pub(crate) fn write_due_snapshots(
         SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
     replay.run(log, &mut (), |replay, _| {
         let ledger = &replay.ledger;
+        let boundary = ledger.trading_day.get_last_boundary();
+        let is_due = ledger.applied_bytes >= schedule.due_bytes
+            || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index);
         // A snapshot beyond the archive could outlive the entries that it needs to be verified.
-        if ledger.applied_bytes >= schedule.due_bytes && ledger.applied_index <= log.archived_index
-        {
+        if is_due && ledger.applied_index <= log.archived_index {
             let snapshot = replay.encode_snapshot();
             match log.archive.write_snapshot(ledger.applied_index, &snapshot) {
                 // The next job starts from an earlier snapshot, and so writes this one again.

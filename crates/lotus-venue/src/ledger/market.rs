@@ -221,7 +221,7 @@ impl Ledger {
             feed_number: self.feed_number,
             report_count: self.sessions.get_report_count(),
         };
-        self.trading_day.last_boundary = Some(boundary);
+        self.trading_day.boundaries.push(boundary);
         self.protection.risk.reset_traded_notionals();
         self.sessions.end_day();
         step.sink.handle_day_end(&boundary);

@@ -18,7 +18,8 @@ pub(crate) struct TradingDay {
     /// Time of the last transition of the schedule that has been applied.
     pub last_scheduled_time: Option<Timestamp>,
     pub(super) ending: Option<DayEnding>,
-    pub(super) last_boundary: Option<DayBoundary>,
+    /// The end of every closed day, oldest first.
+    pub boundaries: Vec<DayBoundary>,
     /// By [`InstrumentIndex`].
     pub instruments: Vec<InstrumentDay>,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
@@ -76,7 +77,7 @@ impl TradingDay {
     }
 
     pub fn get_last_boundary(&self) -> Option<DayBoundary> {
-        self.last_boundary
+        self.boundaries.last().copied()
     }
 
     #[inline]

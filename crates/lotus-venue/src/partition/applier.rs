@@ -124,6 +124,11 @@ impl Applier {
             .is_some()
     }
 
+    /// Returns the end of every closed day, or nothing during a rebuild.
+    pub(super) fn get_day_boundaries(&self) -> &[lotus_types::DayBoundary] {
+        self.get_state().map_or(&[], |state| &state.ledger.trading_day.boundaries)
+    }
+
     pub fn handle_link_change(&mut self, node: NodeId) {
         self.streams.handle_link_change(node);
     }

@@ -7,6 +7,7 @@
 //!    ├─ sequencer      admits requests and proposes batches (leader only)
 //!    ├─ publisher      holds the recent feed messages
 //!    ├─ applier        applies committed entries and delivers reports
+//!    ├─ retention      archives and removes closed days
 //!    └─ instrument × n owns one book and the mailbox in which its requests queue
 //! ```
 //!
@@ -22,6 +23,7 @@ mod instrument;
 mod market;
 mod publisher;
 mod replays;
+mod retention;
 mod sequencer;
 mod skip;
 mod snapshots;
@@ -32,7 +34,7 @@ pub(crate) use applier::Applier;
 pub(crate) use drop_copy::ReadResult;
 pub(crate) use publisher::Publisher;
 
-use crate::history::{History, HistoryError};
+use crate::history::{History, HistoryError, RetentionOptions};
 use crate::ledger::{Command, CommandPosition, Ledger};
 use crate::market::MarketOptions;
 use crate::options::VenueOptions;
@@ -45,6 +47,7 @@ use lotus_runtime::{
     SupervisorOptions, System,
 };
 use lotus_types::{Instrument, PartitionId};
+use retention::Retention;
 use sequencer::Sequencer;
 use std::cell::Cell;
 use std::rc::Rc;
@@ -55,6 +58,7 @@ pub(crate) struct PartitionOptions {
     pub peers: Peers,
     pub venue: VenueOptions,
     pub market: MarketOptions,
+    pub retention: RetentionOptions,
     pub login_count: usize,
 }
 
@@ -70,6 +74,8 @@ pub(crate) struct Partition {
     pub peers: Peers,
     pub options: VenueOptions,
     market: MarketOptions,
+    retention: Address<Retention>,
+    retention_options: RetentionOptions,
     login_count: usize,
     hash_seed: u64,
     /// The configured instruments of this partition.
@@ -114,6 +120,11 @@ impl Partition {
             peers: options.peers,
             options: options.venue,
             market: options.market,
+            retention: system.create_address(
+                format!("retention-{id}"),
+                ProcessOptions::with_class(Class::Background),
+            ),
+            retention_options: options.retention,
             login_count: options.login_count,
             hash_seed: system.generate_random(),
             instruments,
@@ -129,6 +140,10 @@ impl Partition {
         supervisor.start_child(&partition.applier, Restart::Permanent, move || {
             Applier::new(shared.clone())
         });
+        let shared = partition.clone();
+        supervisor.start_child(&partition.retention, Restart::Permanent, move || {
+            Retention::new(shared.clone())
+        });
         partition
     }
 
@@ -142,6 +157,7 @@ impl Partition {
             instrument_count,
             feed_number,
             replica,
+            retention: self.retention.call(|process, _| process.status.clone()).unwrap_or_default(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 pub mod admin;
+pub mod backup;
 pub mod bench;
 pub mod bench_worker;
 pub mod book;
@@ -19,6 +20,7 @@ mod member;
 pub mod node;
 pub mod order;
 mod report;
+pub mod restore;
 pub mod sim;
 pub mod status;
 mod stream;

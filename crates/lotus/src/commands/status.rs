@@ -31,6 +31,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         write_nodes(&mut output, &status)?;
         if is_running {
             write_partitions(&mut output, &status)?;
+            for NodeReport { id, warnings, .. } in &status.nodes {
+                warnings
+                    .iter()
+                    .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
+            }
             write_waits(&mut output, status.partitions.iter())?;
             if status.partitions.iter().any(PartitionSummary::can_force_recovery) {
                 let directory = arguments.directory.display();

@@ -12,5 +12,6 @@ mod quickfix;
 mod reference_data;
 mod sbe;
 mod security;
+mod storage;
 mod trading_day;
 mod venue;

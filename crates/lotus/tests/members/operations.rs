@@ -12,7 +12,7 @@ const RETRIES: &str = "--retries 1000";
 
 impl Venue {
     /// Returns the standard output and then the standard error.
-    fn run_operator_command(&self, arguments: &str, expected_status: i32) -> String {
+    pub fn run_operator_command(&self, arguments: &str, expected_status: i32) -> String {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
         command.args(arguments.split(' ')).arg("--dir").arg(self.directory.path());
         let output = command.output().unwrap();
@@ -20,7 +20,7 @@ impl Venue {
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     }
 
-    fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+    pub fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
         let start = Instant::now();
         loop {
             let status = ClusterStatus::fetch(self.cluster.get_config(), TIMEOUT);
@@ -32,7 +32,7 @@ impl Venue {
         }
     }
 
-    fn wait_until_replicated(&self) -> ClusterStatus {
+    pub fn wait_until_replicated(&self) -> ClusterStatus {
         self.wait_for_status(|status| status.is_trading && status.is_replicated())
     }
 

@@ -5,10 +5,10 @@ mod export;
 use anyhow::{Result, ensure};
 use lotus_bench::{Interrupt, check_recording_files};
 use lotus_config::ClusterConfig;
-use lotus_control::{LocalCluster, OpenedJournals, open_journals};
+use lotus_control::{LocalCluster, OpenedJournals, open_journal_copies, open_journals};
 use lotus_types::PartitionId;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Verifies, checks or exports the journals of a stopped cluster.
@@ -22,7 +22,7 @@ pub struct Arguments {
 enum Operation {
     /// Replays every replica's files and compares books, sessions and snapshots between replicas.
     Verify {
-        /// The cluster's directory.
+        /// The directory of a cluster, an archived day or a backup.
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
     },
@@ -40,7 +40,7 @@ enum Operation {
     },
     /// Writes the applied requests or the trades as CSV to standard output.
     Export {
-        /// The cluster's directory.
+        /// The directory of a cluster, an archived day or a backup.
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
         /// What to export.
@@ -50,28 +50,36 @@ enum Operation {
 }
 
 pub fn run(Arguments { operation }: Arguments) -> Result<()> {
-    let (Operation::Verify { directory }
-    | Operation::Check { directory, .. }
-    | Operation::Export { directory, .. }) = &operation;
-    let cluster = LocalCluster::open(directory)?;
-    if !cluster.list_running_nodes()?.is_empty() {
-        eprintln!("warning: the cluster is running, so its files may change while they are read");
-    }
-    let config = cluster.get_config();
-    let partitions = (0..config.partition_count).map(PartitionId);
     match operation {
-        Operation::Verify { .. } => verify_partitions(&open_with_warnings(config)?, partitions),
-        Operation::Check { recording_files, clock_tolerance_ms, .. } => {
-            check_recordings(config, &recording_files, Duration::from_millis(clock_tolerance_ms))
+        Operation::Verify { directory } => verify_partitions(&open_with_warnings(&directory)?),
+        Operation::Check { directory, recording_files, clock_tolerance_ms } => {
+            let clock_tolerance = Duration::from_millis(clock_tolerance_ms);
+            check_recordings(
+                open_cluster(&directory)?.get_config(),
+                &recording_files,
+                clock_tolerance,
+            )
         }
-        Operation::Export { kind, .. } => {
-            export::write_rows(&open_with_warnings(config)?.journals, partitions, kind)
+        Operation::Export { directory, kind } => {
+            let opened = open_with_warnings(&directory)?;
+            export::write_rows(&opened.journals, (0..opened.partition_count).map(PartitionId), kind)
         }
     }
 }
 
-fn open_with_warnings(config: &ClusterConfig) -> Result<OpenedJournals> {
-    let opened = open_journals(config)?;
+fn open_cluster(directory: &Path) -> Result<LocalCluster> {
+    let cluster = LocalCluster::open(directory)?;
+    if !cluster.list_running_nodes()?.is_empty() {
+        eprintln!("warning: the cluster is running, so its files may change while they are read");
+    }
+    Ok(cluster)
+}
+
+fn open_with_warnings(directory: &Path) -> Result<OpenedJournals> {
+    if !LocalCluster::exists(directory) {
+        return open_journal_copies(directory);
+    }
+    let opened = open_journals(open_cluster(directory)?.get_config())?;
     opened.errors.iter().for_each(|error| eprintln!("warning: {error}"));
     opened.empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
     Ok(opened)
@@ -91,13 +99,10 @@ fn check_recordings(
     Ok(())
 }
 
-fn verify_partitions(
-    opened: &OpenedJournals,
-    partitions: impl Iterator<Item = PartitionId>,
-) -> Result<()> {
+fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
     let (mut output, mut problem_count) = (io::stdout().lock(), opened.errors.len());
     writeln!(output, "partition  replicas  common index  last index  snapshots  resting orders")?;
-    for partition in partitions {
+    for partition in (0..opened.partition_count).map(PartitionId) {
         match opened.journals.verify_partition(partition) {
             Ok(summary) => writeln!(
                 output,

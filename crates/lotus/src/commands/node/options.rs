@@ -7,7 +7,7 @@ use lotus_driver::{DriverOptions, NodeTls};
 use lotus_journal::StoreOptions;
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
-use lotus_venue::{MarketOptions, MoldOptions, NodeOptions, VenueOptions};
+use lotus_venue::{MarketOptions, MoldOptions, NodeOptions, RetentionOptions, VenueOptions};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -54,6 +54,12 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             rate_limits: settings.get_rate_limits(),
             ..VenueOptions::default()
         },
+        retention: RetentionOptions {
+            archive_directory: settings.archive_directory.as_ref().map(|directory| {
+                config.path.with_file_name(directory).join(ClusterId(config.cluster_id).to_string())
+            }),
+            retained_day_count: settings.retained_days,
+        },
         market: MarketOptions {
             rules: settings.get_trading_rules(),
             imbalance_interval: settings.imbalance_interval,
@@ -85,6 +91,8 @@ pub fn create_store_options(settings: &Settings) -> StoreOptions {
         },
         segment_size,
         max_log_size: defaults.max_log_size.max(segment_size.saturating_mul(MIN_SEGMENT_LIMIT)),
+        disk_warning_size: settings.disk_warning_size,
+        disk_reserve_size: settings.disk_reserve_size,
         ..defaults
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP admin API. It runs on its own thread, which also parses and serializes; the scheduler
 //! executes one short closure per request, between two turns. Each topic has its own module.
 
+mod backup;
 mod faults;
 mod market;
 mod protection;
@@ -84,6 +85,7 @@ pub(super) fn start_server(
     let allows_faults = config.settings.fault_injection;
     let api = Api { secret: config.admin_secret, allows_faults, requests };
     let router = Router::new()
+        .merge(backup::create_routes())
         .merge(faults::create_routes())
         .merge(market::create_routes())
         .merge(protection::create_routes())

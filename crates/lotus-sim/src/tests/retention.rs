@@ -1,0 +1,92 @@
+//! Archiving and removing closed days while replicas stop, return and lose their disks.
+
+use super::scenarios::*;
+use super::storage::{list_files, set_small_files};
+use super::trading_day::execute_request;
+use crate::fault::Fault;
+use crate::node::Damage;
+use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY, Plan};
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_types::TradingPhase;
+use lotus_venue::{MarketRequest, RetentionOptions};
+
+fn set_retention(plan: &mut Plan) {
+    set_small_files(plan);
+    let archive_directory = Some(ARCHIVE_DIRECTORY.into());
+    plan.retention = RetentionOptions { archive_directory, retained_day_count: Some(1) };
+}
+
+fn trade_day(simulation: &mut Simulation, day_number: u32) -> Verdict {
+    send_traffic(simulation, 500)?;
+    execute_request(simulation, MarketRequest::EndDay { day_number })?;
+    execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
+}
+
+fn wait_for_removal(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
+    let first_file = format!("{DATA_DIRECTORY}/group-0/entries-000000000001");
+    simulation.wait_until(30 * SECOND, |simulation| {
+        match nodes.iter().find(|&&node| !list_files(simulation, node, &first_file).is_empty()) {
+            Some(node) => Err(format!("node {node} still has the first day")),
+            None => Ok(()),
+        }
+    })
+}
+
+/// The history check reads the removed days from the archive directories.
+#[test]
+fn archives_and_removes_days_while_replicas_lose_power_and_disks() {
+    for seed in 0..12 {
+        let violations = find_violations(seed, set_retention, |simulation, roles| {
+            let stop = |nodes: &[usize], damage| Fault::Stop {
+                nodes: nodes.to_vec(),
+                is_power_loss: true,
+                damage,
+            };
+            send_traffic(simulation, 200)?;
+            simulation.start_fault(&Fault::BackUpDisk { node: roles.leader });
+            // This replica returns after the entries that follow its log have expired.
+            let absence = stop(&[roles.third], None);
+            simulation.start_fault(&absence);
+            (1..=2).try_for_each(|day_number| trade_day(simulation, day_number))?;
+            wait_for_removal(simulation, &[roles.leader, roles.successor])?;
+            simulation.end_fault(&absence);
+            simulation.wait_until_healthy()?;
+
+            let faults = [
+                stop(&REPLICAS, None),
+                stop(&[roles.successor], Some(Damage::Wipe)),
+                stop(&[roles.leader], Some(Damage::Rollback)),
+            ];
+            for (day_number, fault) in (3..).zip(faults) {
+                trade_day(simulation, day_number)?;
+                simulation.run_for(seed * 110 * MILLISECOND)?;
+                run_fault(simulation, &fault, ROUND_TRIP)?;
+                simulation.wait_until_healthy()?;
+            }
+            wait_for_removal(simulation, &REPLICAS)
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn removes_nothing_by_default_or_while_a_day_cannot_be_archived() {
+    for is_configured in [false, true] {
+        let adjust_plan = if is_configured { set_retention } else { set_small_files };
+        let violations = find_violations(0, adjust_plan, |simulation, Roles { third, .. }| {
+            simulation.nodes[third]
+                .set_free_bytes(Some(simulation.plan.store.disk_reserve_size - 1));
+            (1..=3).try_for_each(|day_number| trade_day(simulation, day_number))?;
+            simulation.run_for(5 * SECOND)?;
+
+            let status = simulation.nodes[third].get_status().unwrap().partitions.remove(0);
+            assert_eq!(status.replica.history.first_index, 1);
+            assert_eq!(status.retention.error.is_some(), is_configured);
+            assert_eq!(status.retention.finished_day_count, if is_configured { 0 } else { 3 });
+            simulation.nodes[third].set_free_bytes(None);
+            wait_for_removal(simulation, if is_configured { &REPLICAS } else { &[] })
+        });
+        assert_eq!(violations, Vec::<String>::new());
+    }
+}

@@ -1,0 +1,45 @@
+//! `POST /partitions/{partition}/backup`, which answers once the copy is durable.
+
+use super::{Api, ApiError};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use lotus_control::BackupRequest;
+use lotus_types::PartitionId;
+use lotus_venue::journal_copy::COPY_STEP_INTERVAL;
+use tokio::sync::Semaphore;
+
+/// A node writes one copy at a time.
+static COPY_PERMITS: Semaphore = Semaphore::const_new(1);
+
+pub(super) fn create_routes() -> Router<Api> {
+    Router::new().route("/partitions/{partition}/backup", post(write_backup))
+}
+
+async fn write_backup(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+    Json(BackupRequest { directory }): Json<BackupRequest>,
+) -> Result<Json<()>, ApiError> {
+    if !directory.is_absolute() || !directory.is_dir() {
+        let message = format!("{directory:?} is not the absolute path of a directory on this node");
+        return Err((StatusCode::UNPROCESSABLE_ENTITY, message));
+    }
+    let permit = (COPY_PERMITS.try_acquire())
+        .map_err(|_| (StatusCode::CONFLICT, "this node is writing another backup".to_owned()))?;
+    let backup = api.execute(move |running| running.node.capture_backup(PartitionId(partition)));
+    let backup = (backup.await?).ok_or((
+        StatusCode::NOT_FOUND,
+        format!("this node has no replica of partition {partition}"),
+    ))?;
+    let write = move || {
+        let _permit = permit;
+        backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))
+    };
+    let create_error = |cause: String| (StatusCode::INTERNAL_SERVER_ERROR, cause);
+    let result = tokio::task::spawn_blocking(write)
+        .await
+        .map_err(|error| create_error(error.to_string()))?;
+    result.map(Json).map_err(|error| create_error(error.to_string()))
+}
