@@ -54,7 +54,9 @@ fn check_events(events: &[StreamEvent]) -> bool {
                     *ended
                 );
             }
-            StreamEvent::Snapshot { .. } | StreamEvent::NotAuthorized => {}
+            StreamEvent::Snapshot { .. }
+            | StreamEvent::Warning(..)
+            | StreamEvent::NotAuthorized => {}
         }
     }
     is_complete

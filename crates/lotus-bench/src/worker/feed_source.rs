@@ -68,6 +68,8 @@ fn convert_event(event: StreamEvent) -> SubscriberEvent {
         SubscriberEvent::Message { partition: position.session.partition, message }
     } else if let StreamEvent::Started(StreamPosition { session, sequence }, address) = event {
         SubscriberEvent::Subscribed { partition: session.partition, address, next_number: sequence }
+    } else if let StreamEvent::Warning(address, _) = event {
+        SubscriberEvent::Disconnected { address, reason: DisconnectReason::Closed }
     } else {
         SubscriberEvent::Stopped(DisconnectReason::UnexpectedMessage("packet"))
     }

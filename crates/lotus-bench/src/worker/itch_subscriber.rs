@@ -189,6 +189,7 @@ impl Worker for ItchSubscriber {
                         .or_default()
                         .store_message(&bytes);
                 }
+                StreamEvent::Warning(..) => {}
                 event => bail!("the ITCH subscriber got {event:?}"),
             }
         }

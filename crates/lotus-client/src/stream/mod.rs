@@ -48,6 +48,8 @@ pub enum StreamEvent {
     Message(StreamPosition, Vec<u8>),
     /// The session has no more messages. The next day's follows.
     SessionEnded(SessionName),
+    /// A node's reason for closing a connection. The stream continues at another node.
+    Warning(SocketAddr, String),
     /// The venue rejected the credentials, and the receiver has stopped.
     NotAuthorized,
 }

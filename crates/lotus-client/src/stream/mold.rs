@@ -25,6 +25,8 @@ pub struct MoldReceiver {
     buffered_packets: BTreeMap<StreamPosition, Vec<u8>>,
     /// The node that is asked, and the one that is asked after a timeout.
     servers: [Option<SocketAddr>; 2],
+    /// When the receiver last had no gap or made progress.
+    progress_time: u64,
     /// Set while there is a gap.
     request_time: Option<u64>,
     /// The timeout of the request that is in flight.
@@ -39,6 +41,7 @@ impl MoldReceiver {
             live_position: None,
             buffered_packets: BTreeMap::new(),
             servers: [None; 2],
+            progress_time: 0,
             request_time: None,
             request_timeout: None,
         }
@@ -82,6 +85,9 @@ impl MoldReceiver {
             }
         }
 
+        if self.request_time.is_none() || self.next_position > previous_position {
+            self.progress_time = now;
+        }
         let is_answered =
             self.next_position > previous_position && self.request_timeout.take().is_some();
         self.request_time = match self.request_time {
@@ -89,6 +95,11 @@ impl MoldReceiver {
             _ if is_answered => Some(now),
             time => time.or(Some(now + ARBITRATION_DELAY)),
         };
+    }
+
+    /// Returns the first missing message, and since when the stream has waited for it.
+    pub fn get_gap(&self) -> Option<(StreamPosition, u64)> {
+        self.request_time.map(|_| (self.next_position, self.progress_time))
     }
 
     /// Returns when [`poll_request`](Self::poll_request) is next due.

@@ -84,6 +84,13 @@ impl MoldPoller {
         Ok(())
     }
 
+    pub fn find_stalled_position(&self, timeout: Duration) -> Option<StreamPosition> {
+        let mut gaps = self.receivers.iter().filter_map(|(receiver, _)| receiver.get_gap());
+        Some(
+            gaps.find(|&(_, time)| Duration::from_nanos(self.clock.get_time() - time) > timeout)?.0,
+        )
+    }
+
     pub fn poll(
         &mut self,
         timeout: Duration,

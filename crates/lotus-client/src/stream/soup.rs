@@ -164,7 +164,10 @@ impl SoupReceiver {
         let is_snapshot = next_position.session.content == Content::Glimpse;
         while let Some(packet) = ServerPacket::decode(input).map_err(|_| LinkEnd::Failed)? {
             match (link.is_accepted, packet) {
-                (_, ServerPacket::Heartbeat | ServerPacket::Debug(_)) => {}
+                (_, ServerPacket::Heartbeat) => {}
+                (_, ServerPacket::Debug(text)) => {
+                    events.push(StreamEvent::Warning(address, text.escape_ascii().to_string()));
+                }
                 (false, ServerPacket::LoginAccepted { session, sequence }) => {
                     *next_position = resolve_position(*next_position, session, sequence)?;
                     link.is_accepted = true;

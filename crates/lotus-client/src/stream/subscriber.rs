@@ -64,6 +64,11 @@ impl StreamSubscriber {
         self.mold.as_ref().map_or(0, |mold| mold.request_count)
     }
 
+    /// Returns a message that a MoldUDP64 channel has been missing for longer than `timeout`.
+    pub fn find_stalled_position(&self, timeout: Duration) -> Option<StreamPosition> {
+        self.mold.as_ref()?.find_stalled_position(timeout)
+    }
+
     /// Describes the latest error of a SoupBinTCP connection.
     pub fn format_last_error(&self) -> Option<String> {
         self.soup.as_ref()?.get_last_error().map(|(address, error)| format!("{address}: {error}"))
@@ -84,7 +89,9 @@ impl StreamSubscriber {
                         starts.push(next_position);
                         handle_event(time, event);
                     }
-                    StreamEvent::NotAuthorized => handle_event(time, event),
+                    StreamEvent::Warning(..) | StreamEvent::NotAuthorized => {
+                        handle_event(time, event)
+                    }
                     _ => {}
                 })?;
                 self.missing_snapshot_count -= starts.len();

@@ -85,7 +85,9 @@ impl Receivers {
         let mut records: Vec<_> =
             records.filter(|record| record.start.session.partition == partition).cloned().collect();
         for record in &mut records {
-            record.events.retain(|event| !matches!(event, StreamEvent::Started(..)));
+            record.events.retain(|event| {
+                !matches!(event, StreamEvent::Started(..) | StreamEvent::Warning(..))
+            });
         }
         records
     }

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// Address or name of each node's machine, in order; node N is in zone N mod 3
     #[arg(long = "host", value_name = "HOST", value_delimiter = ',', required = true)]
     hosts: Vec<String>,
-    /// First of a node's ports: peer, order, feed, admin, FIX. A repeated host takes the next ones
+    /// First of a node's ports: peer, order, feed, admin, FIX, ITCH. A repeated host takes the next
     #[arg(long, value_name = "PORT", default_value_t = 7000)]
     base_port: u16,
     #[command(flatten)]

@@ -276,4 +276,12 @@ fn rejects_invalid_logins_and_ignores_rerequests_that_are_not_permitted() {
 
     assert!(first_request_time.elapsed() >= Duration::from_millis(900), "the rate is not limited");
     assert!(forbidden.recv(&mut reply).is_err(), "a forbidden address got a reply");
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_lotus"));
+    command.args("feed --itch --transport mold --from 1 --timeout 5 --dir".split(' '));
+    let error = command.arg(venue.directory.path()).output().unwrap().stderr;
+    assert!(
+        String::from_utf8_lossy(&error).contains("rerequest_sources"),
+        "{}",
+        error.escape_ascii()
+    );
 }

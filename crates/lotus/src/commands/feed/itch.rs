@@ -86,6 +86,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             writer.write_event(event)?;
         }
         writer.output.flush()?;
+        if let Some(StreamPosition { session, sequence }) =
+            subscriber.find_stalled_position(arguments.connection.timeout)
+        {
+            bail!(
+                "no node answered the re-requests for message {sequence} of {session}; --interface must be in the venue's rerequest_sources"
+            );
+        }
         if !waiting_channels.is_empty() && start.elapsed() > arguments.connection.timeout {
             break;
         }
@@ -234,6 +241,7 @@ impl<'a> MessageWriter<'a> {
                     )?;
                 }
             }
+            StreamEvent::Warning(address, text) => eprintln!("warning: {address}: {text}"),
             StreamEvent::NotAuthorized => bail!("the venue rejected the username or password"),
             StreamEvent::Started(..) | StreamEvent::SessionEnded(_) => {}
         }
