@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use crate::process::get_panic_message;
 use crate::{System, Waker};
@@ -17,6 +17,9 @@ pub enum JobQueue {
     Compute,
     /// Reads on behalf of clients, at low CPU priority.
     Query,
+    /// Reads on behalf of subscribers, at low CPU priority. A job that is dropped before its start
+    /// is skipped, so a subscriber that reconnects in a loop leaves no backlog.
+    Feed,
     /// Short steps of long copies and scans of files, at low CPU priority.
     Bulk,
     /// Computations that a start waits for, at low CPU priority. The value selects one of four queues.
@@ -25,9 +28,9 @@ pub enum JobQueue {
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 8] = {
+    pub const ALL: [JobQueue; 9] = {
         use JobQueue::*;
-        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3)]
+        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3), Feed]
     };
 
     /// Returns the queue's index in [`ALL`](Self::ALL).
@@ -38,6 +41,7 @@ impl JobQueue {
             Self::Query => 2,
             Self::Bulk => 3,
             Self::Rebuild(key) => 4 + usize::from(key % 4),
+            Self::Feed => 8,
         }
     }
 }
@@ -47,10 +51,13 @@ impl JobQueue {
 #[error("job panicked: {0}")]
 pub struct JobPanic(pub String);
 
-/// The future result of a job. Dropping it discards the result; the job still runs.
+/// The future result of a job. Dropping it discards the result; the job still runs, except in
+/// [`JobQueue::Feed`].
 pub struct Job<R> {
     result: mpsc::Receiver<Result<R, JobPanic>>,
     is_complete: Rc<Cell<bool>>,
+    /// Shows the task that its result is still awaited.
+    _interest: Arc<()>,
 }
 
 impl<R> Job<R> {
@@ -103,7 +110,12 @@ impl System {
         function: impl FnOnce() -> R + Send + 'static,
     ) -> Job<R> {
         let (sender, result) = mpsc::sync_channel(1);
+        let interest = Arc::new(());
+        let weak_interest = Arc::downgrade(&interest);
         let task = JobTask(Box::new(move || {
+            if queue == JobQueue::Feed && weak_interest.strong_count() == 0 {
+                return;
+            }
             let result = catch_unwind(AssertUnwindSafe(function));
             // The send fails only if the `Job` was dropped.
             let _ = sender.send(result.map_err(|payload| JobPanic(get_panic_message(&*payload))));
@@ -113,6 +125,6 @@ impl System {
             let completion = JobCompletion { waker, is_complete: is_complete.clone() };
             self.inner.jobs.borrow_mut().push_back(JobRequest { queue, task, completion });
         }
-        Job { result, is_complete }
+        Job { result, is_complete, _interest: interest }
     }
 }

@@ -135,6 +135,10 @@ impl SoupReceiver {
         if end == LinkEnd::NotAuthorized {
             self.phase = Phase::Stopped;
         } else if end == LinkEnd::Failed {
+            // The day of an interrupted snapshot can end before the next attempt.
+            if self.next_position.session.content == Content::Glimpse {
+                self.next_position.session.day = 0;
+            }
             self.address_index = (self.address_index + 1) % self.options.addresses.len();
             // Most nodes lack the channel, so rejections cause a delay only once per round.
             if link.is_accepted || self.address_index == 0 {

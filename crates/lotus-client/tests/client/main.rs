@@ -6,4 +6,5 @@ mod failover;
 mod harness;
 mod outcomes;
 mod sockets;
+mod stream;
 mod subscriber;

@@ -29,3 +29,16 @@ fn panic_in_a_job_becomes_its_result() {
 
     assert_eq!(job.try_take(), Some(Err(JobPanic("planted panic".to_owned()))));
 }
+
+#[test]
+fn dropped_job_is_skipped_only_in_the_feed_queue() {
+    let mut fixture = Fixture::new();
+    for queue in JobQueue::ALL {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        drop(fixture.system.spawn_job(queue, Waker::noop(), move || sender.send(())));
+
+        fixture.runtime.pop_job().unwrap().task.run();
+
+        assert_eq!(receiver.try_recv().is_err(), queue == JobQueue::Feed, "{queue:?}");
+    }
+}

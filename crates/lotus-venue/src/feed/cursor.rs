@@ -265,7 +265,7 @@ impl Cursor {
             };
             Ok(Recomputed { first_position, messages })
         };
-        self.job = Some(self.partition.system.spawn_job(JobQueue::Query, waker, find));
+        self.job = Some(self.partition.system.spawn_job(JobQueue::Feed, waker, find));
     }
 }
 

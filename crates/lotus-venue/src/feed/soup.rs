@@ -138,7 +138,7 @@ impl SoupConnection {
             let history = is_valid.then(|| partition.capture_history())??;
             let channel = partition.get_itch_channel();
             let encode = move || encode_glimpse(&history, channel, day);
-            let job = context.get_system().spawn_job(JobQueue::Query, context.get_waker(), encode);
+            let job = context.get_system().spawn_job(JobQueue::Feed, context.get_waker(), encode);
             (1, Phase::ComputingSnapshot(job))
         } else {
             cursor.position = match login.sequence {

@@ -227,7 +227,7 @@ impl Subscriber {
             return Ok(true);
         };
         let encode = move || encode_snapshot(&history, id, symbol);
-        let job = context.get_system().spawn_job(JobQueue::Query, context.get_waker(), encode);
+        let job = context.get_system().spawn_job(JobQueue::Feed, context.get_waker(), encode);
         self.snapshot_job = Some((partition, job));
         Ok(false)
     }
