@@ -19,3 +19,5 @@ A lost announcement is repaired by the next, and a dead gateway simply stops ren
 - A session that returns just after its lease expired can trade before it is announced, and would have lost its new orders. The leader renews the lease at each attach, and a new leader waits one grace period.
 - After a pause of every node all leases look expired. A node whose round is late, or that is isolated, restarts its clock.
 - A session with only good-till-cancel orders would have been swept every grace period for ever. A flag records whether it has entered an order since the last sweep.
+
+**Check on real processes.** Three nodes held 120,000 orders of 6,000 sessions, with the default grace period. One zone was killed for 30 s, and no order was canceled. After a restart of the cluster with no client, all 80,048 remaining orders were canceled within one second, 20 s after it traded again.

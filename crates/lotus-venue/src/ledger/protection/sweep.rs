@@ -22,6 +22,8 @@ use std::ops::Range;
 /// Scanning this many orders costs about [`SCAN_COST`] commands.
 const SCAN_LENGTH: usize = 128;
 const SCAN_COST: u32 = 4;
+/// Looking up this many sessions costs about one command.
+const SESSIONS_PER_COST: u32 = 4;
 
 /// Selects the orders of a sweep.
 pub(super) struct OrderFilter {
@@ -57,6 +59,8 @@ pub(in crate::ledger) struct Sweep {
     /// The live orders of the selected sessions. The sweep ends early once it has canceled them all.
     max_count: u64,
     canceled_count: u64,
+    /// The cost of looking up the selected sessions, until a slice is charged for it.
+    setup_cost: u32,
     /// `None` once the current book is scanned.
     scan_cursor: Option<usize>,
     selected: BinaryHeap<Reverse<(Sequence, SessionId, OrderId)>>,
@@ -69,6 +73,7 @@ impl Ledger {
         self.sweep = Some(Box::new(Sweep {
             max_count: sessions.map_or(u64::MAX, |set| set.iter().map(count_orders).sum()),
             canceled_count: 0,
+            setup_cost: sessions.map_or(0, |set| set.len() as u32 / SESSIONS_PER_COST),
             scan_cursor: Some(0),
             selected: BinaryHeap::new(),
             filter,
@@ -85,10 +90,14 @@ impl Ledger {
         max_cost: u32,
     ) -> Result<(), ApplyError> {
         let Some(mut sweep) = self.sweep.take() else { return Ok(()) };
-        while !sweep.filter.instruments.is_empty() && sweep.canceled_count < sweep.max_count {
+        *cost += std::mem::take(&mut sweep.setup_cost);
+        loop {
             if *cost >= max_cost {
                 self.sweep = Some(sweep);
                 return Ok(());
+            }
+            if sweep.filter.instruments.is_empty() || sweep.canceled_count >= sweep.max_count {
+                break;
             }
             if let Some(cursor) = sweep.scan_cursor {
                 self.scan_book(&mut sweep, cursor, step)?;
