@@ -25,12 +25,13 @@ pub(super) trait ConfigurationExt {
         !self.get_voters().is_empty()
     }
 
-    /// Returns how many voters must lose data for a committed entry to be lost.
-    fn get_loss_threshold(&self) -> usize {
+    /// Returns how many voters must lose data for a committed entry to be lost. If the last step is
+    /// an uncommitted promotion, entries may still commit with the smaller quorum before it.
+    fn get_loss_threshold(&self, has_uncommitted_voter: bool) -> usize {
         let voter_count = self.get_voters().len();
-        // The last step may be an uncommitted promotion, before which the quorum was smaller.
-        let may_have_grown = self.get_nonvoters().is_empty() && voter_count > 2;
-        raft::majority(voter_count - usize::from(may_have_grown))
+        let is_growing =
+            has_uncommitted_voter && self.get_nonvoters().is_empty() && voter_count > 2;
+        raft::majority(voter_count - usize::from(is_growing))
     }
 }
 

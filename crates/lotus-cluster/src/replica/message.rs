@@ -124,6 +124,8 @@ pub(super) struct ProbeAnswer {
     pub has_reached_floor: bool,
     /// The configuration at `last`.
     pub configuration: Configuration,
+    /// Whether it has a voter whose promotion the answerer does not know to be committed.
+    pub has_uncommitted_voter: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

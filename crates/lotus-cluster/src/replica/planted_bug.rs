@@ -137,7 +137,7 @@ define_planted_bugs! {
     ProbeMajorityAsMember,
     /// Clause 2: voters below their floors count towards a nonmember's majority.
     TrustRecoveringVoters,
-    /// Half of an even number of voters may lose data without an operator.
+    /// An uncommitted promotion raises the number of voters that may lose data.
     IgnoreLossOfHalf,
     /// A replica takes part although a forced recovery discarded entries that it has committed.
     IgnoreDivergence,

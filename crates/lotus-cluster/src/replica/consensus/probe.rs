@@ -42,6 +42,7 @@ pub(super) struct RoundSummary {
 
 impl Consensus {
     fn create_probe_answer(&self, nonce: u64) -> ProbeAnswer {
+        let committed_voters = self.get_log().get_committed_configuration().get_voters();
         ProbeAnswer {
             nonce,
             term: self.raft.term,
@@ -50,6 +51,7 @@ impl Consensus {
             has_lost_data: self.has_lost_data,
             has_reached_floor: self.has_reached_floor(),
             configuration: self.get_log().get_configuration(),
+            has_uncommitted_voter: !(self.membership.voters - committed_voters).is_empty(),
         }
     }
 
@@ -126,7 +128,8 @@ impl Consensus {
         let needs_operator = if is_planted!(self, IgnoreLossOfHalf) {
             losses.is_quorum_of(configuration.get_voters())
         } else {
-            losses.len() >= configuration.get_loss_threshold()
+            let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
+            losses.len() >= configuration.get_loss_threshold(has_uncommitted_voter)
                 && !is_planted!(self, IgnoreMajorityDataLoss)
         };
         Some(RoundSummary {

@@ -135,6 +135,7 @@ impl Fixture {
             term,
             last,
             has_lost_data: false,
+            has_uncommitted_voter: false,
             has_reached_floor: true,
             configuration,
         }

@@ -35,7 +35,7 @@ impl World {
         let losses = self.select_nodes(|node| node.has_lost_data) | NodeId(node as u16).into();
         let founding = &self.parameters.create_founding_configuration();
         self.checker.configurations.iter().chain([founding]).all(|configuration| {
-            (losses & configuration.get_members()).len() < configuration.get_loss_threshold()
+            (losses & configuration.get_members()).len() < configuration.get_loss_threshold(true)
         })
     }
 
@@ -66,6 +66,19 @@ impl World {
             self.start_node(node);
         }
         self.apply_input(node, |consensus, _| consensus.set_target_voters(&target))
+    }
+
+    /// Requires that the voters, once settled, restart while every other node is gone.
+    pub fn check_restart_without_former_members(&mut self) -> Result<(), Failure> {
+        if self.target.len() == self.nodes.len() {
+            return Ok(());
+        }
+        for node in 0..self.nodes.len() {
+            self.inject_fault(Fault::Crash(node))?;
+            self.nodes[node].is_stopped = true;
+        }
+        self.end_faults()?;
+        self.check_progress()
     }
 
     /// Reduces the replica on `node` to a tombstone, if the latest leader has settled without it.

@@ -110,7 +110,8 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     let result = catch_unwind(AssertUnwindSafe(|| {
         plan.run(&mut world)?;
         world.end_faults()?;
-        world.check_progress()
+        world.check_progress()?;
+        world.check_restart_without_former_members()
     }));
     let (kind, description) = match result {
         Ok(Ok(())) => return Ok(world.get_summary()),

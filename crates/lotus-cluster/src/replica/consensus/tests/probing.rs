@@ -58,11 +58,12 @@ check_rules! {
         assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::CatchingUp));
     }
 
-    IgnoreLossOfHalf => fn waits_for_operator_when_two_of_four_voters_have_lost_data(bug) {
+    IgnoreLossOfHalf => fn waits_for_operator_when_two_voters_lose_data_while_a_fourth_joins(bug) {
         let mut fixture = Fixture::start(bug, StoredGroup::default());
         fixture.connect_peer(THIRD, 3);
         let answer =
             fixture.create_newer_answer(create_configuration(&[FIRST, SECOND, LOCAL, THIRD]));
+let answer = ProbeAnswer { has_uncommitted_voter: true, ..answer };
         fixture.receive(FIRST, Message::ProbeAnswer(answer));
         fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
         fixture.receive(THIRD, Message::ProbeAnswer(answer));
