@@ -27,6 +27,7 @@ const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub struct Node {
     pub peers: Peers,
     pub groups: Vec<Group>,
+    pub replicas: Replicas,
 }
 
 /// As many groups as nodes. The tests write to group 0; the others share its journal.
@@ -110,7 +111,8 @@ impl Fixture {
         };
         let replicas = Replicas::new(&system, &supervisor, peers.clone(), journal, &store, options);
         let start_group = |id| replicas.start_group(&supervisor, id);
-        Node { peers, groups: self.placement.iterate_groups().map(start_group).collect() }
+        let groups = self.placement.iterate_groups().map(start_group).collect();
+        Node { peers, groups, replicas }
     }
 
     pub fn lose_power(&mut self, node: usize) {

@@ -1,6 +1,7 @@
 //! Replica processes together with the real transport and journal.
 
 mod fixture;
+mod tombstones;
 
 use bytes::Bytes;
 use lotus_cluster::{GroupId, NodeId, NotLeader, RecoveryPhase, Service};
