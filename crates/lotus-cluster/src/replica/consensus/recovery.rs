@@ -134,7 +134,10 @@ impl Consensus {
             self.raft.vote = self.raft.id;
             self.collect_raft_output();
         }
-        let highest = round.answers.iter().map(|(node, answer)| (answer.last, *node)).max();
+        // Among equal logs, one with a gap in its archive may be unable to serve a copy.
+        let get_readiness = |node| self.find_peer(node).map(|peer| peer.readiness);
+        let highest = (round.answers.iter().map(|(node, answer)| (answer.last, *node)))
+            .max_by_key(|&(last, node)| (last, get_readiness(node), node));
         let (position, holder) = highest
             .filter(|_| !is_planted!(self, IgnoreFloor))
             .unwrap_or((LogPosition::default(), self.node));

@@ -253,6 +253,10 @@ impl Consensus {
             *snapshot = Some((first_index, 0));
         } else {
             self.transfer = None;
+            // An archive cannot start after its end, so the next attempt needs a longer one.
+            if self.get_log().archived_index < first_index {
+                self.request_checkpoint();
+            }
             self.update_archive(ArchiveUpdate::SetFirstIndex(first_index));
         }
     }

@@ -50,6 +50,13 @@ fn keeps_promises_on_first_seeds() {
 }
 
 #[test]
+fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
+    for seed in [214_604, 251_551] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
 fn detects_planted_bugs_with_fixed_seeds() {
     for &(bug, kind) in SIMULATED_BUGS {
         let options = SimulationOptions { planted_bug: Some(bug), ..SimulationOptions::default() };
