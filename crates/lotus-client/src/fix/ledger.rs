@@ -1,8 +1,7 @@
 //! Exactly-once accounting of a FIX session's requests and reports, across connections.
 
 use super::messages::{
-    MIN_REQUEST_ID, RequestName, get_request_type, read_reason, read_report, read_request_name,
-    write_request,
+    RequestName, get_request_type, read_reason, read_report, read_request_name, write_request,
 };
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
 use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
@@ -61,7 +60,7 @@ impl Ledger {
         request: Request,
     ) -> Result<SentRequest, SendError> {
         let created_id = request.action.get_created_order_id();
-        let is_ambiguous = |id: OrderId| id.0 >= MIN_REQUEST_ID || self.creators.contains_key(&id);
+        let is_ambiguous = |id: OrderId| id.0 >= 1 << 63 || self.creators.contains_key(&id);
         let request_type =
             get_request_type(&request).filter(|_| !created_id.is_some_and(is_ambiguous));
         let (number, send_time) = (link.get_next_outbound(), output.wall_time);

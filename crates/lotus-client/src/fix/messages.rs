@@ -1,6 +1,6 @@
 //! Translates between the venue's types and FIX application messages.
 //!
-//! An order's `ClOrdID` is its order id in decimal. Other requests are named by their request id.
+//! An order's `ClOrdID` is its order id in decimal. Other requests are named `symbol-request_id`.
 
 use lotus_fix::{FieldError, FieldProblem, Message, Writer, message_type, tag};
 use lotus_types::{
@@ -41,7 +41,9 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
             writer.put_value(tag::TIME_IN_FORCE, time_in_force)
         }
         Action::Cancel { order_id, side } => {
-            writer.put_value(tag::CL_ORD_ID, request_id).put_value(tag::ORIG_CL_ORD_ID, order_id.0);
+            writer
+                .put_value(tag::CL_ORD_ID, (request.symbol, request_id))
+                .put_value(tag::ORIG_CL_ORD_ID, order_id.0);
             writer.put_value(tag::SIDE, side)
         }
         Action::Replace { order_id, new_order_id, side, price, quantity } => {
@@ -56,7 +58,7 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
             .put_value(tag::ORD_STATUS_REQ_ID, request_id),
         Action::Protection(ProtectionAction::MassCancel { side, .. }) => {
             writer
-                .put_value(tag::CL_ORD_ID, request_id)
+                .put_value(tag::CL_ORD_ID, (request.symbol, request_id))
                 .put_text(tag::MASS_CANCEL_REQUEST_TYPE, "1");
             writer.put_optional(tag::SIDE, side)
         }
@@ -78,15 +80,15 @@ pub(super) fn read_request_name(message: &Message) -> Result<Option<RequestName>
         (_, Some("I")) => {
             Some(RequestName::Id(RequestId(message.get_field(tag::ORD_STATUS_REQ_ID)?)))
         }
-        _ => Some(match message.get_field(tag::CL_ORD_ID)? {
-            id @ ..MIN_REQUEST_ID => RequestName::CreatedOrder(OrderId(id)),
-            id => RequestName::Id(RequestId(id)),
-        }),
+        _ => {
+            let name: &str = message.get_field(tag::CL_ORD_ID)?;
+            match name.rsplit_once('-') {
+                Some((_, id)) => id.parse().ok().map(RequestId).map(RequestName::Id),
+                None => name.parse().ok().map(OrderId).map(RequestName::CreatedOrder),
+            }
+        }
     })
 }
-
-/// Order ids are below this. Request ids count microseconds since 1970, so they are above it.
-pub(super) const MIN_REQUEST_ID: u64 = 1_000_000_000_000_000;
 
 /// Reads the name of a reason from the start of `Text`.
 pub(super) fn read_reason<T: DeserializeOwned>(message: &Message) -> Result<T, FieldError> {
@@ -115,9 +117,12 @@ pub(super) fn read_report(
         let order_id = request.map_or(OrderId(0), |request| request.action.get_order_id());
         return Ok(ReportKind::Rejected { request_id, order_id, reason: read_reason(message)? });
     }
-    let (order_id, side) =
-        (OrderId(message.get_field(tag::CL_ORD_ID)?), message.get_field(tag::SIDE)?);
-    let previous_id = message.find_field(tag::ORIG_CL_ORD_ID)?.map_or(order_id, OrderId);
+    let original_id = message.find_field(tag::ORIG_CL_ORD_ID)?;
+    // The name of a cancel is not an order id.
+    let order_id =
+        OrderId(message.get_field(tag::CL_ORD_ID).or_else(|error| original_id.ok_or(error))?);
+    let (previous_id, side) =
+        (original_id.map_or(order_id, OrderId), message.get_field(tag::SIDE)?);
     let sequence = Sequence(message.find_field(tag::SECONDARY_EXEC_ID)?.unwrap_or(0));
     let (quantity, executed_quantity): (Quantity, Quantity) =
         (message.get_field(tag::ORDER_QTY)?, message.get_field(tag::CUM_QTY)?);

@@ -113,7 +113,7 @@ pub enum SendError {
     #[error("the session has used request id 18446744073709551615")]
     RequestIdsExhausted,
     /// Only a [`FixSessionState`](crate::FixSessionState) returns this.
-    #[error("FIX cannot express the request, or its order id is in use or not below 10^15")]
+    #[error("FIX cannot express the request, or its order id is in use or not below 2^63")]
     Unsupported,
 }
 
