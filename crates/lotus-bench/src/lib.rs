@@ -32,6 +32,7 @@ pub use plan::{SCRIPT_COLUMNS, find_probe_symbols};
 pub use report::BenchReport;
 pub use run::Benchmark;
 pub use worker::{WORKER_COMMAND, run_worker};
+pub use workload::TrafficShape;
 
 use anyhow::{Result, ensure};
 use std::sync::{

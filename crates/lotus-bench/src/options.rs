@@ -91,6 +91,12 @@ pub struct BenchOptions {
     /// Number of generator processes for the normal traffic [default: by rate and cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
+    /// Requests in each second's 1 ms microburst, at most half the rate [default: 2000, scaled]
+    #[arg(long, value_name = "N", conflicts_with = "script")]
+    pub burst_size: Option<u32>,
+    /// Variations of a scenario
+    #[command(flatten)]
+    pub shape: crate::TrafficShape,
     /// Leaves the choice of CPUs to the kernel [default: one each, if the host has enough]
     #[arg(long)]
     pub no_pin: bool,

@@ -1,6 +1,6 @@
 //! The result of a run. `docs/benchmarking.md` defines every key.
 
-use crate::statistics::{Counts, RequestReport, Summary};
+use crate::statistics::{Counts, IntervalReport, RequestReport, Summary};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 
@@ -18,6 +18,7 @@ pub struct BenchReport {
     pub(crate) counters: BTreeMap<String, u64>,
     pub(crate) journaled_requests: Option<u64>,
     pub(crate) seconds: Vec<SecondReport>,
+    pub(crate) timeline: Vec<IntervalReport>,
     /// Empty if the history is correct.
     pub violations: Vec<String>,
 }

@@ -94,9 +94,8 @@ pub(crate) fn collect_results(
         outages: outages.iter().map(|&(start, end)| start..end.unwrap_or(u64::MAX)).collect(),
     };
 
-    let second_count = duration.as_nanos().div_ceil(1_000_000_000) as usize;
     let read_generator = |worker: WorkerProcess| {
-        let (mut statistics, is_flooder) = (Statistics::new(second_count), worker.is_flooder);
+        let (mut statistics, is_flooder) = (Statistics::new(duration), worker.is_flooder);
         let summary = collector.read_worker(worker, |notice| {
             if let Notice::Samples(samples) = notice {
                 samples
@@ -106,7 +105,7 @@ pub(crate) fn collect_results(
         });
         summary.map(|summary| (summary, statistics))
     };
-    let mut statistics = Statistics::new(second_count);
+    let mut statistics = Statistics::new(duration);
     for result in map_concurrently(workers.generators, read_generator) {
         let (worker_summary, worker_statistics) = result?;
         summary.merge(worker_summary);
@@ -139,6 +138,7 @@ pub(crate) fn collect_results(
         counters: summary.counters,
         journaled_requests: None,
         seconds: statistics.summarize_seconds().zip(0..).map(create_second).collect(),
+        timeline: statistics.summarize_timeline(),
         violations: summary.violations,
     };
     let recordings =

@@ -5,7 +5,10 @@
 use crate::sample::{FeedArrival, FeedArrivals, Outcome, Refusal, RequestKind, Sample};
 use hdrhistogram::Histogram;
 use serde::Serialize;
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+/// The timeline divides the load into this many intervals, however long it is.
+const TIMELINE_LENGTH: usize = 200;
 
 /// Latencies in microseconds, to three significant digits and rounded up.
 #[derive(Clone)]
@@ -69,6 +72,16 @@ pub(crate) struct Summary {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
+}
+
+/// The requests that were scheduled in one interval of the timeline.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct IntervalReport {
+    pub start_seconds: f64,
+    #[serde(flatten)]
+    pub requests: Summary,
+    /// Leaves out the refused and unanswered requests.
+    pub answered_p99_ms: Option<f64>,
 }
 
 fn get_final_latency(sample: &Sample) -> Option<u32> {
@@ -150,6 +163,8 @@ enum Series {
 #[derive(Clone)]
 pub(crate) struct Statistics {
     seconds: Vec<Population>,
+    timeline: Vec<Population>,
+    timeline_interval_ns: u64,
     subsets: BTreeMap<Subset, Population>,
     refusal_counts: BTreeMap<Refusal, u64>,
     series: [Latencies; Series::Lag as usize + 1],
@@ -173,9 +188,12 @@ pub(crate) struct RequestReport {
 }
 
 impl Statistics {
-    pub fn new(second_count: usize) -> Self {
+    pub fn new(duration: Duration) -> Self {
+        let duration_ns = duration.as_nanos() as u64;
         Self {
-            seconds: vec![Population::default(); second_count],
+            seconds: vec![Population::default(); duration_ns.div_ceil(1_000_000_000) as usize],
+            timeline: vec![Population::default(); TIMELINE_LENGTH],
+            timeline_interval_ns: duration_ns.div_ceil(TIMELINE_LENGTH as u64),
             subsets: BTreeMap::new(),
             refusal_counts: BTreeMap::new(),
             series: Default::default(),
@@ -184,6 +202,7 @@ impl Statistics {
 
     pub fn record(&mut self, sample: &Sample, is_flooder: bool, classification: &Classification) {
         self.seconds[(sample.time_ns / 1_000_000_000) as usize].record(sample);
+        self.timeline[(sample.time_ns / self.timeline_interval_ns) as usize].record(sample);
         self.record_series(sample, classification.feed);
         let mut record_subset = |subset| self.subsets.entry(subset).or_default().record(sample);
         if is_flooder {
@@ -238,6 +257,7 @@ impl Statistics {
 
     pub fn merge(&mut self, other: &Self) {
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, part)| sum.merge(part));
+        self.timeline.iter_mut().zip(&other.timeline).for_each(|(sum, part)| sum.merge(part));
         self.series.iter_mut().zip(&other.series).for_each(|(sum, part)| sum.merge(part));
         for (subset, part) in &other.subsets {
             self.subsets.entry(*subset).or_default().merge(part);
@@ -249,6 +269,16 @@ impl Statistics {
 
     pub fn summarize_seconds(&self) -> impl Iterator<Item = Summary> {
         self.seconds.iter().map(Population::summarize)
+    }
+
+    pub fn summarize_timeline(&self) -> Vec<IntervalReport> {
+        let summarize = |(population, index): (&Population, u64)| IntervalReport {
+            start_seconds: (index * self.timeline_interval_ns) as f64 / 1e9,
+            requests: population.summarize(),
+            answered_p99_ms: Latencies { infinite_count: 0, ..population.latencies.clone() }
+                .compute_ms(990),
+        };
+        self.timeline.iter().zip(0..).map(summarize).collect()
     }
 
     pub fn summarize(&self) -> RequestReport {
@@ -289,7 +319,7 @@ mod tests {
             faulted_symbols: vec![],
             outages: vec![],
         };
-        let mut parts = [Statistics::new(1), Statistics::new(1)];
+        let mut parts = [Duration::from_secs(1); 2].map(Statistics::new);
         for index in 1..=1_000 {
             let is_refused = index <= refused_count;
             let outcome =

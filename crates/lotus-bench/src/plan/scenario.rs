@@ -65,7 +65,10 @@ pub(super) fn plan_scenario(
         rate,
         peak: matches!(scenario, Scenario::Open | Scenario::Auction)
             .then_some((open_second, rate * OPEN_RATE_FACTOR)),
-        burst_size: BURST_SIZE * options.scale.min(rate / REQUIRED_RATE),
+        burst_size: match options.burst_size {
+            Some(size) => f64::from(size).min(rate / 2.0),
+            None => BURST_SIZE * options.scale.min(rate / REQUIRED_RATE),
+        },
         burst_seed: options.seed,
     };
     let instruments = roster.list_scenario_instruments(SYMBOL_COUNT)?;
@@ -164,6 +167,7 @@ impl Traffic<'_> {
                 is_preloaded: options.preload && !self.is_flood,
                 first_order_serial,
                 auction_end_ns,
+                shape: options.shape,
             };
             GeneratorPlan {
                 sessions: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),

@@ -5,9 +5,11 @@
 
 mod arrivals;
 mod orders;
+mod shape;
 mod synthetic;
 
 pub(crate) use arrivals::RatePlan;
+pub use shape::TrafficShape;
 pub(crate) use synthetic::{SymbolPlan, SyntheticPlan, SyntheticWorkload};
 
 use lotus_types::{Action, OrderId, Report, SessionId};

@@ -5,7 +5,7 @@
 //! towards it, so depth is steady whatever the venue refuses or fills.
 
 use super::{
-    Operation, Step, Workload,
+    Operation, Step, TrafficShape, Workload,
     arrivals::{Arrivals, RatePlan},
     orders::{Order, OrderTable},
 };
@@ -25,7 +25,9 @@ const FAST_CANCEL_DELAY_NS: std::ops::Range<u64> = 20_000..5_000_000;
 const TAKER_SHARE: f64 = 0.05 / (1.0 - FAST_CANCEL_SHARE);
 const REPLACE_SHARE: f64 = 0.08 / (1.0 - FAST_CANCEL_SHARE);
 const SHORT_LIVED_SHARE: f64 = FAST_CANCEL_SHARE / (1.0 - FAST_CANCEL_SHARE);
-const BUSY_SESSION_SHARE: f64 = 0.8;
+const HOT_SYMBOL_SHARE: f64 = 1.0 / 3.0;
+/// Resting orders have 5 lots on average.
+const SWEEP_LOT_COUNT: u64 = 500;
 const STUB_QUOTE_SHARE: f64 = 0.01;
 const ROUND_LOT: u64 = 100;
 /// Distance of the middle of every book from zero, in ticks, plus the symbol's index.
@@ -58,6 +60,7 @@ pub(crate) struct SyntheticPlan {
     pub first_order_serial: u64,
     /// Until this time, orders that would take liquidity are day orders, which cross the book.
     pub auction_end_ns: u64,
+    pub shape: TrafficShape,
 }
 
 pub(crate) struct SyntheticWorkload {
@@ -95,8 +98,8 @@ impl SyntheticWorkload {
     }
 
     fn choose_session(&mut self) -> SessionId {
-        let is_busy =
-            self.plan.other_sessions.is_empty() || self.random.random_bool(BUSY_SESSION_SHARE);
+        let is_busy = self.plan.other_sessions.is_empty()
+            || self.random.random_bool(self.plan.shape.busy_share);
         let sessions = if is_busy { &self.plan.busy_sessions } else { &self.plan.other_sessions };
         *sessions.choose(&mut self.random).expect("busy_sessions is not empty")
     }
@@ -118,7 +121,11 @@ impl SyntheticWorkload {
     fn create_order(&mut self, symbol_index: u32, is_taker: bool) -> (Order, Action) {
         let side = if self.random.random() { Side::Buy } else { Side::Sell };
         let (price, lot_count) = if is_taker {
-            (self.compute_price(symbol_index, side, -50), 1)
+            let is_sweep = self.random.random_bool(self.plan.shape.sweep_share);
+            (
+                self.compute_price(symbol_index, side, -50),
+                if is_sweep { SWEEP_LOT_COUNT } else { 1 },
+            )
         } else {
             (self.choose_passive_price(symbol_index, side), self.random.random_range(1..=9))
         };
@@ -178,8 +185,19 @@ impl SyntheticWorkload {
         }
     }
 
+    fn choose_symbol(&mut self, time_ns: u64) -> u32 {
+        match self.plan.shape.hot_interval {
+            Some(interval) if self.random.random_bool(HOT_SYMBOL_SHARE) => {
+                let period = time_ns / (interval.as_nanos() as u64).max(1);
+                let shared_seed = self.plan.rates.burst_seed.rotate_left(32) ^ period;
+                Pcg64Mcg::seed_from_u64(shared_seed).random_range(0..self.plan.symbols.len() as u32)
+            }
+            _ => self.symbol_distribution.sample(&mut self.random) as u32,
+        }
+    }
+
     fn choose_request(&mut self, time_ns: u64) -> (Order, Action) {
-        let symbol_index = self.symbol_distribution.sample(&mut self.random) as u32;
+        let symbol_index = self.choose_symbol(time_ns);
         let quantile: f64 = self.random.random();
         if quantile < TAKER_SHARE {
             self.create_order(symbol_index, true)

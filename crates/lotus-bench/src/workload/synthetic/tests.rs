@@ -38,6 +38,7 @@ impl Venue {
             other_sessions: (1..100).map(SessionId).collect(),
             is_preloaded,
             first_order_serial: 0,
+            shape: TrafficShape::default(),
             auction_end_ns: 0,
         });
         let instrument = Instrument { symbol: Symbol(*b"TESTTEST"), tick_size, lot_size };
@@ -149,4 +150,25 @@ fn preload_reaches_the_exact_depth_despite_refusals() {
     for book in &venue.books {
         assert_eq!(book.get_order_count(), DEPTH as usize);
     }
+}
+
+#[test]
+fn moves_the_hot_symbol_and_sweeps_without_busy_sessions() {
+    let mut workload = Venue::new(8, usize::MAX, false).workload;
+    let hot_interval = Some(std::time::Duration::from_secs(1));
+    workload.plan.shape = TrafficShape { busy_share: 0.0, hot_interval, sweep_share: 1.0 };
+    let mut counts = [[0; SYMBOL_COUNT]; 8];
+    while workload.get_next_time().is_some() {
+        let step = workload.take_step();
+        let Operation::Send { symbol_index, action } = step.operation else { unreachable!() };
+        counts[(step.time_ns / 1_000_000_000) as usize][symbol_index as usize] += 1;
+        assert_ne!(step.session, SessionId(0));
+        if let Action::New { quantity, time_in_force: TimeInForce::ImmediateOrCancel, .. } = action
+        {
+            assert_eq!(quantity.0, SWEEP_LOT_COUNT * ROUND_LOT);
+        }
+    }
+
+    let hot_symbols = counts.map(|second| second.iter().position(|&count| count > 3_500).unwrap());
+    assert!(hot_symbols.iter().any(|&symbol| symbol != hot_symbols[0]), "{hot_symbols:?}");
 }
