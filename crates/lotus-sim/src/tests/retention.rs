@@ -71,6 +71,20 @@ fn archives_and_removes_days_while_replicas_lose_power_and_disks() {
 }
 
 #[test]
+fn stops_a_node_whose_disk_fails_on_the_snapshot_of_a_closed_day() {
+    run_scenario(|simulation, Roles { third, .. }| {
+        execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+        simulation.wait_until(SECOND, |simulation| {
+            let status = get_status(simulation, third);
+            (status.archived_index == status.last_index).then_some(()).ok_or(format!("{status:?}"))
+        })?;
+        simulation.run_for(ROUND_TRIP)?;
+        // The history check fails if a node outlives a failed disk operation.
+        run_fault(simulation, &Fault::FailDisk { node: third, operation_count: 0 }, SECOND)
+    });
+}
+
+#[test]
 fn removes_nothing_by_default_or_while_a_day_cannot_be_archived() {
     for is_configured in [false, true] {
         let adjust_plan = if is_configured { set_retention } else { set_small_files };

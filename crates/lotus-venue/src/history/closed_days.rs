@@ -65,6 +65,17 @@ impl ClosedDays {
         (self.finished_count < self.boundaries.len()).then_some(queue)
     }
 
+    /// Returns whether `error`, from a step, is a failure of the node's own disk.
+    pub fn is_fatal(&self, error: &HistoryError) -> bool {
+        let HistoryError::Storage(error @ lotus_journal::Error::Io { path, .. }) = error else {
+            return false;
+        };
+        let archive_directory = self.options.archive_directory.as_ref();
+        let concerns_copy = archive_directory
+            .is_some_and(|directory| path.starts_with(directory) || directory.starts_with(path));
+        !concerns_copy && !error.is_disk_full()
+    }
+
     pub fn run_step(&mut self) -> Result<(), HistoryError> {
         let archive = self.history.log.archive.clone();
         if let Some(index) = self.missing_snapshot.take() {

@@ -99,6 +99,7 @@ impl Process for Retention {
                 self.days = Some(days);
                 COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT
             }
+            Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
             Err(error) => {
                 if self.status.error.replace(error.to_string()).is_none() {
                     tracing::warn!(partition = %self.partition.id, %error, "cannot archive a closed day; retrying");
