@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lotus_journal::{LogDevice, OsLogBackend};
-use lotus_runtime::{Runtime, RuntimeOptions, Time};
+use lotus_runtime::{Histogram, Runtime, RuntimeOptions, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 
@@ -51,6 +51,8 @@ pub struct Driver {
     log_backend: Option<OsLogBackend>,
     spin_policy: SpinPolicy,
     sleeper: Sleeper,
+    /// From the poll to the last write, in the iterations that run a turn.
+    iteration_latency: Histogram,
 }
 
 impl Driver {
@@ -72,6 +74,7 @@ impl Driver {
             last_poll_time: runtime.get_system().get_time(),
             jobs: JobThreads::spawn(&waker)?,
             sleeper: Sleeper::new(runtime.get_system().clone()),
+            iteration_latency: runtime.get_system().get_metrics().register_stage("iteration"),
             runtime,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
@@ -129,6 +132,7 @@ impl Driver {
             return self.wait_for_event(deadline);
         }
         self.network.write_output();
+        self.iteration_latency.record_interval(now, self.runtime.get_system().get_time());
         self.spin_policy.record_activity(now, activity_count);
         Ok(())
     }

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lotus_runtime::{
-    Address, Class, Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, ProcessHandle,
-    ProcessOptions, Restart, Supervisor, System, Time, Waker,
+    Address, Class, Context, ExitReason, Histogram, Job, JobQueue, Lane, Outcome, Process,
+    ProcessHandle, ProcessOptions, Restart, Supervisor, System, Time, Waker,
 };
 
 use crate::disk_monitor::{DiskMonitor, DiskStatus};
@@ -52,6 +52,10 @@ struct State {
     /// When to try again to allocate a segment, after the disk was full.
     allocation_retry_time: Time,
     sync: Option<Job<Result<()>>>,
+    /// From the submission of a write to its completion.
+    write_latency: Histogram,
+    /// From an append until it is durable, which includes the wait for earlier writes.
+    append_latency: Histogram,
     _lock: DirectoryLock,
 }
 
@@ -91,6 +95,8 @@ impl Journal {
             preparation: None,
             allocation_retry_time: Time::ZERO,
             sync: None,
+            write_latency: system.get_metrics().register_stage("journal_write"),
+            append_latency: system.get_metrics().register_stage("journal_append"),
             _lock: lock,
         }));
         let shared_state = state.clone();
@@ -203,6 +209,7 @@ impl State {
     fn collect_completions(&mut self, context: &mut Context<JournalProcess>) -> Outcome {
         while let Some((write, result)) = self.device.take_completion(context.get_time()) {
             result.add_context("write", &write.file.path).map_err(ExitReason::from_error)?;
+            self.write_latency.record_interval(write.start_time, context.get_time());
             self.writer.complete_write(write);
         }
         if let Some(time) = self.device.get_delayed_completion_time() {
@@ -212,6 +219,7 @@ impl State {
         while let Some(append) =
             self.pending_appends.pop_front_if(|append| append.ticket <= durable_ticket)
         {
+            self.append_latency.record_interval(append.time, context.get_time());
             self.subscribers.wake_group(append.group);
         }
         if let Some(segments) = take_job_result(&mut self.preparation)? {
@@ -263,12 +271,13 @@ impl Process for JournalProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, _: Flush, _: &mut Context<Self>) -> Outcome {
+    fn handle_message(&mut self, _: Flush, context: &mut Context<Self>) -> Outcome {
         let state = &mut *self.0.borrow_mut();
         state.is_flush_requested = false;
-        while let Some(write) =
+        while let Some(mut write) =
             state.writer.start_write(|group| state.subscribers.wake_group(group))
         {
+            write.start_time = context.get_time();
             state.device.submit_write(write);
         }
         Ok(())

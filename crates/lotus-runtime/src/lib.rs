@@ -86,8 +86,10 @@
 
 mod address;
 mod cell;
+mod histogram;
 mod job;
 mod mailbox;
+mod metrics;
 mod monitor;
 mod network;
 mod process;
@@ -98,11 +100,14 @@ mod system;
 mod task;
 pub mod testing;
 mod time;
+mod timeline;
 mod waker;
 
 pub use address::{Address, CallError, Recipient};
+pub use histogram::{Histogram, HistogramSnapshot};
 pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};
+pub use metrics::{Counter, CounterFamily, Metrics, MetricsSnapshot};
 pub use monitor::{ExitNotifier, ExitSubscription, MonitorId, Signal};
 pub use network::{
     DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, Socket,
@@ -111,8 +116,12 @@ pub use network::{
 pub use process::{Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions};
 pub use runtime::{Runtime, RuntimeOptions};
 pub use scheduler::Class;
-pub use supervisor::{ProcessTree, Restart, Strategy, Supervisor, SupervisorOptions};
+pub use supervisor::{
+    ChildPage, ChildQuery, ChildStatus, ProcessTree, Restart, Strategy, Supervisor,
+    SupervisorOptions,
+};
 pub use system::System;
 pub use task::ProcessHandle;
 pub use time::{Clock, Time};
+pub use timeline::TimelineEvent;
 pub use waker::Waker;

@@ -11,8 +11,10 @@ use rand_pcg::rand_core::{RngCore, SeedableRng};
 use crate::cell::ProcessCell;
 use crate::scheduler::RunQueues;
 use crate::task::Task;
+use crate::timeline::Timeline;
 use crate::{
-    Address, Clock, ExitReason, JobRequest, Network, Process, ProcessHandle, ProcessOptions, Time,
+    Address, Clock, ExitReason, JobRequest, Metrics, Network, Process, ProcessHandle,
+    ProcessOptions, Time,
 };
 
 /// Addresses by name and serial number.
@@ -29,6 +31,8 @@ pub(crate) struct SystemState {
     pub registry: RefCell<Registry>,
     pub jobs: RefCell<VecDeque<JobRequest>>,
     pub exit_reason: OnceCell<ExitReason>,
+    pub timeline: RefCell<Timeline>,
+    metrics: Metrics,
     network: Network,
     random: RefCell<Pcg64Mcg>,
     last_serial: Cell<u64>,
@@ -51,6 +55,8 @@ impl System {
             registry: RefCell::default(),
             jobs: RefCell::default(),
             exit_reason: OnceCell::new(),
+            timeline: RefCell::default(),
+            metrics: Metrics::default(),
             network: Network::new(),
             random: RefCell::new(Pcg64Mcg::seed_from_u64(seed)),
             last_serial: Cell::new(0),
@@ -80,6 +86,11 @@ impl System {
     /// Returns the next number of the seeded generator. It is not suitable for secrets.
     pub fn generate_random(&self) -> u64 {
         self.inner.random.borrow_mut().next_u64()
+    }
+
+    /// Returns the node's counters and histograms.
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.inner.metrics
     }
 
     /// Returns the node's sockets.

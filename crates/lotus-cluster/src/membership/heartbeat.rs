@@ -32,6 +32,9 @@ impl Peers {
             return;
         };
         tracing::warn!(?pause, "the local node was paused");
+        let summary = format_args!("Node {} was paused", self.get_local_node().0);
+        let cause = format_args!("its scheduler did not run for {pause:.1?}");
+        self.state.system.record_event("pause", summary, cause);
         for node in self.iterate_remote_nodes() {
             // By now the peer has reset its end, and the unread frames are as old as the pause.
             if pause > self.get_failure_timeout(node) * (RESET_TIMEOUT_COUNT + 1) {

@@ -132,13 +132,30 @@ impl Peers {
         self.get_peer(node).borrow_mut().suspected_since = is_unreachable.then(|| self.get_time());
         if is_unreachable {
             tracing::warn!(peer = node.0, "node is suspected");
+            let summary = format_args!("Node {} is suspected", node.0);
+            self.state.system.record_event("suspicion", summary, self.describe_suspicion(node));
             self.state.view.borrow_mut().suspicion_count += 1;
         } else {
             tracing::info!(peer = node.0, "node is reachable");
+            self.state.system.record_event(
+                "contact",
+                format_args!("Node {} is reachable", node.0),
+                "",
+            );
         }
         self.refresh_view();
         self.wake_link_process(node);
         self.wake_suspicion_subscribers();
+    }
+
+    /// Explains why `node`, which must be suspected, is so.
+    pub(crate) fn describe_suspicion(&self, node: NodeId) -> String {
+        match self.read_link(node, |link| link.is_local_node_silent) {
+            Some(true) => "it reports that it cannot hear this node".to_owned(),
+            Some(false) => format!("silent for {:.0?}", self.get_failure_timeout(node)),
+            None => (self.get_peer(node).borrow().last_error.as_ref())
+                .map_or_else(|| "not connected".to_owned(), ToString::to_string),
+        }
     }
 
     pub(crate) fn wake_suspicion_subscribers(&self) {

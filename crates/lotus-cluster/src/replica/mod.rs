@@ -9,6 +9,7 @@ mod chunk;
 mod codec;
 mod configuration;
 mod consensus;
+mod election_log;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod group;

@@ -13,6 +13,7 @@ use lotus_runtime::{Context, ExitReason, Outcome, Process, Time};
 use super::archiver::Archiver;
 use super::codec::encode_frame;
 use super::consensus::{Consensus, Effect, PeerView, Write};
+use super::election_log::ElectionLog;
 use super::group::GroupState;
 use super::message::Message;
 use super::replicas::Services;
@@ -43,12 +44,14 @@ pub(super) struct ReplicaProcess {
     /// The numbers and tickets of the writes that are not yet durable.
     pending_writes: VecDeque<(u64, Ticket)>,
     published: Published,
+    election_log: ElectionLog,
 }
 
 impl ReplicaProcess {
     pub fn new(services: Rc<Services>, state: Rc<GroupState>) -> Self {
         Self {
             archiver: Archiver::new(services.clone(), state.archive.clone()),
+            election_log: ElectionLog::new(&services.system, &services.peers, state.id),
             services,
             state,
             effects: Vec::new(),
@@ -157,6 +160,10 @@ impl ReplicaProcess {
         }
         let archiver_time = self.archiver.start_due_jobs(now, || context.get_waker());
         context.set_timer(consensus.get_next_deadline().min(archiver_time));
+        if consensus.get_leader() != self.published.leader {
+            self.election_log
+                .handle_leader_change(consensus.get_leader(), consensus.is_handover_term());
+        }
         self.publish_state(Published {
             commit_index: consensus.get_log().hard_state.commit,
             archived_index: consensus.get_log().archived_index,

@@ -59,6 +59,8 @@ pub(crate) struct LogWrite {
     /// Stream position after the frame. It identifies the write.
     pub end_position: u64,
     pub durability: Durability,
+    /// When the journal submitted it.
+    pub start_time: Time,
 }
 
 impl LogWrite {

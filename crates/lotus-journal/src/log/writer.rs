@@ -236,7 +236,14 @@ impl LogWriter {
                 _ => self.unsynced_ranges.push((file.clone(), offset..self.write_offset)),
             }
         }
-        Some(LogWrite { file, offset, buffer, end_position, durability })
+        Some(LogWrite {
+            file,
+            offset,
+            buffer,
+            end_position,
+            durability,
+            start_time: Default::default(),
+        })
     }
 
     fn consume_queue(&mut self, length: usize) {

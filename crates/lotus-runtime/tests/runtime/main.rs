@@ -1,6 +1,7 @@
 //! The behaviour of the runtime, through its public API and in virtual time.
 
 mod fixture;
+mod inspection;
 mod jobs;
 mod mailboxes;
 mod scheduling;

@@ -14,6 +14,7 @@ mod attachment;
 mod fix;
 mod forwarder;
 mod member;
+mod metrics;
 mod native;
 mod renames;
 mod requests;
@@ -53,6 +54,7 @@ pub(crate) struct Gateway {
     peers: Peers,
     options: VenueOptions,
     reference: Rc<Reference>,
+    metrics: metrics::GatewayMetrics,
     /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
@@ -110,6 +112,7 @@ impl Gateway {
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             system: system.clone(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
+            metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),
             active_sessions: RefCell::default(),
             attach_queue: RefCell::default(),

@@ -38,6 +38,7 @@ impl Member {
     pub fn handle_request(&mut self, request: Request, arrival_time: Time, expiry: Option<Time>) {
         let partition = request.symbol.get_partition(self.gateway.get_partition_count());
         let request_id = request.request_id;
+        self.gateway.metrics.count_request(request.action.is_cancel());
         if request_id <= self.last_request_id.max(self.get_attachment(partition).highest_request_id)
         {
             return self.send(&ServerMessage::Invalid {
@@ -209,17 +210,21 @@ impl Member {
     /// Ends the request, if any, whose outcome is the report that was just delivered.
     #[inline]
     pub fn complete_request(&mut self, partition: PartitionId, report: &ReportKind) {
-        let Some(request) = report.get_request_id().and_then(|id| self.take_request(partition, id))
+        let Some((request, arrival_time)) =
+            report.get_request_id().and_then(|id| self.take_request(partition, id))
         else {
             return;
         };
+        let is_rejected = matches!(report, ReportKind::Rejected { .. });
+        self.gateway.metrics.count_report(is_rejected);
+        self.gateway.metrics.response_latency.record_interval(arrival_time, self.get_time());
         let attachment = self.get_attachment(partition);
         let highest_id = match request.action.is_cancel() {
             true => &mut attachment.highest_cancel_id,
             false => &mut attachment.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
-        self.renames.handle_outcome(&request, matches!(report, ReportKind::Rejected { .. }));
+        self.renames.handle_outcome(&request, is_rejected);
     }
 
     pub fn handle_decline(
@@ -230,7 +235,7 @@ impl Member {
         reason: DeclineReason,
     ) {
         if self.get_attachment(partition).session_epoch == session_epoch
-            && let Some(request) = self.take_request(partition, request_id)
+            && let Some((request, _)) = self.take_request(partition, request_id)
         {
             self.decline(&request, reason);
         }
@@ -242,9 +247,13 @@ impl Member {
         self.get_time() - send_time > self.gateway.options.order_deadline * 3 / 5
     }
 
-    /// Removes a request that was sent.
+    /// Removes a request that was sent, and returns it with its arrival time.
     #[inline]
-    fn take_request(&mut self, partition: PartitionId, request_id: RequestId) -> Option<Request> {
+    fn take_request(
+        &mut self,
+        partition: PartitionId,
+        request_id: RequestId,
+    ) -> Option<(Request, Time)> {
         let in_flight = &mut self.get_attachment(partition).in_flight;
         let index = match in_flight.front()?.request.request_id == request_id {
             true => 0,
@@ -256,7 +265,7 @@ impl Member {
         let mut entry = in_flight.remove(index)?;
         entry.permit.is_slow = self.is_overdue(send_time);
         self.recycle_queue(partition);
-        Some(entry.request)
+        Some((entry.request, entry.arrival_time))
     }
 
     #[inline]
@@ -274,6 +283,7 @@ impl Member {
     fn decline(&mut self, request: &Request, reason: DeclineReason) {
         match reason {
             DeclineReason::Invalid(reason) => {
+                self.gateway.metrics.invalid_count.increment();
                 self.renames.handle_outcome(request, true);
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
@@ -285,6 +295,7 @@ impl Member {
     }
 
     fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
+        self.gateway.metrics.count_refusal(reason);
         self.renames.handle_outcome(request, true);
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
         self.send(&ServerMessage::Refused {

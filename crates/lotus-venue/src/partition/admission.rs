@@ -3,7 +3,7 @@
 use crate::ledger::{InstrumentIndex, RequestCommand};
 use foldhash::fast::FixedState;
 use lotus_cluster::NodeId;
-use lotus_runtime::Time;
+use lotus_runtime::{Histogram, Time};
 use lotus_types::{FirmId, OrderId, RequestId, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -18,6 +18,8 @@ pub(crate) struct Submission {
     pub origin: (NodeId, u64),
     /// The last moment at which the request may be sequenced.
     pub deadline: Time,
+    /// When it reached the leader.
+    pub enqueue_time: Time,
 }
 
 impl Submission {
@@ -130,10 +132,17 @@ impl CommitWindow {
 
     /// Samples are capped at `max_latency`, so the estimate never refuses every order and recovers
     /// after a stall.
-    pub fn handle_commit(&mut self, commit_index: u64, now: Time, max_latency: Duration) {
+    pub fn handle_commit(
+        &mut self,
+        commit_index: u64,
+        now: Time,
+        max_latency: Duration,
+        latencies: &Histogram,
+    ) {
         while let Some(proposal) = self.proposals.pop_front_if(|front| front.index <= commit_index)
         {
             self.command_count -= proposal.command_count;
+            latencies.record_interval(proposal.time, now);
             let sample = (now - proposal.time).min(max_latency);
             self.typical_latency = (self.typical_latency * 15 + sample) / 16;
         }
@@ -168,7 +177,13 @@ mod tests {
             action: Action::Cancel { order_id: OrderId(order_id), side: Side::Buy },
             previous_order_ids: Box::default(),
         };
-        Submission { command, firm: FirmId(firm), origin: (NodeId(0), 0), deadline: Time::MAX }
+        Submission {
+            command,
+            firm: FirmId(firm),
+            origin: (NodeId(0), 0),
+            deadline: Time::MAX,
+            enqueue_time: Time::ZERO,
+        }
     }
 
     #[test]
@@ -217,7 +232,7 @@ mod tests {
     fn caps_the_latency_estimate_during_a_stall() {
         let (mut window, cap) = (CommitWindow::default(), Duration::from_millis(2));
         (1..=1000).for_each(|index| window.handle_proposal(index, Time::ZERO, 1));
-        window.handle_commit(1000, Time::ZERO + Duration::from_secs(3), cap);
+        window.handle_commit(1000, Time::ZERO + Duration::from_secs(3), cap, &Histogram::default());
 
         assert!((cap / 2..=cap).contains(&window.get_typical_latency()));
         assert_eq!(window.get_command_count(), 0);

@@ -207,7 +207,8 @@ impl Applier {
         let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
-            sequencer.enqueue(Submission { command, firm, origin, deadline }, now);
+            sequencer
+                .enqueue(Submission { command, firm, origin, deadline, enqueue_time: now }, now);
         });
     }
 

@@ -12,7 +12,7 @@ use crate::frames::{DeclineReason, Downstream, StreamId, send_downstream};
 use crate::ledger::{Command, EntryHeader};
 use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use bytes::Bytes;
-use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
+use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{Action, ProtectionAction, RefuseReason, Timestamp};
 use rustc_hash::FxHashSet;
 use std::convert::Infallible;
@@ -36,6 +36,10 @@ pub(super) struct Sequencer {
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
+    /// From a request's arrival at the leader until it is in a batch.
+    queue_latency: Histogram,
+    /// From the proposal of an entry until the applier learns of its commit.
+    commit_latency: Histogram,
 }
 
 impl Sequencer {
@@ -50,6 +54,8 @@ impl Sequencer {
             barriers: Barriers::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
+            queue_latency: partition.system.get_metrics().register_stage("queue"),
+            commit_latency: partition.system.get_metrics().register_stage("commit"),
             partition,
         }
     }
@@ -69,7 +75,8 @@ impl Sequencer {
 
     pub fn handle_commit(&mut self, commit_index: u64, now: Time) {
         self.is_low_on_space = self.partition.group.is_low_on_space();
-        self.window.handle_commit(commit_index, now, self.partition.options.order_deadline / 4);
+        let max_latency = self.partition.options.order_deadline / 4;
+        self.window.handle_commit(commit_index, now, max_latency, &self.commit_latency);
         if !self.is_window_full(now) {
             self.unblock_owners();
         }
@@ -164,6 +171,7 @@ impl Sequencer {
         } else if self.get_uncommitted_count() >= max_count {
             self.refuse(&submission, RefuseReason::Overloaded);
         } else {
+            self.queue_latency.record_interval(submission.enqueue_time, now);
             self.append_command(&Command::Request(submission.command));
         }
     }

@@ -3,7 +3,9 @@
 mod commands;
 mod feed;
 mod fix;
+mod http;
 mod itch;
+mod monitoring;
 mod operations;
 mod orders;
 mod protection;

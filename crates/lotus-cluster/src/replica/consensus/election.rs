@@ -40,6 +40,8 @@ pub(super) struct Election {
     pub inherited_index: u64,
     /// The write that holds this replica's vote for itself in a hand-over.
     pub vote_write: u64,
+    /// The term of that vote.
+    pub handover_term: u64,
     /// When to campaign; `None` while there is a leader.
     campaign_deadline: Option<Time>,
     /// When a leader that cannot reach a quorum steps down.
@@ -65,6 +67,11 @@ impl Election {
 impl Consensus {
     pub fn get_leader(&self) -> Option<NodeId> {
         get_node_id(self.raft.leader_id)
+    }
+
+    /// Returns whether a hand-over to this replica started the current term.
+    pub fn is_handover_term(&self) -> bool {
+        self.election.handover_term == self.raft.term
     }
 
     /// Returns how many voters should campaign before this one.

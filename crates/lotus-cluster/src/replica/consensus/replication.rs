@@ -103,6 +103,7 @@ impl Consensus {
             if let RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, .. }) = body {
                 // The responses wait for the sync instead.
                 self.election.vote_write = self.get_covering_write();
+                self.election.handover_term = term;
                 self.send_raft_message(to, term, body);
             } else if body.needs_sync() {
                 self.hold_message(to, term, body);

@@ -10,6 +10,7 @@ use lotus_bench::Interrupt;
 use lotus_config::ClusterConfig;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
 use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
+use lotus_runtime::System;
 use lotus_venue::Node;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,6 +44,12 @@ struct RunningNode {
     file_system: Arc<SlowFileSystem>,
 }
 
+impl RunningNode {
+    fn get_system(&self) -> &System {
+        self.driver.get_runtime().get_system()
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
@@ -52,6 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
     let mut running = start_node(&config, node_id, driver_options)?;
+    let request_latency = running.get_system().get_metrics().register_stage("admin_request");
     // After the background threads have started, because they would inherit the CPU.
     arguments.cpu.map(lotus_control::pin_thread).transpose()?;
     while interrupt.check().is_ok() {
@@ -60,7 +68,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             bail!("node {node_id} stopped: {reason}");
         }
         if let Ok(request) = requests.try_recv() {
+            let start_time = running.get_system().get_time();
             request(&mut running);
+            request_latency.record_interval(start_time, running.get_system().get_time());
         }
     }
     tracing::info!(node = node_id, "stopping on a signal");
@@ -100,6 +110,12 @@ fn start_node(
         .with_context(|| format!("cannot open the journal in {}", directory.display()))?;
 
     let mut driver = Driver::new(driver_options).context("cannot start the I/O driver")?;
+    let cause = format!("version {}, process id {}", env!("CARGO_PKG_VERSION"), std::process::id());
+    driver.get_runtime().get_system().record_event(
+        "start",
+        format_args!("Node {node_id} started"),
+        cause,
+    );
     let log_device = store.get_log_device();
     driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;
     let node = Node::start(driver.get_runtime().get_root_supervisor(), node_options, &mut store);

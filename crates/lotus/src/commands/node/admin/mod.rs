@@ -3,7 +3,9 @@
 
 mod backup;
 mod faults;
+mod health;
 mod market;
+mod metrics;
 mod protection;
 mod recovery;
 mod status;
@@ -88,11 +90,13 @@ pub(super) fn start_server(
         .merge(backup::create_routes())
         .merge(faults::create_routes())
         .merge(market::create_routes())
+        .merge(metrics::create_routes())
         .merge(protection::create_routes())
         .merge(recovery::create_routes())
         .merge(status::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
+        .merge(health::create_routes())
         .with_state(api);
 
     let address = config.nodes[usize::from(node_id)].admin_address;

@@ -1,15 +1,22 @@
-//! `GET /status` and `GET /processes`.
+//! `GET /status`, `GET /events` and `GET /processes`.
 
 use super::{Api, ApiError, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use lotus_runtime::ProcessTree;
+use lotus_runtime::{ProcessTree, TimelineEvent};
 use lotus_venue::NodeStatus;
 use serde::Serialize;
+use std::sync::Arc;
+
+/// The most events that the scheduler lists between two turns.
+pub(super) const EVENT_PAGE_LENGTH: usize = 128;
 
 pub(super) fn create_routes() -> Router<Api> {
-    Router::new().route("/status", get(get_status)).route("/processes", get(get_processes))
+    Router::new()
+        .route("/status", get(get_status))
+        .route("/processes", get(get_processes))
+        .route("/events", get(get_events))
 }
 
 #[derive(Serialize)]
@@ -26,10 +33,25 @@ async fn get_status(State(api): State<Api>) -> Result<Json<StatusResponse>, ApiE
     Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), status }))
 }
 
-fn read_rss_bytes() -> Option<u64> {
+pub(super) fn read_rss_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
+}
+
+async fn get_events(State(api): State<Api>) -> Result<Json<Vec<TimelineEvent>>, ApiError> {
+    let mut events = Vec::<TimelineEvent>::new();
+    loop {
+        let number = events.last().map_or(0, |event| event.number);
+        let page = api
+            .execute(move |running| running.get_system().list_events(number, EVENT_PAGE_LENGTH))
+            .await?;
+        let is_last_page = page.len() < EVENT_PAGE_LENGTH;
+        events.extend(page.into_iter().map(Arc::unwrap_or_clone));
+        if is_last_page {
+            return Ok(Json(events));
+        }
+    }
 }
 
 async fn get_processes(State(api): State<Api>) -> Result<Json<ProcessTree>, ApiError> {

@@ -5,6 +5,8 @@
 //! handle and survive the supervisor's own restart. `children` is never borrowed while process
 //! code runs, so callbacks and factories may add and remove children.
 
+mod inspection;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeBounds;
@@ -13,13 +15,26 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use inspection::{ChildPage, ChildQuery, ChildStatus};
+
 use crate::{
-    Address, Class, Context, ExitReason, Outcome, Process, ProcessHandle, ProcessOptions, System,
-    Time,
+    Address, Class, Context, Counter, CounterFamily, ExitReason, Outcome, Process, ProcessHandle,
+    ProcessOptions, System, Time,
 };
 
+const RESTARTS: CounterFamily = CounterFamily {
+    name: "process_restarts",
+    label: "cause",
+    help: "Exits after which a supervisor has restarted processes",
+};
+
+fn register_restart_counter(system: &System, is_panic: bool) -> Counter {
+    system.get_metrics().register_counter(&RESTARTS, if is_panic { "panic" } else { "exit" })
+}
+
 /// Which children restart with a failed one. They stop in reverse start order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Strategy {
     /// Only the failed child.
     OneForOne,
@@ -30,7 +45,8 @@ pub enum Strategy {
 }
 
 /// When the exit of a child causes a restart. A child whose exit causes none is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Restart {
     /// Always.
     Permanent,
@@ -135,6 +151,9 @@ impl Supervisor {
     }
 
     pub(crate) fn start_root(system: &System, options: SupervisorOptions) -> Supervisor {
+        for is_panic in [false, true] {
+            register_restart_counter(system, is_panic);
+        }
         let root = Supervisor::new(system, "node", options);
         let system = system.clone();
         let stop_node = move |reason: &ExitReason| system.stop_node(reason.clone());
@@ -377,7 +396,15 @@ impl Process for SupervisorProcess {
             let child = child.process.get_name().to_owned();
             return Err(ExitReason::RestartIntensity { child, cause: Box::new(failure.reason) });
         }
-        tracing::warn!(process = child.process.get_name(), "restarting process");
+        let (system, process) = (context.get_system(), child.process.get_name());
+        tracing::warn!(process, "restarting process");
+        system.record_event(
+            "restart",
+            format_args!("Process {process} restarted"),
+            &failure.reason,
+        );
+        register_restart_counter(system, matches!(failure.reason, ExitReason::Panic(_)))
+            .increment();
         let keys = match self.supervisor.0.options.strategy {
             Strategy::OneForOne => vec![failure.key],
             Strategy::OneForAll => self.supervisor.list_keys(..),

@@ -1,0 +1,77 @@
+//! Reads the supervision tree in pages, so that no call depends on the number of processes.
+
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Child, Restart, Strategy, Supervisor};
+
+/// The most children in a [`ChildPage`].
+const PAGE_LENGTH: usize = 50;
+
+/// Selects a page of one supervisor's children.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChildQuery {
+    /// The keys that lead from the root to the supervisor.
+    pub path: Vec<u64>,
+    /// The key of the previous page's last child, or 0.
+    pub after_key: u64,
+}
+
+/// Consecutive children of a supervisor, in start order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildPage {
+    /// At most 50 children.
+    pub children: Vec<ChildStatus>,
+    /// Whether there is another page.
+    pub has_more: bool,
+}
+
+/// One supervised process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildStatus {
+    /// Identifies the child until the node stops.
+    pub key: u64,
+    /// The name of the address.
+    pub name: String,
+    /// Whether a process is running at the address.
+    pub is_running: bool,
+    /// When it is restarted.
+    pub restart: Restart,
+    /// How many times the process was started again.
+    pub restart_count: u32,
+    /// The number of messages in both lanes.
+    pub mailbox_depth: usize,
+    /// `Some` if it is a supervisor.
+    pub strategy: Option<Strategy>,
+    /// The number of its own children.
+    pub child_count: usize,
+}
+
+impl Supervisor {
+    /// Returns `None` if the path of `query` does not lead to a supervisor.
+    pub fn read_child_page(&self, query: &ChildQuery) -> Option<ChildPage> {
+        let descend = |parent: Supervisor, &key| parent.get_child(key)?.supervisor;
+        let supervisor = query.path.iter().try_fold(self.clone(), descend)?;
+        let children = supervisor.0.children.borrow();
+        let mut remaining = children.range((Bound::Excluded(query.after_key), Bound::Unbounded));
+        let page = remaining.by_ref().take(PAGE_LENGTH);
+        let children = page.map(|(&key, child)| describe_child(key, child)).collect();
+        Some(ChildPage { children, has_more: remaining.next().is_some() })
+    }
+}
+
+fn describe_child(key: u64, Child { process, restart, supervisor, .. }: &Child) -> ChildStatus {
+    let state = supervisor.as_ref().map(|supervisor| &supervisor.0);
+    ChildStatus {
+        key,
+        name: process.get_name().to_owned(),
+        is_running: process.is_running(),
+        restart: *restart,
+        restart_count: process.get_id().incarnation.saturating_sub(1),
+        mailbox_depth: process.0.count_messages(),
+        strategy: state.map(|state| state.options.strategy),
+        child_count: state.map_or(0, |state| state.children.borrow().len()),
+    }
+}

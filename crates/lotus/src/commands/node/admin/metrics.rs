@@ -1,0 +1,149 @@
+//! `GET /metrics`, in the OpenMetrics text format.
+
+use super::status::read_rss_bytes;
+use super::{Api, ApiError, RunningNode};
+use axum::Router;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use lotus_runtime::MetricsSnapshot;
+use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use std::fmt;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A gauge's name, its help text, and its value for a `T` to which it applies.
+type Gauge<T> = (&'static str, &'static str, fn(&T) -> Option<u64>);
+
+const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
+    ("ready", "Whether GET /ready succeeds", |status| {
+        Some(super::health::check_readiness(status).is_ok().into())
+    }),
+    ("sessions", "Sessions that are logged in", |status| {
+        Some(status.gateway?.session_count as u64)
+    }),
+    ("reachable_partitions", "Partitions whose leader this gateway reaches", |status| {
+        Some(status.gateway?.open_partition_count as u64)
+    }),
+    ("suspected_peers", "Peers that the failure detector suspects", |status| {
+        Some(status.membership.links.iter().filter(|link| link.is_suspected).count() as u64)
+    }),
+    ("disk_available_bytes", "Free space on the data disk", |status| status.disk.available_bytes),
+    ("disk_level", "0 normal, 1 low, 2 critical, 3 full", |status| Some(status.disk.level as u64)),
+    ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
+];
+
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 8] = [
+    ("partition_trading", "Whether this replica accepts orders", |status| {
+        Some((status.phase == PartitionPhase::Trading).into())
+    }),
+    ("partition_term", "The replica's term", |status| Some(status.replica.term)),
+    ("partition_commit_index", "The last committed log index", |status| {
+        Some(status.replica.commit_index)
+    }),
+    ("partition_feed_number", "The last feed message", |status| Some(status.feed_number)),
+    ("partition_apply_lag_entries", "Committed entries that are not applied", |status| {
+        Some(status.replica.commit_index.saturating_sub(status.replica.applied_index))
+    }),
+    ("partition_replication_lag_entries", "Entries that the slowest standby lacks", |status| {
+        status.replica.followers.iter().map(|follower| follower.lag).max()
+    }),
+    ("partition_lagging_standbys", "Standbys that are not caught up with this leader", |status| {
+        let lagging = status.replica.followers.iter().filter(|follower| !follower.is_caught_up);
+        status.replica.is_serving.then(|| lagging.count() as u64)
+    }),
+    ("partition_missing_entries", "Retained entries that the replica has yet to fetch", |status| {
+        Some(status.replica.history.missing_entry_count)
+    }),
+];
+
+pub(super) fn create_routes() -> Router<Api> {
+    Router::new().route("/metrics", get(get_metrics))
+}
+
+async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
+    let copy_values = |running: &mut RunningNode| Scrape {
+        metrics: running.get_system().get_metrics().take_snapshot(),
+        status: running.node.get_status(),
+    };
+    let (mut registry, mut body) = (Registry::with_prefix("lotus"), String::new());
+    registry.register_collector(Box::new(api.execute(copy_values).await?));
+    text::encode(&mut body, &registry).expect("writing to a string succeeds");
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], body))
+}
+
+#[derive(Debug)]
+struct Scrape {
+    metrics: MetricsSnapshot,
+    status: NodeStatus,
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_counters(&mut encoder)?;
+        self.encode_gauges(&mut encoder)?;
+        self.encode_stages(&mut encoder)
+    }
+}
+
+impl Scrape {
+    fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        for counters in self.metrics.counters.chunk_by(|left, right| left.0 == right.0) {
+            let family = counters[0].0;
+            let mut metric =
+                encoder.encode_descriptor(family.name, family.help, None, MetricType::Counter)?;
+            for &(_, label_value, count) in counters {
+                let labels = [(family.label, label_value)];
+                metric
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+            }
+        }
+        let help = "Times that a reachable peer became suspected";
+        let mut metric =
+            encoder.encode_descriptor("suspicions", help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&self.status.membership.suspicion_count, None)
+    }
+
+    fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        for (name, help, get_value) in NODE_GAUGES {
+            let Some(value) = get_value(&self.status) else { continue };
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        for (name, help, get_value) in PARTITION_GAUGES {
+            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for status in &self.status.partitions {
+                let Some(value) = get_value(status) else { continue };
+                metric.encode_family(&[("partition", status.partition.0)])?.encode_gauge(&value)?;
+            }
+        }
+        let (name, help) = ("peer_round_trip_seconds", "The smoothed round trip to a peer");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for link in &self.status.membership.links {
+            let Some(round_trip_us) = link.round_trip_us else { continue };
+            let seconds = round_trip_us as f64 / 1e6;
+            metric.encode_family(&[("peer", link.node.0)])?.encode_gauge(&seconds)?;
+        }
+        Ok(())
+    }
+
+    fn encode_stages(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (name, help) = ("stage_duration_seconds", "The latency of each stage");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (stage, histogram) in &self.metrics.stages {
+            let buckets: Vec<_> = histogram.iterate_buckets().collect();
+            metric.encode_family(&[("stage", *stage)])?.encode_histogram::<NoLabelSet>(
+                histogram.sum_seconds,
+                histogram.get_count(),
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Metrics, probes and the event timeline.
+
+use crate::venue::*;
+use lotus_client::Outcome;
+use lotus_control::{ClusterStatus, CrashTarget, NodeFault};
+use lotus_runtime::TimelineEvent;
+use lotus_testing::{get_repository_path, run_tool};
+use lotus_types::Side;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+fn scrape_node(venue: &Venue, node: usize) -> String {
+    let response = venue.send_http(node, "GET /metrics", &[&venue.format_admin_header()]);
+    assert!(response.head.contains("application/openmetrics-text"), "{}", response.head);
+    response.body
+}
+
+fn sum_series(venue: &Venue, nodes: &[usize], series: &str) -> u64 {
+    let read_value = |&node: &usize| {
+        let text = scrape_node(venue, node);
+        let value = text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("{series} is missing in {text}")).parse::<u64>().unwrap()
+    };
+    nodes.iter().map(read_value).sum()
+}
+
+fn wait_for<T>(mut find: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = find() {
+            return value;
+        }
+        assert!(start.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn wait_for_leader(venue: &Venue) -> u16 {
+    let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
+    wait_for(|| {
+        ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT).partitions[partition].leader
+    })
+}
+
+fn wait_for_event(venue: &Venue, nodes: &[usize], kind: &str, cause: &str) -> TimelineEvent {
+    let fetch_events = |&node: &usize| -> Vec<TimelineEvent> {
+        venue.cluster.get_admin_client(node as u16).get_json("/events").unwrap()
+    };
+    wait_for(|| {
+        let mut events = nodes.iter().flat_map(fetch_events);
+        events.find(|event| event.kind == kind && event.cause.contains(cause))
+    })
+}
+
+#[test]
+fn metrics_count_each_request_once_and_satisfy_promtool_and_the_alerts() {
+    let venue = Venue::start();
+    let mut client = venue.connect_client(0, 0);
+    for (order_id, price) in [(1, "10.00"), (2, "10.01"), (3, "10.005")] {
+        submit_action(&mut client, create_order(order_id, Side::Buy, 5, price));
+    }
+
+    for (series, expected) in [
+        (r#"lotus_requests_total{lane="order"}"#, 3),
+        (r#"lotus_responses_total{outcome="accepted"}"#, 2),
+        (r#"lotus_responses_total{outcome="rejected"}"#, 1),
+        (r#"lotus_stage_duration_seconds_count{stage="response"}"#, 3),
+        (r#"lotus_stage_duration_seconds_count{stage="queue"}"#, 3),
+        ("lotus_sessions", 1),
+    ] {
+        assert_eq!(sum_series(&venue, &[0, 1, 2], series), expected, "{series}");
+    }
+    for stage in ["commit", "journal_append", "journal_write", "iteration", "admin_request"] {
+        let series = format!(r#"lotus_stage_duration_seconds_count{{stage="{stage}"}}"#);
+        assert!(sum_series(&venue, &[0, 1, 2], &series) >= 3, "{series}");
+    }
+    let (text, path) = (scrape_node(&venue, 0), venue.directory.path().join("metrics.txt"));
+    std::fs::write(&path, &text).unwrap();
+    // `promtool check metrics` reads only the older format; the importer parses OpenMetrics.
+    let script = r#"sed '/^#/!s/$/ 1/' "$0" >"$0.timed" &&
+        "$1" tsdb create-blocks-from openmetrics "$0.timed" "$0.blocks""#;
+    run_tool(
+        Command::new("sh")
+            .args(["-c", script])
+            .arg(path)
+            .arg(get_repository_path("target/tools/promtool")),
+    );
+    let alerts = std::fs::read_to_string(get_repository_path("examples/prometheus/alerts.yml"));
+    for word in alerts.unwrap().split(|letter: char| !letter.is_alphabetic() && letter != '_') {
+        assert!(!word.starts_with("lotus_") || text.contains(word), "{word} is not exported");
+    }
+    assert_eq!(venue.send_http(0, "GET /metrics", &[]).status, 401);
+}
+
+#[test]
+fn timeline_explains_a_restart_a_handover_and_a_failover() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.fault_injection = true;
+        settings.leader_return_delay = TIMEOUT;
+    });
+    let (leader, all_nodes) = (wait_for_leader(&venue), [0, 1, 2]);
+
+    let crash = NodeFault::CrashProcess { target: CrashTarget::Instrument("AAPL".into()) };
+    venue.cluster.get_admin_client(leader).inject_fault(&crash).unwrap();
+    let restart = wait_for_event(&venue, &all_nodes, "restart", "fault injection");
+    assert_eq!(restart.summary, "Process instrument-AAPL restarted");
+    assert_eq!(sum_series(&venue, &all_nodes, r#"lotus_process_restarts_total{cause="panic"}"#), 1);
+
+    let leader = wait_for_leader(&venue);
+    venue.cluster.stop_nodes(&[leader]).unwrap();
+    venue.cluster.start_node(leader).unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    wait_for(|| (venue.send_http(leader.into(), "GET /ready", &[]).status == 200).then_some(()));
+    wait_for_event(&venue, &all_nodes, "handover", "handed over");
+
+    let leader = wait_for_leader(&venue);
+    venue.cluster.kill_nodes(&[leader]).unwrap();
+    let survivors: Vec<_> = (0..3).filter(|&node| node != usize::from(leader)).collect();
+    wait_for_event(&venue, &survivors, "failover", &format!("lost node {leader}: "));
+    assert!(sum_series(&venue, &survivors, r#"lotus_elections_total{kind="failover"}"#) >= 1);
+}
+
+#[test]
+fn isolated_node_is_healthy_but_not_ready() {
+    let venue = Venue::start();
+    let wait_for_readiness = |status| {
+        wait_for(|| (venue.send_http(0, "GET /ready", &[]).status == status).then_some(()))
+    };
+    wait_for_readiness(200);
+
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+
+    wait_for_readiness(503);
+    assert_eq!(venue.send_http(0, "GET /health", &[]).status, 200);
+}
+
+#[test]
+fn metrics_count_refusals_by_reason() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.session_rate = 1);
+    let mut client = venue.connect_client(0, 0);
+
+    let is_refused = |order_id| {
+        let order = create_order(order_id, Side::Buy, 5, "10.00");
+        matches!(client.submit(SYMBOL, order, TIMEOUT).unwrap(), Outcome::Refused { .. })
+    };
+    assert!((1..100).any(is_refused));
+
+    assert_eq!(sum_series(&venue, &[0], r#"lotus_refusals_total{reason="throttled"}"#), 1);
+    assert_eq!(sum_series(&venue, &[0], r#"lotus_refusals_total{reason="overloaded"}"#), 0);
+}

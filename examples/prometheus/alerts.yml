@@ -1,0 +1,57 @@
+# Example alerts for one cluster whose nodes are scraped as the job `lotus`.
+groups:
+  - name: lotus
+    rules:
+      - alert: LotusNodeDown
+        expr: up{job="lotus"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: LotusNodeNotReady
+        expr: lotus_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is isolated or recovering" }
+      - alert: LotusPartitionNotTrading
+        # The range keeps the alert firing when no replica of the partition is scraped any more.
+        expr: >
+          group by (partition) (last_over_time(lotus_partition_trading[1d]))
+          unless on (partition) lotus_partition_trading == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "Partition {{ $labels.partition }} has no leader" }
+      - alert: LotusStandbyLagging
+        expr: max by (partition) (lotus_partition_lagging_standbys) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Partition {{ $labels.partition }} is not fully replicated" }
+      - alert: LotusSlowResponses
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(lotus_stage_duration_seconds_bucket{stage="response"}[1m]))) > 0.005
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: The p99 of responses exceeds 5 ms }
+      - alert: LotusManyRefusals
+        expr: >
+          sum(rate(lotus_refusals_total{reason!~"throttled|overtaken"}[1m]))
+          / sum(rate(lotus_requests_total[1m])) > 0.01
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: More than 1% of requests are refused }
+      - alert: LotusFrequentFailovers
+        expr: count_over_time((sum(increase(lotus_elections_total{kind="failover"}[1m])) > 0)[15m:1m]) >= 4
+        labels: { severity: warning }
+        annotations: { summary: Leaders failed in at least 4 of the last 15 minutes }
+      - alert: LotusProcessRestarted
+        expr: sum by (instance) (increase(lotus_process_restarts_total[10m])) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A process restarted on {{ $labels.instance }}" }
+      - alert: LotusDiskLow
+        expr: lotus_disk_level == 1
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is below disk_warning_size" }
+      - alert: LotusDiskCritical
+        expr: lotus_disk_level > 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} is below disk_reserve_size" }

@@ -1,0 +1,37 @@
+# Run with `promtool test rules`. The cluster is healthy for 10 minutes; then everything fails.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="lotus"}', values: 1+0x40 0+0x40 }
+      - { series: lotus_ready, values: 1+0x40 0+0x40 }
+      - { series: 'lotus_partition_trading{partition="0",instance="a"}', values: 1+0x40 0+0x40 }
+      - { series: 'lotus_partition_trading{partition="0",instance="b"}', values: 0+0x81 }
+      - { series: 'lotus_partition_trading{partition="1",instance="a"}', values: 1+0x40 stale }
+      - { series: 'lotus_partition_lagging_standbys{partition="0"}', values: 0+0x40 1+0x40 }
+      - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="0.002048"}', values: 0+100x40 4000+0x40 }
+      - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="0.008192"}', values: 0+100x81 }
+      - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="+Inf"}', values: 0+100x81 }
+      - { series: 'lotus_requests_total{lane="order"}', values: 0+100x81 }
+      - { series: 'lotus_refusals_total{reason="throttled"}', values: 0+50x81 }
+      - { series: 'lotus_refusals_total{reason="overloaded"}', values: 0+0x40 0+5x40 }
+      - { series: 'lotus_elections_total{kind="failover"}', values: 0+0x10 8+0x29 8+1x40 }
+      - { series: 'lotus_process_restarts_total{cause="panic"}', values: 0+0x60 1+0x20 }
+      - { series: 'lotus_disk_level{instance="a"}', values: 0+0x40 1+0x40 }
+      - { series: 'lotus_disk_level{instance="b"}', values: 0+0x40 2+0x40 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="LotusNodeDown"}', value: 1 }
+          - { labels: '{alertname="LotusNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="LotusPartitionNotTrading"}', value: 2 }
+          - { labels: '{alertname="LotusStandbyLagging"}', value: 1 }
+          - { labels: '{alertname="LotusSlowResponses"}', value: 1 }
+          - { labels: '{alertname="LotusManyRefusals"}', value: 1 }
+          - { labels: '{alertname="LotusFrequentFailovers"}', value: 1 }
+          - { labels: '{alertname="LotusProcessRestarted"}', value: 1 }
+          - { labels: '{alertname="LotusDiskLow"}', value: 1 }
+          - { labels: '{alertname="LotusDiskCritical"}', value: 1 }
