@@ -43,4 +43,5 @@ fully replicated 1.8 s after its restart.
 A snapshot with 45,000 sessions and 32,000 orders is 2.2 MB. At four times that between snapshots they added a
 quarter to the archive; now it is eight times. That doubles the longest replay at a restart. With 380,000 resting
 orders on a node, its share of 2 million on 16 nodes, a restart under saturating load took 3.5 s with one rebuild
-thread, early in an interval. Rebuilds therefore run on four threads and no longer write snapshots.
+thread, early in an interval. Rebuilds therefore run on four threads and no longer write snapshots. The gain is
+not measured: the one later run took 4.4 s, on a machine with a load average of 70 on 32 cores.

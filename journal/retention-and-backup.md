@@ -23,4 +23,7 @@ node halt twelve partitions. So a low disk lowers the replica's readiness, which
 refuses only when its quorum needs a low disk. Cancels use the reserve.
 
 Another program can fill the disk between two measurements, so a write that fails for lack of space is repeated as
-well. A failed sync still stops the node.
+well. A failed sync still stops the node. The first version of the closed-day job retried every error, also those of
+the node's own disk; two simulator seeds in about 16,000 found a node that outlived a failed write.
+
+Three real nodes on a 1.2 GB `tmpfs` were taken through every level down to 0 bytes and back, without an exit.
