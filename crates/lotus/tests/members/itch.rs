@@ -213,6 +213,7 @@ fn prints_the_same_messages_over_every_transport() {
         |options| venue.run_command(&format!("feed AAPL --from 1 --count 20{options}"), 0);
     assert_eq!(run_feed(" --transport soup"), run_feed(""));
     assert_eq!(run_feed(" --transport mold"), run_feed(""));
+    assert!(venue.run_command("feed --itch NOPE", 1).contains("NOPE is not listed"));
     let itch = run_feed(" --itch");
     assert_eq!(run_feed(" --itch --transport mold"), itch);
     assert!(itch.contains("price=995000") && !itch.contains("GOOG"), "{itch}");

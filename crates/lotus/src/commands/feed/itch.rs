@@ -83,6 +83,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             if let StreamEvent::Started(position, _) = event {
                 waiting_channels.remove(&position.session.partition);
             }
+            if let (StreamEvent::Snapshot { messages, next_position }, Some(config)) =
+                (&event, &config)
+            {
+                check_listed(
+                    &arguments.symbols,
+                    messages,
+                    next_position.session.partition,
+                    config,
+                )?;
+            }
             writer.write_event(event)?;
         }
         writer.output.flush()?;
@@ -105,6 +115,24 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             start.elapsed(),
             cause.unwrap_or_default()
         );
+    }
+    Ok(())
+}
+
+/// A mistyped symbol would otherwise look like a quiet one.
+fn check_listed(
+    symbols: &[Symbol],
+    snapshot: &[Message],
+    channel: PartitionId,
+    config: &ClusterConfig,
+) -> Result<()> {
+    for &expected in symbols {
+        let is_listing = |message: &Message| matches!(message.body, Body::Directory { symbol, .. } if symbol == expected);
+        if expected.get_partition(config.partition_count) == channel
+            && !snapshot.iter().any(is_listing)
+        {
+            bail!("the symbol {expected} is not listed");
+        }
     }
     Ok(())
 }
