@@ -77,17 +77,22 @@ fn list_local_nodes(
     options: &BenchOptions,
 ) -> impl Iterator<Item = u16> + use<> {
     let has_local_nodes = options.has_local_nodes();
-    cluster.get_node_ids().filter(move |_| has_local_nodes)
+    Vec::from_iter(cluster.iterate_member_ids()).into_iter().filter(move |_| has_local_nodes)
 }
 
-/// Fails after a signal, or if a local node has exited.
+/// Fails after a signal, or if a local node has exited without being removed.
 pub(crate) fn check_nodes(
     cluster: &LocalCluster,
     options: &BenchOptions,
     interrupt: &Interrupt,
 ) -> Result<()> {
     interrupt.check()?;
-    list_local_nodes(cluster, options).try_for_each(|node| cluster.check_running(node))
+    list_local_nodes(cluster, options).try_for_each(|node| {
+        cluster.check_running(node).or_else(|error| {
+            let members = lotus_control::discover_nodes(cluster.get_config());
+            if members.iter().any(|member| member.id == node) { Err(error) } else { Ok(()) }
+        })
+    })
 }
 
 /// A fault as it was executed.

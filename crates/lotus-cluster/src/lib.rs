@@ -13,8 +13,8 @@ mod transport;
 
 pub use cluster::{Cluster, ClusterOptions};
 pub use control::{
-    Change, ChangeError, Control, ControlOptions, ControlStatus, JoinedNode, Layout, LayoutChange,
-    MAX_CHANGE_LENGTH, Record, RecordWrite, Submission,
+    Change, ChangeError, Control, ControlOptions, ControlStatus, GroupHost, JoinedNode, Layout,
+    LayoutChange, MAX_CHANGE_LENGTH, Record, RecordWrite, Submission,
 };
 pub use lotus_journal::{ClusterId, GroupId};
 pub use membership::{DetectorOptions, LinkStatus, MembershipStatus};
@@ -30,6 +30,7 @@ pub use transport::{LinkDown, LinkId, PeerHandler, Peers, RemoteWatch, Service, 
 /// Checks of the private parsers, for the fuzz targets.
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {
+    pub use crate::control::fuzzing::*;
     pub use crate::replica::fuzzing::*;
     pub use crate::transport::fuzzing::*;
 }

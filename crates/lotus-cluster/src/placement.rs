@@ -99,6 +99,26 @@ impl Placement {
         })
     }
 
+    /// Returns whether `target` can replace the voter `source` without concentrating `group` in
+    /// fewer zones.
+    pub(crate) fn can_replace(&self, group: GroupId, source: NodeId, target: NodeId) -> bool {
+        let voters = self.get_voters(group);
+        self.get_node(target).is_matching
+            && !voters.contains(&target)
+            && (self.get_node(source).zone == self.get_node(target).zone
+                || self.count_in_zone(voters, target) < self.count_in_zone(voters, source))
+    }
+
+    /// Returns whether other active nodes could take all of the application's replicas from `node`.
+    pub fn is_replaceable(&self, node: NodeId) -> bool {
+        let is_active = |target: &NodeId| self.get_node_state(*target) == NodeState::Active;
+        self.iterate_hosted_groups(node).filter(|&group| group != CONTROL_GROUP).all(|group| {
+            self.iterate_nodes()
+                .filter(is_active)
+                .any(|target| self.can_replace(group, node, target))
+        })
+    }
+
     /// Returns how many of `nodes` are in the zone of `node`.
     pub(crate) fn count_in_zone(&self, nodes: &[NodeId], node: NodeId) -> usize {
         let zone = self.get_node(node).zone;

@@ -44,6 +44,12 @@ pub struct NodeConfig {
     pub itch_address: Option<SocketAddr>,
     /// Holds the journal. Absolute after loading.
     pub data_directory: PathBuf,
+    /// Whether the node was added after the cluster's creation. The tools set it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joined: bool,
+    /// Whether the node has left the cluster. The tools set it, and then skip the node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
 }
 
 pub(crate) fn list_all_roles() -> Vec<Role> {
@@ -156,21 +162,26 @@ impl ClusterConfig {
         Ok(ReferenceData { instruments, firms, logins })
     }
 
+    /// Iterates over the nodes that were not removed.
+    pub fn iterate_members(&self) -> impl Iterator<Item = &NodeConfig> {
+        self.nodes.iter().filter(|node| !node.removed)
+    }
+
     /// Returns the order addresses of the nodes with the gateway role.
     pub fn list_order_addresses(&self) -> Vec<SocketAddr> {
-        let gateways = self.nodes.iter().filter(|node| node.has_role(Role::Gateway));
+        let gateways = self.iterate_members().filter(|node| node.has_role(Role::Gateway));
         gateways.map(|node| node.order_address).collect()
     }
 
     /// Returns the FIX addresses of the nodes with the gateway role.
     pub fn list_fix_addresses(&self) -> Vec<SocketAddr> {
-        let gateways = self.nodes.iter().filter(|node| node.has_role(Role::Gateway));
+        let gateways = self.iterate_members().filter(|node| node.has_role(Role::Gateway));
         gateways.filter_map(|node| node.fix_address).collect()
     }
 
     /// Returns the feed addresses of all nodes.
     pub fn list_feed_addresses(&self) -> Vec<SocketAddr> {
-        self.nodes.iter().map(|node| node.feed_address).collect()
+        self.iterate_members().map(|node| node.feed_address).collect()
     }
 
     pub(crate) fn parse(path: &Path, text: &str) -> Result<Self, ConfigError> {

@@ -1,7 +1,8 @@
 //! Writes the configuration files of a cluster directory.
 
 use crate::cluster::list_all_roles;
-use crate::files::{WriteMode, generate_bytes, read_text, write_file};
+use crate::files::{WriteMode, generate_bytes, write_file};
+use crate::nodes::{format_node_file, read_document};
 use crate::validation::validate_cluster;
 use crate::{ClusterConfig, ConfigError, NodeConfig, ReferenceData, Settings, generate_secret};
 use serde::Serialize;
@@ -28,6 +29,28 @@ pub fn get_node_file(directory: &Path, node_id: u16) -> PathBuf {
     get_node_directory(directory, node_id).join("node.toml")
 }
 
+impl NodeConfig {
+    /// Returns a node with both roles, in zone `id % 3`, with its data in the cluster directory.
+    pub fn new(id: u16, addresses: NodeAddresses) -> Self {
+        let [peer_address, order_address, feed_address, admin_address, fix_address, itch_address] =
+            addresses;
+        NodeConfig {
+            id,
+            zone: id % ZONE_COUNT,
+            roles: list_all_roles(),
+            peer_address,
+            order_address,
+            feed_address,
+            admin_address,
+            fix_address: Some(fix_address),
+            itch_address: Some(itch_address),
+            data_directory: get_node_directory(Path::new(""), id).join("data"),
+            joined: false,
+            removed: false,
+        }
+    }
+}
+
 #[derive(Serialize)]
 struct Tables<'a> {
     settings: toml::Table,
@@ -49,22 +72,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     reference_data: &ReferenceData,
     create_data: impl FnOnce(&ClusterConfig) -> Result<(), E>,
 ) -> Result<ClusterConfig, E> {
-    let create_node = |(id, addresses): (u16, &NodeAddresses)| {
-        let [peer_address, order_address, feed_address, admin_address, fix_address, itch_address] =
-            *addresses;
-        NodeConfig {
-            id,
-            zone: id % ZONE_COUNT,
-            roles: list_all_roles(),
-            peer_address,
-            order_address,
-            feed_address,
-            admin_address,
-            fix_address: Some(fix_address),
-            itch_address: Some(itch_address),
-            data_directory: get_node_directory(Path::new(""), id).join("data"),
-        }
-    };
+    let create_node = |(id, addresses): (u16, &NodeAddresses)| NodeConfig::new(id, *addresses);
     let nodes: Vec<_> = (0..=u16::MAX).zip(addresses).map(create_node).collect();
     let path = directory.join(CLUSTER_FILE_NAME);
     validate_cluster(partition_count, &nodes, settings)
@@ -85,8 +93,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
         files.push((directory.join(name), contents));
     }
     for NodeConfig { id, .. } in &nodes {
-        let contents = format!("cluster_file = \"../{CLUSTER_FILE_NAME}\"\nnode = {id}\n");
-        files.push((get_node_file(directory, *id), contents.into_bytes()));
+        files.push((get_node_file(directory, *id), format_node_file(*id)));
     }
     let tables = Tables { settings: settings.collect_changes(&Settings::default()), nodes: &nodes };
     let tables = toml::to_string(&tables).map_err(|error| ConfigError::new(&path, error))?;
@@ -112,9 +119,7 @@ pub fn update_settings(
     settings: &Settings,
 ) -> Result<ClusterConfig, ConfigError> {
     let path = &config.path;
-    let mut document: toml_edit::DocumentMut = read_text(path)?
-        .parse()
-        .map_err(|error: toml_edit::TomlError| ConfigError::new(path, error.message()))?;
+    let mut document = read_document(path)?;
     let table = document.entry("settings").or_insert_with(toml_edit::table);
     for (key, value) in settings.collect_changes(&config.settings) {
         table[&key] = value.to_string().parse().expect("a TOML value prints as valid TOML");

@@ -9,6 +9,7 @@ mod create;
 mod error;
 mod files;
 mod market_data;
+mod nodes;
 mod percentage;
 mod reference;
 mod schedule;
@@ -22,6 +23,7 @@ pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, ge
 pub use create::{NODE_PORT_COUNT, NodeAddresses, update_settings};
 pub use error::ConfigError;
 pub use files::{WriteMode, generate_secret, read_secret, write_file, write_secret};
+pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
     Firm, Login, ReferenceData, escape_cell, read_firms, read_instruments, read_logins,
 };

@@ -108,6 +108,11 @@ pub struct Settings {
     /// How long a partition's preferred leader must be healthy before leadership returns to it.
     #[serde(with = "duration_text")]
     pub leader_return_delay: Duration,
+    /// How long a node must be down before its replicas are rebuilt on other nodes.
+    #[serde(with = "duration_text")]
+    pub heal_delay: Duration,
+    /// The least load, in feed messages per second, that moving a leader must take off a node.
+    pub balance_threshold: u32,
     /// Size of one write-ahead log segment, in bytes.
     #[serde(with = "size_text")]
     pub journal_segment_size: u64,
@@ -180,6 +185,8 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(60),
             election_timeout: Duration::from_millis(500),
             leader_return_delay: Duration::from_secs(10),
+            heal_delay: Duration::from_secs(10),
+            balance_threshold: 10_000,
             journal_segment_size: 16 << 20,
             archive_directory: None,
             retained_days: None,

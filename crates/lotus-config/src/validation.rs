@@ -83,6 +83,8 @@ fn validate_node(node: &NodeConfig, earlier_nodes: &[NodeConfig]) -> Result<(), 
         return Err(format!("ids must count from 0 without gaps, but id {expected_id} is missing"));
     } else if expected_id >= MAX_NODE_COUNT {
         return Err(format!("a cluster has at most {MAX_NODE_COUNT} nodes"));
+    } else if !node.joined && earlier_nodes.iter().any(|other| other.joined) {
+        return Err("it follows a node that joined; add nodes with `lotus join`".to_owned());
     } else if node.roles.is_empty() {
         return Err("roles must contain \"matching\", \"gateway\" or both".to_owned());
     }
@@ -95,7 +97,7 @@ fn validate_node(node: &NodeConfig, earlier_nodes: &[NodeConfig]) -> Result<(), 
             return Err(format!("{key} {address} is also its {other_key}"));
         }
     }
-    for other in earlier_nodes {
+    for other in earlier_nodes.iter().filter(|other| !other.removed) {
         let (ip, other_ip) = (node.peer_address.ip(), other.peer_address.ip());
         let is_same_host = ip == other_ip || (ip.is_loopback() && other_ip.is_loopback());
         if ip.is_loopback() != other_ip.is_loopback() {
@@ -120,6 +122,7 @@ fn validate_node(node: &NodeConfig, earlier_nodes: &[NodeConfig]) -> Result<(), 
 }
 
 fn validate_topology(nodes: &[NodeConfig], settings: &Settings) -> Result<(), String> {
+    let nodes = &nodes[..nodes.partition_point(|node| !node.joined)];
     for (role, name) in [(Role::Matching, "matching"), (Role::Gateway, "gateway")] {
         if !nodes.iter().any(|node| node.has_role(role)) {
             return Err(format!("no node has the role \"{name}\""));

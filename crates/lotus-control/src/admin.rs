@@ -47,7 +47,11 @@ pub struct AdminClient {
 impl AdminClient {
     /// Creates a client for a node's `admin_address`, with the cluster's secret and authorities.
     pub fn for_cluster(config: &ClusterConfig, address: SocketAddr) -> Self {
-        let (secret, tls) = (config.admin_secret, config.get_tls_options());
+        Self::new(address, config.admin_secret, config.get_tls_options())
+    }
+
+    /// Creates a client on a machine that has no cluster file yet.
+    pub fn new(address: SocketAddr, secret: Secret, tls: TlsOptions) -> Self {
         Self { address, secret, tls, timeout: DEFAULT_TIMEOUT }
     }
 
@@ -136,9 +140,10 @@ pub(crate) fn call_all_nodes<T: Send>(
 ) -> Result<BTreeMap<u16, T>> {
     let call_node =
         |address| call(&AdminClient::for_cluster(config, address).with_timeout(timeout));
+    let nodes = crate::discover_nodes(config);
     let (mut answers, mut last_error) = (BTreeMap::new(), None);
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (config.nodes.iter())
+        let threads: Vec<_> = (nodes.iter())
             .map(|node| (node.id, scope.spawn(|| call_node(node.admin_address))))
             .collect();
         for (node, thread) in threads {

@@ -52,14 +52,20 @@ pub fn create_cluster(
     )
 }
 
-/// Returns the voters of every partition, as each node computes them.
+/// Returns what placement needs to know about `node`.
+pub fn convert_node(node: &NodeConfig) -> PlacementNode {
+    PlacementNode { zone: node.zone, is_matching: node.has_role(Role::Matching) }
+}
+
+/// Returns the placement at the cluster's creation, with the nodes that have joined since.
 pub fn compute_placement(config: &ClusterConfig) -> Placement {
-    let convert_node = |node: &NodeConfig| PlacementNode {
-        zone: node.zone,
-        is_matching: node.has_role(Role::Matching),
-    };
     let nodes: Vec<_> = config.nodes.iter().map(convert_node).collect();
-    Placement::new(&nodes, config.partition_count).expect("the configuration was validated")
+    let (founders, joined_nodes) =
+        nodes.split_at(config.nodes.partition_point(|node| !node.joined));
+    let placement = Placement::new(founders, config.partition_count);
+    let mut placement = placement.expect("the configuration was validated");
+    joined_nodes.iter().for_each(|&node| placement.add_node(node));
+    placement
 }
 
 fn create_stores(config: &ClusterConfig) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Opens the journals of a stopped cluster, an archived day or a backup for offline reading.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use lotus_cluster::{Layout, NodeId};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{ClusterId, Identity, OsFileSystem, StoreContents, read_identity, read_store};
 use lotus_venue::audit::ClusterJournals;
@@ -29,9 +30,9 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         read_store(Arc::new(OsFileSystem), &node.data_directory, identity)
     };
     let (mut stores, mut errors, mut empty_nodes) = (Vec::new(), Vec::new(), Vec::new());
-    let mut missing_zones = BTreeSet::new();
+    let mut missing_nodes = Vec::new();
     std::thread::scope(|scope| {
-        let nodes = config.nodes.iter().filter(|node| node.has_role(Role::Matching));
+        let nodes = config.iterate_members().filter(|node| node.has_role(Role::Matching));
         let readers: Vec<_> =
             nodes.map(|node| (node, scope.spawn(move || read_node(node)))).collect();
         for (node, reader) in readers {
@@ -43,9 +44,21 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
                 Ok(_) => empty_nodes.push(node.id),
                 Err(error) => errors.push(anyhow!("node {}: {error}", node.id)),
             }
-            missing_zones.insert(node.zone);
+            missing_nodes.push(node);
         }
     });
+    if let Some(layout) = Layout::read_newest(stores.iter().map(|(_, store)| store)) {
+        let has_replicas = |node| layout.iterate_hosted_groups(node).next().is_some();
+        let mut unlisted_nodes = layout.placement.iterate_nodes().skip(config.nodes.len());
+        if let Some(node) = unlisted_nodes.find(|&node| has_replicas(node)) {
+            anyhow::bail!(
+                "node {node} holds replicas but is not in this cluster file; use its own"
+            );
+        }
+        missing_nodes.retain(|node| has_replicas(NodeId(node.id)));
+        empty_nodes.retain(|&node| has_replicas(NodeId(node)));
+    }
+    let missing_zones: BTreeSet<_> = missing_nodes.iter().map(|node| node.zone).collect();
     ensure!(
         missing_zones.len() <= 1 && !stores.is_empty(),
         "the journals of zones {missing_zones:?} are incomplete, so acknowledged requests may be \

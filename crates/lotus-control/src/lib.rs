@@ -9,6 +9,7 @@ mod fault;
 mod journals;
 mod local_cluster;
 mod market;
+mod nodes;
 mod ports;
 mod process;
 mod protection;
@@ -18,11 +19,13 @@ mod watchdog;
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
 pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, restore_cluster};
 pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
-pub use create::{LocalClusterOptions, compute_placement, create_cluster};
+pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::LocalCluster;
 pub use market::{MarketResponse, execute_market_request, fetch_market_status};
+pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
+pub use ports::reserve_addresses;
 pub use protection::{
     ChangeResponse, RecordPage, ReferenceVersions, apply_reference_changes,
     execute_operator_action, fetch_firm_risks, fetch_reference_records, visit_trades,

@@ -108,6 +108,11 @@ impl LocalCluster {
         0..self.config.nodes.len() as u16
     }
 
+    /// Iterates over the ids of the nodes that were not removed.
+    pub fn iterate_member_ids(&self) -> impl Iterator<Item = u16> {
+        self.config.iterate_members().map(|node| node.id)
+    }
+
     /// Returns a client for the admin API of `node`.
     pub fn get_admin_client(&self, node: u16) -> AdminClient {
         let address = self.config.nodes[usize::from(node)].admin_address;
@@ -140,7 +145,8 @@ impl LocalCluster {
     /// Starts every node that is not running, without waiting for any.
     pub fn start(&self) -> Result<()> {
         let running_nodes = self.list_running_nodes()?;
-        let mut stopped_nodes = self.get_node_ids().filter(|node| !running_nodes.contains(node));
+        let mut stopped_nodes =
+            self.iterate_member_ids().filter(|node| !running_nodes.contains(node));
         stopped_nodes.try_for_each(|node| self.start_node(node))
     }
 
@@ -172,7 +178,7 @@ impl LocalCluster {
         loop {
             check_interrupt()?;
             let status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
-            self.get_node_ids().try_for_each(|node| self.check_running(node))?;
+            self.iterate_member_ids().try_for_each(|node| self.check_running(node))?;
             match status.check_trading() {
                 Ok(()) => {
                     let trading_time =

@@ -150,7 +150,8 @@ pub fn apply_reference_changes(
             "the change is committed, but not yet in effect in partitions {partitions:?} and on \
              nodes {nodes:?}"
         );
-        Ok(config.nodes.iter().map(|node| node.id).filter(|id| !answers.contains_key(id)).collect())
+        let members = crate::discover_nodes(config).into_iter();
+        Ok(members.map(|node| node.id).filter(|id| !answers.contains_key(id)).collect())
     })
 }
 

@@ -1,13 +1,13 @@
 //! The state of a cluster, assembled from the `GET /status` answers of its nodes.
 
-use crate::AdminClient;
 use crate::create::compute_placement;
+use crate::{AdminClient, merge_nodes};
 use anyhow::{Result, bail, ensure};
-use lotus_cluster::GroupId;
 use lotus_cluster::replica::{Readiness, RecoveryPhase};
+use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus, Layout, NodeId, NodeState};
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_types::PartitionId;
-use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
+use lotus_venue::{NodeStatus, PartitionPhase};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,6 +21,10 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeReport>,
     /// Indexed by partition id.
     pub partitions: Vec<PartitionSummary>,
+    /// The control group.
+    pub control: PartitionSummary,
+    /// The newest layout of any node that answered.
+    pub layout: Layout,
 }
 
 /// One node's answer.
@@ -30,6 +34,10 @@ pub struct NodeReport {
     pub id: u16,
     /// Its zone.
     pub zone: u16,
+    /// The stage of its membership.
+    pub state: NodeState,
+    /// Its listener for the admin API.
+    pub admin_address: SocketAddr,
     /// Its listener for member sessions.
     pub order_address: SocketAddr,
     /// Its listener for subscribers.
@@ -72,8 +80,10 @@ pub struct PartitionSummary {
 pub struct ReplicaSummary {
     /// The node that holds it.
     pub node: u16,
-    /// `leader`, `standby`, `backfilling`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
+    /// `leader`, `standby`, `joining`, `backfilling`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
     pub state: String,
+    /// Whether it is deleted once its replacement is ready.
+    pub is_retiring: bool,
     /// Committed entries that it has not stored, if it answered.
     pub lag: Option<u64>,
     /// Older entries of the retained history that it has yet to fetch from its peers.
@@ -106,23 +116,40 @@ impl ClusterStatus {
         is_asked: impl Fn(u16) -> bool + Sync,
     ) -> Self {
         let fetch_node = |node: &NodeConfig| {
+            ensure!(!node.removed, "it was removed");
             anyhow::ensure!(is_asked(node.id), "it was not asked");
             let client = AdminClient::for_cluster(config, node.admin_address);
             let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
             anyhow::Ok((NodeView::deserialize(&answer)?, answer))
         };
-        let answers: Vec<_> = std::thread::scope(|scope| {
-            let spawn_fetch = |node| scope.spawn(move || fetch_node(node));
-            let threads: Vec<_> = config.nodes.iter().map(spawn_fetch).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a fetch panicked")).collect()
-        });
+        let fetch_all = |nodes: &[NodeConfig]| -> Vec<_> {
+            std::thread::scope(|scope| {
+                let spawn_fetch = |node| scope.spawn(move || fetch_node(node));
+                let threads: Vec<_> = nodes.iter().map(spawn_fetch).collect();
+                threads.into_iter().map(|thread| thread.join().expect("a fetch panicked")).collect()
+            })
+        };
+        let mut answers = fetch_all(&config.nodes);
+        let get_version = |(node, answer): (_, &Result<(NodeView, _)>)| {
+            Some((answer.as_ref().ok()?.0.status.control.layout_version, node))
+        };
+        let versions = config.nodes.iter().zip(&answers).filter_map(get_version);
+        let layout = fetch_layout(config, versions.collect(), timeout);
+        let node_configs = merge_nodes(config, &layout);
+        answers.extend(fetch_all(&node_configs[config.nodes.len()..]));
         let (mut nodes, mut views) = (Vec::new(), Vec::new());
-        for (node, answer) in config.nodes.iter().zip(answers) {
+        for (node, answer) in node_configs.iter().zip(answers) {
             let error = answer.as_ref().err().map(|error| format!("{error:#}"));
             let (view, status) = answer.ok().unzip();
             nodes.push(NodeReport {
                 id: node.id,
                 zone: node.zone,
+                state: match layout.placement.is_member(NodeId(node.id)) {
+                    _ if node.removed => NodeState::Removed,
+                    true => layout.placement.get_node_state(NodeId(node.id)),
+                    false => NodeState::Active,
+                },
+                admin_address: node.admin_address,
                 order_address: node.order_address,
                 feed_address: node.feed_address,
                 fix_address: node.fix_address,
@@ -137,26 +164,19 @@ impl ClusterStatus {
                 error,
                 status: status.unwrap_or_default(),
             });
-            views.push(view.map_or(Vec::new(), |view| view.status.partitions));
+            views.push(view.map(|view| view.status));
         }
-        let placement = compute_placement(config);
-        let summarize = |id| {
-            let replicas = placement.get_voters(GroupId(id)).iter().map(|node| {
-                let view = views[node.get_index()].iter().find(|view| view.partition.0 == id);
-                (node.0, view)
-            });
-            summarize_partition(PartitionId(id), &replicas.collect::<Vec<_>>())
-        };
-        let partitions: Vec<_> = (0..config.partition_count).map(summarize).collect();
+        let summarize = |group| summarize_group(group, &layout, &views);
+        let partitions: Vec<_> = layout.placement.iterate_groups().map(summarize).collect();
         let is_trading = partitions.iter().all(|partition| partition.leader.is_some());
-        Self { is_trading, nodes, partitions }
+        Self { is_trading, nodes, partitions, control: summarize(CONTROL_GROUP), layout }
     }
 
     /// Fails with the first cause unless every node answered and every partition has a leader that
     /// every gateway reaches.
     pub fn check_trading(&self) -> Result<()> {
-        for NodeReport { id, error, .. } in &self.nodes {
-            if let Some(error) = error {
+        for NodeReport { id, state, error, .. } in &self.nodes {
+            if let Some(error) = error.as_ref().filter(|_| *state != NodeState::Removed) {
                 bail!("node {id} does not answer: {error}");
             }
         }
@@ -185,6 +205,14 @@ impl ReplicaSummary {
 }
 
 impl PartitionSummary {
+    /// Returns `the control group` or text such as `partition 3`.
+    pub fn get_name(&self) -> String {
+        match GroupId(self.id.0) {
+            CONTROL_GROUP => "the control group".to_owned(),
+            _ => format!("partition {}", self.id),
+        }
+    }
+
     /// Returns whether the partition has no leader and waits for something that an operator can
     /// override.
     pub fn can_force_recovery(&self) -> bool {
@@ -229,15 +257,12 @@ impl PartitionSummary {
 
     /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
     pub fn describe_replicas(&self) -> String {
-        let describe_replica = |ReplicaSummary {
-                                    node,
-                                    state,
-                                    lag,
-                                    missing_entry_count,
-                                    waiting_for,
-                                    ..
-                                }: &ReplicaSummary| {
+        let describe_replica = |replica: &ReplicaSummary| {
+            let ReplicaSummary { node, state, lag, missing_entry_count, waiting_for, .. } = replica;
             let mut text = format!("node {node} {state}");
+            if replica.is_retiring {
+                text += " (retiring)";
+            }
             if let Some(lag @ 1..) = lag {
                 text += &format!(" (lag {lag})");
             }
@@ -264,10 +289,49 @@ fn list_warnings(status: &NodeStatus) -> Vec<String> {
     disk_warning.into_iter().chain(retention_warning).collect()
 }
 
-fn summarize_partition(
-    id: PartitionId,
-    voters: &[(u16, Option<&PartitionStatus>)],
+/// Fetches the newest layout. `versions` has the layout version of each node that answered.
+fn fetch_layout(
+    config: &ClusterConfig,
+    mut versions: Vec<(u64, &NodeConfig)>,
+    timeout: Duration,
+) -> Layout {
+    versions.retain(|&(version, _)| version > 0);
+    versions.sort_by_key(|&(version, _)| std::cmp::Reverse(version));
+    let layout = versions.into_iter().find_map(|(_, node)| {
+        let client = AdminClient::for_cluster(config, node.admin_address);
+        client.with_timeout(timeout).get_json("/layout").ok()
+    });
+    layout.unwrap_or_else(|| Layout::new(compute_placement(config)))
+}
+
+/// What the replicas of partitions and of the control group have in common.
+#[derive(Clone, Copy)]
+struct ReplicaView<'a> {
+    phase: PartitionPhase,
+    replica: &'a GroupStatus,
+}
+
+fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> {
+    if group == CONTROL_GROUP {
+        let replica = status.control.replica.as_ref()?;
+        let phase =
+            if replica.is_serving { PartitionPhase::Trading } else { PartitionPhase::Standby };
+        return Some(ReplicaView { phase, replica });
+    }
+    let partition = status.partitions.iter().find(|view| view.partition.0 == group.0)?;
+    Some(ReplicaView { phase: partition.phase, replica: &partition.replica })
+}
+
+/// `statuses` is indexed by node id.
+fn summarize_group(
+    group: GroupId,
+    layout: &Layout,
+    statuses: &[Option<NodeStatus>],
 ) -> PartitionSummary {
+    let get_status = |node: u16| statuses.get(usize::from(node))?.as_ref();
+    let voters: Vec<_> = (layout.iterate_hosts(group))
+        .map(|NodeId(node)| (node, get_status(node).and_then(|status| find_replica(status, group))))
+        .collect();
     let views = || voters.iter().filter_map(|&(node, view)| Some((node, view?)));
     let term = views().map(|(_, view)| view.replica.term).max().unwrap_or(0);
     let commit_index = views().map(|(_, view)| view.replica.commit_index).max().unwrap_or(0);
@@ -275,13 +339,17 @@ fn summarize_partition(
     let leader = views()
         .find(|(_, view)| view.phase == PartitionPhase::Trading && view.replica.term == term);
     let leader = leader.map(|(node, _)| node);
-    let summarize_replica = |&(node, view): &(u16, Option<&PartitionStatus>)| ReplicaSummary {
+    let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
         node,
         state: match view {
-            None => "unreachable".to_owned(),
+            None if get_status(node).is_none() => "unreachable".to_owned(),
+            None => "joining".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
             Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
-            Some(PartitionStatus { phase: PartitionPhase::Standby, replica, .. })
+            Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
+                "joining".to_owned()
+            }
+            Some(ReplicaView { phase: PartitionPhase::Standby, replica })
                 if replica.recovery.is_none()
                     && replica.readiness < Readiness::Ready
                     && replica.readiness > Readiness::Ineligible =>
@@ -292,6 +360,7 @@ fn summarize_partition(
                 view.replica.recovery.map_or_else(|| format_variant(view.phase), format_variant)
             }
         },
+        is_retiring: layout.retiring_replicas.contains(&(group.0, NodeId(node))),
         lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
         missing_entry_count: view.map_or(0, |view| view.replica.history.missing_entry_count),
         waiting_for: view.map_or(Vec::new(), |view| {
@@ -300,7 +369,7 @@ fn summarize_partition(
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
     };
     let replicas = voters.iter().map(summarize_replica).collect();
-    PartitionSummary { id, leader, term, commit_index, replicas }
+    PartitionSummary { id: PartitionId(group.0), leader, term, commit_index, replicas }
 }
 
 /// Returns the JSON name of a unit variant.

@@ -76,6 +76,11 @@ pub const TARGETS: &[Target] = &[
         lotus_cluster::fuzzing::check_replica_frame,
         lotus_cluster::fuzzing::create_replica_frames,
     ),
+    Target::new(
+        "control_messages",
+        lotus_cluster::fuzzing::check_control_message,
+        lotus_cluster::fuzzing::create_control_messages,
+    ),
     Target::new("venue_frames", lotus_venue::fuzzing::check_frame, venue::create_frame_seeds),
     Target::new("log_entries", venue::check_log, venue::create_log_seeds),
     Target::new(

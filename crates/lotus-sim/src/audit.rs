@@ -44,7 +44,8 @@ impl Simulation {
     /// Checks that the replicas' logs, books and snapshots agree, and returns each partition's
     /// history.
     pub fn read_journals(&self) -> Result<Vec<Vec<JournalRecord>>, Box<dyn Error>> {
-        let stores = (0..self.nodes.len()).map(|node| Ok((node as u16, self.read_store(node)?)));
+        let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_absent);
+        let stores = nodes.map(|node| Ok((node as u16, self.read_store(node)?)));
         let journals = ClusterJournals::new(stores.collect::<lotus_journal::Result<Vec<_>>>()?);
         let read_partition = |partition| {
             journals.verify_partition(partition)?;

@@ -1,5 +1,6 @@
 //! The faults, and what starting and ending each does. Any faults can overlap.
 
+use crate::administration::AdminAction;
 use crate::market::get_reopening_request;
 use crate::network::HostIndex;
 use crate::node::Damage;
@@ -105,6 +106,11 @@ pub(crate) enum Fault {
         node: HostIndex,
         change: lotus_venue::ReferenceChange,
     },
+    /// An operator submits a change at the node `through`.
+    Admin {
+        through: HostIndex,
+        action: AdminAction,
+    },
     /// A member sends `request_count` requests at once.
     Overload {
         member: usize,
@@ -159,6 +165,9 @@ impl Fault {
                 name.trim_end_matches(|character: char| !character.is_ascii_lowercase())
             }
             Self::CrashConnection { name, .. } => name,
+            Self::Admin { action, .. } => {
+                &format!("{action:?}").replace(|it: char| !it.is_alphabetic(), "")
+            }
             Self::Market { request: MarketRequest::EndDay { .. } } => "end of day",
             Self::Market { request: MarketRequest::Halt { .. } } => "halt",
             Self::Market { .. } => "phase",
@@ -171,6 +180,7 @@ impl Fault {
 impl Simulation {
     pub fn start_fault(&mut self, fault: &Fault) {
         tracing::info!(?fault, "fault starts");
+        self.refresh_layout();
         self.set_fault(fault, true);
         if self.trigger_fault(fault) {
             self.applied_faults.insert(fault.get_label());
@@ -206,6 +216,9 @@ impl Simulation {
                 }
             }
             Fault::Operator { command } => _ = self.poll_operator_command(command),
+            Fault::Admin { through, action: AdminAction::Drain(node) } if !is_active => {
+                self.end_drain(through, node)
+            }
             Fault::SlowDisk { node, delay } => self.nodes[node].faults.disk_delay = select(delay),
             Fault::Market { request } if is_active => self.submit_market_request(request),
             Fault::Market { request } => self.submit_market_request(get_reopening_request(request)),
@@ -257,6 +270,7 @@ impl Simulation {
             Fault::ChangeReference { node, ref change } => {
                 return self.change_reference(node, change.clone());
             }
+            Fault::Admin { through, action } => return self.start_admin_action(through, action),
             Fault::BackUpDisk { node } => self.nodes[node].back_up_disk(),
             Fault::CrashProcess { node, ref name } => {
                 return self.nodes[node].crash_process(name, now);

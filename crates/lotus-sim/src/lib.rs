@@ -5,6 +5,7 @@
 //! and the faults, so every failure can be replayed. `docs/simulation.md` describes the faults and
 //! the checks.
 
+mod administration;
 mod audit;
 mod client;
 mod clock;

@@ -6,7 +6,9 @@ use crate::network::{HostIndex, NetworkOptions, Service, get_address};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
 use lotus_cluster::replica::ReplicaOptions;
-use lotus_cluster::{ClusterOptions, DetectorOptions, NodeId, Placement, PlacementNode};
+use lotus_cluster::{
+    ClusterOptions, ControlOptions, DetectorOptions, NodeId, Placement, PlacementNode,
+};
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
@@ -27,9 +29,20 @@ pub(crate) struct NodePlan {
     pub drift_ppm: i64,
 }
 
+impl From<NodePlan> for PlacementNode {
+    fn from(NodePlan { zone, is_matching, .. }: NodePlan) -> Self {
+        Self { zone, is_matching }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub nodes: Vec<NodePlan>,
+    /// How many of the last `nodes` are not part of the cluster until they join.
+    pub spare_count: usize,
+    /// Whether the schedule adds, drains, removes and loses nodes.
+    pub has_administration: bool,
+    pub control: ControlOptions,
     pub partition_count: u16,
     /// The instruments that members trade, the busiest first.
     pub instruments: Vec<Instrument>,
@@ -78,6 +91,9 @@ impl Plan {
         };
         let mut plan = Self {
             nodes: generate_nodes(random),
+            spare_count: 0,
+            has_administration: false,
+            control: ControlOptions::default(),
             partition_count,
             instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
             probe_symbols: list_probe_symbols(partition_count),
@@ -156,10 +172,13 @@ impl Plan {
         Identity { cluster_id: CLUSTER_ID, node_id: node as u16 }
     }
 
+    pub fn get_founder_count(&self) -> usize {
+        self.nodes.len() - self.spare_count
+    }
+
     pub fn compute_placement(&self) -> Placement {
-        let convert =
-            |node: &NodePlan| PlacementNode { zone: node.zone, is_matching: node.is_matching };
-        let nodes: Vec<_> = self.nodes.iter().map(convert).collect();
+        let nodes =
+            Vec::from_iter(self.nodes[..self.get_founder_count()].iter().map(|&it| it.into()));
         Placement::new(&nodes, self.partition_count).expect("a plan has three matching zones")
     }
 
@@ -171,8 +190,14 @@ impl Plan {
     }
 
     pub fn create_node_options(&self, node: HostIndex, random: &mut Random) -> NodeOptions {
+        // A node's configuration lists the founders, and the nodes that joined up to itself.
+        let (mut placement, node_count) =
+            (self.compute_placement(), self.get_founder_count().max(node + 1));
+        for &joined in &self.nodes[self.get_founder_count()..node_count] {
+            placement.add_node(joined.into());
+        }
         let list_addresses =
-            |service| (0..self.nodes.len()).map(|node| get_address(node, service)).collect();
+            |service| (0..node_count).map(|node| get_address(node, service)).collect();
         let create_probe_instrument =
             |&symbol| Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         let probe_instruments = self.probe_symbols.iter().map(create_probe_instrument);
@@ -184,10 +209,10 @@ impl Plan {
                 secret: SECRET.0,
                 random_seed: std::array::from_fn(|_| random.generate_seed() as u8),
                 addresses: list_addresses(Service::Peer),
-                placement: self.compute_placement(),
+                placement,
                 detector: self.detector,
             },
-            control: lotus_cluster::ControlOptions::default(),
+            control: self.control,
             replica: self.replica,
             venue: self.venue,
             market: self.market.clone(),

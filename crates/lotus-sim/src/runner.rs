@@ -46,6 +46,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
             (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
         }
         plan.market_data = random.draw_chance(50).then(|| MarketDataPlan::generate(&mut random));
+        if random.draw_chance(35) {
+            crate::administration::enable_administration(plan, random.fork());
+        }
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

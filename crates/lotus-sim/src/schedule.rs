@@ -15,21 +15,34 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     if simulation.has_majority_power_loss && simulation.check_majority_loss()? {
         return Ok(());
     }
+    if simulation.has_majority_power_loss {
+        simulation.recover_control_group()?;
+    }
+    simulation.complete_administration()?;
     simulation.wait_until_healthy()?;
+    if simulation.plan.has_administration && random.draw_chance(50) {
+        simulation.lose_random_node(&mut random)?;
+    }
 
     let fault = generate_tolerated_fault(simulation, &mut random);
     simulation.check_failover(&fault)?;
     simulation.end_fault(&fault);
     simulation.run_for(random.draw_logarithmic(MILLISECOND..=100 * MILLISECOND))?;
+    if !simulation.has_majority_power_loss {
+        simulation.check_records()?;
+    }
     simulation.check_history()
 }
 
 /// Starts faults at random times and returns when all have ended.
 fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> Verdict {
     let mut generator = FaultGenerator::new(random.fork());
-    let max_gap = random.choose(&[20, 100, 300]) * MILLISECOND;
-    let max_duration = random.choose(&[50 * MILLISECOND, 400 * MILLISECOND, SECOND]);
-    let mut remaining_count = random.draw_uniform(1..=16);
+    // A move takes several rounds of the placement process.
+    let time_scale: u64 = if simulation.plan.has_administration { 4 } else { 1 };
+    let max_gap = random.choose(&[20, 100, 300]) * MILLISECOND * time_scale;
+    let max_duration =
+        random.choose(&[50 * MILLISECOND, 400 * MILLISECOND, SECOND]) * time_scale.div_ceil(2);
+    let mut remaining_count = random.draw_uniform(1..=16) * time_scale.div_ceil(2);
     let mut next_start_time = simulation.now + random.draw_uniform(0..=max_gap);
     let mut active_faults: Vec<(u64, Fault)> = Vec::new();
     loop {
@@ -42,7 +55,11 @@ fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> V
         }
         if start_time == Some(time) {
             let duration = random.draw_logarithmic(max_duration / 32..=max_duration);
-            let fault = generator.generate_fault(simulation, duration);
+            simulation.refresh_layout();
+            let fault = match simulation.plan.has_administration && random.draw_chance(30) {
+                true => simulation.draw_admin_fault(random),
+                false => generator.generate_fault(simulation, duration),
+            };
             simulation.start_fault(&fault);
             active_faults.push((time + duration, fault));
             remaining_count -= 1;

@@ -3,6 +3,7 @@
 //! The loop always runs the host with the earliest wakeup, and ties go to the lowest index, so a
 //! [`Plan`] and a sequence of calls determine everything.
 
+use crate::administration::Administration;
 use crate::client::{ClientContext, DropCopyClient, Member, Receivers, Subscriber, Workload};
 use crate::diagnostics::{self, Position};
 use crate::network::{HostIndex, Network};
@@ -10,8 +11,10 @@ use crate::node::SimulatedNode;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::Recording;
+use lotus_cluster::Layout;
 use lotus_types::PartitionId;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// How often a condition is evaluated while waiting for it.
 const POLL_INTERVAL: u64 = 10 * MILLISECOND;
@@ -29,6 +32,9 @@ pub(crate) struct Simulation {
     pub subscribers: Vec<Subscriber>,
     pub receivers: Option<Receivers>,
     pub recording: Recording,
+    pub administration: Administration,
+    /// See [`refresh_layout`](Self::refresh_layout).
+    pub layout: Arc<Layout>,
     /// The furthest that any wall clock has been ahead.
     pub max_wall_offset: u64,
     pub has_poisoned_commands: bool,
@@ -82,6 +88,8 @@ impl Simulation {
             members,
             subscribers,
             recording: Recording::new(plan.partition_count),
+            administration: Administration::default(),
+            layout: Arc::new(Layout::new(plan.compute_placement())),
             max_wall_offset: 0,
             has_poisoned_commands: false,
             has_damaged_disk: false,

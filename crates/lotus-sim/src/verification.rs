@@ -61,10 +61,10 @@ impl Simulation {
     }
 
     fn wait_until_trading(&mut self) -> Verdict {
-        self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_replicas(false))?;
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_cluster(false))?;
         let last_request_id = Some(self.members[self.plan.member_count].get_last_request_id());
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
-            let mut result = simulation.check_replicas(false);
+            let mut result = simulation.check_cluster(false);
             for partition in simulation.plan.iterate_partitions() {
                 if simulation.get_last_accepted_probe(partition) <= last_request_id {
                     simulation.send_probe(partition);
@@ -103,11 +103,15 @@ impl Simulation {
         waiting.count() >= 2 && self.find_leader(partition).is_none()
     }
 
+    fn check_cluster(&self, requires_idle: bool) -> Result<(), String> {
+        self.check_replicas(requires_idle).and_then(|()| self.check_layout())
+    }
+
     /// Checks that every node runs and every partition has a leader and caught-up standbys. With
     /// `requires_idle`, each replica must also have applied the leader's whole log.
     fn check_replicas(&self, requires_idle: bool) -> Result<(), String> {
         let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
-        for (host, node) in self.nodes.iter().enumerate() {
+        for (host, node) in self.nodes.iter().enumerate().filter(|(_, node)| !node.is_absent) {
             if node.has_failed_disk() {
                 return Err(format!("node {host} has not exited after a failed disk operation"));
             }
@@ -172,7 +176,7 @@ impl Simulation {
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
             match simulation.members.iter().find(|member| !member.is_idle()) {
                 Some(member) => Err(format!("session {} awaits a response", member.get_session())),
-                None => simulation.settle_market().and_then(|()| simulation.check_replicas(true)),
+                None => simulation.settle_market().and_then(|()| simulation.check_cluster(true)),
             }
         })?;
         let journals = self.read_journals().map_err(|error| vec![error.to_string()])?;

@@ -3,19 +3,17 @@
 use crate::encoding::decode_sequence;
 use crate::frames::{FrameHeader, Upstream};
 use crate::gateway::Gateway;
-use crate::partition::Partition;
+use crate::partition::Partitions;
 use crate::presence::Presence;
 use crate::reference::Logins;
 use lotus_cluster::{NodeId, PeerHandler};
 use lotus_runtime::Address;
-use lotus_types::PartitionId;
 use serde::de::DeserializeOwned;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
 pub(crate) struct Dispatcher {
-    pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
+    pub partitions: Partitions,
     pub gateway: Option<Rc<Gateway>>,
     pub presence: Address<Presence>,
     pub logins: Rc<Logins>,
@@ -39,14 +37,15 @@ impl Dispatcher {
             Err(error) => return Some(Err(error)),
         };
         match header {
-            FrameHeader::Upstream(stream) => (self.partitions.get(&stream.partition)?.applier)
-                .call(|applier, _| {
+            FrameHeader::Upstream(stream) => {
+                (self.partitions.find_partition(stream.partition)?.applier).call(|applier, _| {
                     visit_items(frame, |item| {
                         if self.admit_item(&item) {
                             applier.handle_upstream(from, stream.nonce, item);
                         }
                     })
-                }),
+                })
+            }
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
                 visit_items(frame, |item| router.handle_downstream(from, stream, item))
             }),
@@ -57,7 +56,7 @@ impl Dispatcher {
                 })
             }),
             FrameHeader::SkipVote(partition, position) => {
-                (self.partitions.get(&partition)?.applier)
+                (self.partitions.find_partition(partition)?.applier)
                     .call(|applier, _| applier.handle_skip_vote(from, position))
                     .map(Ok)
             }
@@ -83,7 +82,7 @@ impl PeerHandler for Dispatcher {
     }
 
     fn handle_link_change(&self, node: NodeId) {
-        for partition in self.partitions.values() {
+        for partition in self.partitions.list_partitions() {
             let _ = partition.applier.call(|applier, _| applier.handle_link_change(node));
         }
         if let Some(gateway) = &self.gateway {

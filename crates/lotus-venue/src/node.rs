@@ -6,7 +6,7 @@ use crate::gateway::Gateway;
 use crate::journal_copy::Backup;
 use crate::market::{MarketError, MarketRequest, MarketStatus};
 use crate::options::NodeOptions;
-use crate::partition::{Partition, PartitionOptions};
+use crate::partition::{Partition, PartitionHost, PartitionOptions, Partitions};
 use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, Reference};
 use crate::status::{GatewayStatus, NodeStatus};
@@ -15,7 +15,6 @@ use lotus_cluster::{CONTROL_GROUP, Cluster, Control, Peers, Service};
 use lotus_journal::{Journal, Store};
 use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
 use lotus_types::{PartitionId, Symbol};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// A running node. The real driver and the simulator both run it.
@@ -61,8 +60,9 @@ impl Node {
             cluster,
         );
         let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
-        let supervisor = root.start_supervisor("control-group", SupervisorOptions::default());
-        let control = Control::start(&supervisor, &peers, &replicas, store, control);
+        let control_supervisor =
+            root.start_supervisor("control-group", SupervisorOptions::default());
+        let control = Control::start(&control_supervisor, &peers, store, control);
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
@@ -73,17 +73,14 @@ impl Node {
             retention,
             login_count: logins.get_count(),
         };
-        let partitions: BTreeMap<_, _> = (peers
-            .get_placement()
-            .iterate_hosted_groups(peers.get_local_node()))
-        .filter(|&group| group != CONTROL_GROUP)
-        .map(|group| {
-            let id = PartitionId(group.0);
+        let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
+        let start_partition = move |supervisor: &Supervisor, id| {
             let mut instruments = instruments.clone();
             instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
-            (id, Partition::start(&supervisor, &replicas, id, instruments, options.clone()))
-        })
-        .collect();
+            Partition::start(supervisor, &shared_replicas, id, instruments, options.clone())
+        };
+        let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
+        control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
         let reference = Reference::load(control.clone(), cluster_id, firms, logins);
         let logins = reference.logins.clone();
@@ -93,6 +90,7 @@ impl Node {
         let addresses = feed_addresses;
         FeedServer {
             peers: peers.clone(),
+            control: control.clone(),
             options: venue,
             logins: logins.clone(),
             addresses,
@@ -131,7 +129,7 @@ impl Node {
     }
 
     pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
-        self.dispatcher.partitions.values().cloned().collect()
+        self.dispatcher.partitions.list_partitions()
     }
 
     /// Returns the node's replicas, including that of the control group.
@@ -152,9 +150,8 @@ impl Node {
             control: self.control.get_status(),
             disk: self.journal.get_disk_status(),
             partitions: self
-                .dispatcher
-                .partitions
-                .values()
+                .list_partitions()
+                .iter()
                 .map(|partition| partition.get_status())
                 .collect(),
             gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
@@ -166,7 +163,7 @@ impl Node {
 
     /// Returns the trading day of each partition that this node leads.
     pub fn get_market_status(&self) -> Vec<MarketStatus> {
-        let partitions = self.dispatcher.partitions.values();
+        let partitions = self.list_partitions().into_iter();
         partitions.filter_map(|partition| partition.get_market_status()).collect()
     }
 
@@ -175,7 +172,7 @@ impl Node {
     pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
         let partition_count = self.peers.get_placement().get_group_count() as u16;
         let target = request.get_symbol().map(|symbol| symbol.get_partition(partition_count));
-        (self.dispatcher.partitions.values())
+        (self.list_partitions().into_iter())
             .filter(|partition| target.is_none_or(|id| id == partition.id))
             .try_for_each(|partition| partition.submit_market_request(request))
     }
@@ -191,9 +188,12 @@ impl Node {
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
     /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
-    /// replica.
+    /// replica. The id of [`CONTROL_GROUP`] selects that group.
     pub fn force_recovery(&self, partition: PartitionId) -> bool {
-        let partition = self.dispatcher.partitions.get(&partition);
+        if partition.0 == CONTROL_GROUP.0 {
+            return self.control.get_group().is_some_and(|group| group.force_recovery());
+        }
+        let partition = self.dispatcher.partitions.find_partition(partition);
         partition.is_some_and(|partition| partition.group.force_recovery())
     }
 
@@ -211,7 +211,7 @@ impl Node {
     /// replica. Returns false unless this node is trading the instrument.
     pub fn poison_instrument(&self, symbol: Symbol) -> bool {
         let id = symbol.get_partition(self.peers.get_placement().get_group_count() as u16);
-        self.dispatcher.partitions.get(&id).is_some_and(|partition| {
+        self.dispatcher.partitions.find_partition(id).is_some_and(|partition| {
             partition.applier.call(|applier, _| applier.poison_instrument(symbol)) == Ok(true)
         })
     }

@@ -38,6 +38,7 @@ define_commands! {
     Down => down,
     Status => status,
     Init => init,
+    Join => join,
     Certificate => certificate,
     Node => node,
     Bench => bench,

@@ -1,5 +1,7 @@
 //! `lotus bench` on real processes, at small scale. No test depends on a latency.
 
+mod administration;
+
 use lotus_control::{ClusterStatus, LocalCluster};
 use serde_json::Value;
 use std::fs;

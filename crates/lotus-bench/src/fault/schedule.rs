@@ -150,13 +150,13 @@ impl<'a> FaultSchedule<'a> {
 
     fn resolve_target(&self, target: FaultTarget, status: &ClusterStatus) -> Vec<u16> {
         let list_replicas = |symbol| list_replicas(find_partition(status, symbol));
-        let nodes = status.nodes.iter();
+        let nodes = self.cluster.get_config().iterate_members();
         match target {
-            FaultTarget::Node(node) => vec![node],
+            FaultTarget::Node(id) => nodes.map(|node| node.id).filter(|&node| node == id).collect(),
             FaultTarget::Zone(zone) => {
                 nodes.filter(|node| node.zone == zone).map(|node| node.id).collect()
             }
-            FaultTarget::All => self.cluster.get_node_ids().collect(),
+            FaultTarget::All => self.cluster.iterate_member_ids().collect(),
             FaultTarget::Owner(symbol) => list_replicas(symbol)[..1].to_vec(),
             FaultTarget::Standby(symbol) => list_replicas(symbol)[1..2].to_vec(),
             FaultTarget::Link(symbol) => list_replicas(symbol)[..2].to_vec(),
@@ -175,6 +175,13 @@ impl<'a> FaultSchedule<'a> {
             nodes: self.resolve_target(spec.fault.target, &status),
         };
         let started: Vec<_> = specs.iter().map(resolve_fault).collect();
+        for ActiveFault { spec, nodes } in &started {
+            let is_listed = |node: &u16| self.cluster.get_node_ids().contains(node);
+            anyhow::ensure!(
+                !nodes.is_empty() && nodes.iter().all(is_listed),
+                "fault {spec}: the target was removed, or is not in this cluster file"
+            );
+        }
         self.active.extend_from_slice(&started);
         let time = Instant::now();
         // SIGSTOP takes effect at once. Reaping a killed process can take longer than the outage.

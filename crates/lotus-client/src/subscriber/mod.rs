@@ -138,10 +138,15 @@ impl SubscriberState {
         if is_exhausted || channel.assignment.is_some() {
             return;
         }
-        let candidate = channel.link_indexes.iter().copied().find(|link_index| {
-            self.links[*link_index].is_available(now)
-                && !channel.failed_link_indexes.contains(link_index)
-        });
+        // If no replica is reachable they may all have moved, and any other node can say where.
+        let is_reachable =
+            channel.link_indexes.iter().any(|&index| self.links[index].is_available(now));
+        let other_indexes = 0..if is_reachable { 0 } else { self.links.len() };
+        let candidate =
+            channel.link_indexes.iter().copied().chain(other_indexes).find(|link_index| {
+                self.links[*link_index].is_available(now)
+                    && !channel.failed_link_indexes.contains(link_index)
+            });
         let Some(link_index) = candidate else {
             channel.failed_link_indexes.clear();
             return;

@@ -1,7 +1,9 @@
 //! The application's handle to the control state, and the state that outlives the process.
 
+use super::hosting::{GroupHost, Hosting};
 use super::layout::LAYOUT_KEY;
 use super::message::decode_value;
+use super::placement_process::PlacementProcess;
 use super::process::{ControlProcess, Handler};
 use super::records::{RESERVED_PREFIX, RecordList, Records};
 use super::storage::Storage;
@@ -61,7 +63,8 @@ pub(super) struct ControlState {
     pub records: RefCell<Records>,
     pub storage: RefCell<Storage>,
     pub submitter: RefCell<Submitter>,
-    pub group: Option<Group>,
+    pub placement_address: Address<PlacementProcess>,
+    group: RefCell<Option<Group>>,
     address: Address<ControlProcess>,
     layout: RefCell<Arc<Layout>>,
     subscribers: RefCell<Vec<Waker>>,
@@ -77,20 +80,13 @@ impl Control {
     pub fn start(
         supervisor: &Supervisor,
         peers: &Peers,
-        replicas: &Replicas,
         store: &StoreContents,
         options: ControlOptions,
     ) -> Self {
         let system = supervisor.get_system();
         let (storage, records) = Storage::load(store.get_state_file());
-        let address = system.create_address("control", ProcessOptions::with_class(Class::Normal));
-        let is_voter =
-            peers.get_placement().get_voters(CONTROL_GROUP).contains(&peers.get_local_node());
-        let group = is_voter.then(|| {
-            let group = replicas.start_group(supervisor, CONTROL_GROUP);
-            group.subscribe(address.get_waker());
-            group
-        });
+        let process_options = ProcessOptions::with_class(Class::Normal);
+        let address = system.create_address("control", process_options);
         let control = Self(Rc::new(ControlState {
             system: system.clone(),
             peers: peers.clone(),
@@ -98,7 +94,8 @@ impl Control {
             records: RefCell::default(),
             storage: RefCell::new(storage),
             submitter: RefCell::default(),
-            group,
+            placement_address: system.create_address("placement", process_options),
+            group: RefCell::default(),
             address: address.clone(),
             layout: RefCell::new(Arc::new(Layout::new(Placement::clone(&peers.get_placement())))),
             subscribers: RefCell::default(),
@@ -111,6 +108,32 @@ impl Control {
         supervisor
             .start_child(&address, Restart::Permanent, move || ControlProcess::new(shared.clone()));
         control
+    }
+
+    /// Starts the process `placement` as a permanent child of `supervisor`. Before it returns, that
+    /// starts the replicas that the layout gives this node.
+    pub fn start_placement(
+        &self,
+        supervisor: &Supervisor,
+        replicas: Replicas,
+        application: Box<dyn GroupHost>,
+    ) {
+        let (control, address) = (self.clone(), &self.0.placement_address);
+        let hosting = Hosting::new(self.clone(), supervisor.clone(), replicas, application);
+        let hosting = Rc::new(RefCell::new(hosting));
+        self.0.peers.subscribe_suspicion(address.get_waker());
+        supervisor.start_child(address, Restart::Permanent, move || {
+            PlacementProcess::new(control.clone(), hosting.clone())
+        });
+    }
+
+    /// Returns this node's replica of the control group, if it has one.
+    pub fn get_group(&self) -> Option<Group> {
+        self.0.group.borrow().clone()
+    }
+
+    pub(super) fn set_group(&self, group: Option<Group>) {
+        self.0.group.replace(group.inspect(|group| group.subscribe(self.0.address.get_waker())));
     }
 
     /// Returns the number of changes that this node has applied. It never decreases.
@@ -160,7 +183,7 @@ impl Control {
             layout_version: self.get_layout().version,
             supported_versions: self.0.options.versions,
             leader: self.0.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node),
-            replica: self.0.group.as_ref().map(Group::get_status),
+            replica: self.get_group().as_ref().map(Group::get_status),
         }
     }
 

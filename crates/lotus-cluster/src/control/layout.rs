@@ -1,6 +1,9 @@
 //! The node directory and the target placement, and the rules for changing them.
 
+use super::message::decode_value;
+use super::storage::Storage;
 use crate::{GroupId, MAX_NODE_COUNT, NodeId, NodeState, Placement, PlacementNode};
+use lotus_journal::StoreContents;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -64,6 +67,16 @@ impl Layout {
             joined_nodes: BTreeMap::new(),
             retiring_replicas: BTreeSet::new(),
         }
+    }
+
+    /// Returns the newest layout that any of `stores` has saved, if it ever changed. Blocks.
+    pub fn read_newest<'a>(stores: impl IntoIterator<Item = &'a StoreContents>) -> Option<Self> {
+        let read_layout = |store: &StoreContents| {
+            let (_, records) = Storage::load(store.get_state_file());
+            let (_, record) = records.into_iter().find(|(key, _)| key == LAYOUT_KEY)?;
+            decode_value::<Self>(&record.value)
+        };
+        stores.into_iter().filter_map(read_layout).max_by_key(|layout| layout.version)
     }
 
     /// Iterates over the nodes with a retiring replica of `group`.

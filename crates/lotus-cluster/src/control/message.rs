@@ -1,6 +1,7 @@
 //! What control processes send to each other, and the encoding of everything that they store.
 
 use super::Change;
+use super::planner::Report;
 use super::records::RecordList;
 use crate::{NodeId, Peers, Service, wire};
 use bytes::Bytes;
@@ -32,6 +33,7 @@ pub(super) enum Message {
         is_last: bool,
     },
     Submit(Request),
+    Report(Report),
 }
 
 impl Message {

@@ -4,12 +4,19 @@
 //! The state is a map of versioned [`Record`]s. The group's leader evaluates each [`Change`] and
 //! commits the records that result. Voters read them from the log, and every node also fetches
 //! newer records from any peer and keeps them in a file, so no start depends on a quorum.
+//!
+//! Each node runs two processes: `control` follows the state, and `placement` acts on the [`Layout`].
 
 mod change;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod gossip;
 mod handle;
+mod hosting;
 mod layout;
 mod message;
+mod placement_process;
+mod planner;
 mod process;
 mod records;
 mod storage;
@@ -18,6 +25,7 @@ mod voter;
 
 pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};
 pub use handle::{Control, ControlOptions, ControlStatus};
+pub use hosting::GroupHost;
 pub use layout::{JoinedNode, Layout, LayoutChange};
 pub use records::Record;
 pub use submission::Submission;

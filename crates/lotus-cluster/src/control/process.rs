@@ -5,7 +5,7 @@ use super::gossip::{Gossip, create_page};
 use super::message::{Message, decode_value};
 use super::voter::Voter;
 use crate::{NodeId, PeerHandler};
-use lotus_runtime::{Address, Context, Outcome, Process};
+use lotus_runtime::{Address, Context, Lane, Outcome, Process};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -62,6 +62,10 @@ impl ControlProcess {
                 self.control.apply_records(records.unwrap_or_default());
             }
             Message::Submit(request) => self.voter.add_request(from, request),
+            // A lost report is replaced in the next round.
+            Message::Report(report) => {
+                drop(state.placement_address.send(Lane::Normal, (from, report)))
+            }
         }
     }
 }
@@ -81,7 +85,7 @@ impl Process for ControlProcess {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (control, state) = (&self.control, &self.control.0);
-        if let Some(group) = &state.group {
+        if let Some(group) = &control.get_group() {
             self.voter.apply_entries(control, group, context.get_waker());
             self.voter.propose_request(control, group);
             if group.get_serving_term().is_some() {

@@ -46,6 +46,10 @@ impl Storage {
         self.unsaved_records.extend(records.iter().cloned());
     }
 
+    pub fn is_saved(&self) -> bool {
+        self.job.is_none() && self.unsaved_records.is_empty()
+    }
+
     /// Starts a write if there are unsaved records and none is running. A failure stops the node.
     pub fn save_records(&mut self, system: &System, waker: Waker) {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {

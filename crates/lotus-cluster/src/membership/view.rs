@@ -55,7 +55,13 @@ impl Peers {
         self.state.view.borrow().is_isolated
     }
 
-    /// Fires `waker` whenever [`is_suspected`](Self::is_suspected) or
+    /// Returns whether clients should use another node, because this one is isolated or draining.
+    pub fn should_move_clients(&self) -> bool {
+        let state = self.get_placement().get_node_state(self.get_local_node());
+        self.is_isolated() || state != crate::NodeState::Active
+    }
+
+    /// Fires `waker` whenever the placement, [`is_suspected`](Self::is_suspected) or
     /// [`is_isolated`](Self::is_isolated) changes. A subscription is permanent.
     pub fn subscribe_suspicion(&self, waker: Waker) {
         self.state.view.borrow_mut().suspicion_subscribers.push(waker);

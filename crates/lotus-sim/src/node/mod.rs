@@ -60,6 +60,10 @@ struct Incarnation {
 
 pub(crate) struct SimulatedNode {
     pub faults: NodeFaults,
+    /// Whether the machine has yet to join, was removed, or is lost for good.
+    pub is_absent: bool,
+    /// Until the node has this layout, it may not know which replicas it must recover.
+    pub newest_layout_version: u64,
     host: HostIndex,
     random: Random,
     disk: Disk,
@@ -80,6 +84,8 @@ impl SimulatedNode {
             .expect("creating a store on an empty disk succeeds");
         Self {
             faults: NodeFaults::default(),
+            is_absent: host >= plan.get_founder_count(),
+            newest_layout_version: 0,
             host,
             disk: Disk::new(files),
             incarnation: None,
@@ -94,7 +100,7 @@ impl SimulatedNode {
 
     /// Does what is due at `now` and schedules the next wakeup. Returns a violation, if any.
     pub fn run(&mut self, plan: &Plan, network: &mut Network, now: u64) -> Result<(), String> {
-        if self.faults.stop_count > 0 || self.faults.pause_count > 0 {
+        if self.is_absent || self.faults.stop_count > 0 || self.faults.pause_count > 0 {
             return Ok(());
         }
         let ready_time = (self.incarnation.as_ref())
@@ -114,7 +120,8 @@ impl SimulatedNode {
                 let is_planned =
                     incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
                 let reason = self.incarnation.insert(incarnation).runtime.get_exit_reason();
-                (reason.map(|reason| reason.to_string()), is_planned)
+                self.is_absent = reason == Some(ExitReason::Shutdown);
+                (reason.map(|reason| reason.to_string()), is_planned || self.is_absent)
             }
         };
         let Some(failure) = failure else { return Ok(()) };
@@ -254,10 +261,11 @@ impl SimulatedNode {
     /// Returns whether the node has lost data and has not completed Recovery and backfill since.
     pub fn has_lost_data(&self) -> bool {
         let is_recovered = |status: NodeStatus| {
-            let mut replicas = status.partitions.iter().map(|partition| &partition.replica);
-            replicas.all(|replica| {
-                replica.recovery.is_none() && replica.history.missing_entry_count == 0
-            })
+            let replicas = status.partitions.iter().map(|partition| &partition.replica);
+            status.control.layout_version >= self.newest_layout_version
+                && replicas.chain(&status.control.replica).all(|replica| {
+                    replica.recovery.is_none() && replica.history.missing_entry_count == 0
+                })
         };
         self.disk.has_latent_damage
             || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
@@ -265,7 +273,7 @@ impl SimulatedNode {
 
     /// Fails while the disk has damage that the node has not repaired.
     pub fn check_repair(&mut self, plan: &Plan) -> Result<(), String> {
-        if self.disk.has_latent_damage {
+        if self.disk.has_latent_damage && !self.is_absent {
             let result = self.disk.verify_archives(plan.get_identity(self.host));
             result.map_err(|error| format!("node {} has not repaired: {error}", self.host))?;
             self.disk.has_latent_damage = false;
@@ -395,6 +403,10 @@ impl SimulatedNode {
 
     pub fn get_process_tree(&self) -> Option<ProcessTree> {
         Some(self.incarnation.as_ref()?.runtime.get_root_supervisor().get_tree())
+    }
+
+    pub fn get_control(&self) -> Option<&lotus_cluster::Control> {
+        Some(self.incarnation.as_ref()?.node.get_control())
     }
 
     pub fn get_status(&self) -> Option<NodeStatus> {

@@ -1,5 +1,6 @@
 //! Fixed seeds and scripted scenarios.
 
+mod administration;
 mod data_loss;
 mod fix;
 mod handover;

@@ -10,12 +10,13 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
     Stop Rollback, Stop Corrupt, BackUpDisk, SlowDisk, HangDisk, FillDisk, FailDisk, \
     StepClock forward, StepClock backward, Overload, Reconnect, PauseMember, Resubscribe, Poison, \
     Market end of day, Market halt, Market phase, \
+    Admin Join, Admin Drain, Admin Remove, Admin WriteRecord, PermanentLoss, \
     Operator, ChangeReference, CrashConnection session, CrashConnection subscriber";
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
     peer-monitor, peer-bulk, peer-link, replica, applier, sequencer, publisher, instrument, router, \
     sessions, order-listener, presence, reference, feed-listener, soup-listener, mold, gateway, \
-    partitions";
+    partitions, control, placement";
 
 #[test]
 fn keeps_every_promise_under_every_kind_of_fault_on_the_first_seeds() {

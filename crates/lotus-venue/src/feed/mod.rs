@@ -7,6 +7,7 @@
 mod backpressure;
 mod channel;
 mod cursor;
+mod directory;
 mod mold;
 mod snapshot;
 mod soup;
@@ -16,16 +17,15 @@ pub use mold::MoldOptions;
 
 use crate::connection::Acceptor;
 use crate::options::VenueOptions;
-use crate::partition::Partition;
+use crate::partition::{Partition, Partitions};
 use crate::reference::Logins;
-use lotus_cluster::Peers;
+use lotus_cluster::{Control, Peers};
 use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, Time,
 };
 use lotus_types::PartitionId;
 use mold::MoldServer;
 use soup::SoupConnection;
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use subscriber::Subscriber;
@@ -33,11 +33,12 @@ use subscriber::Subscriber;
 /// What the subscriber processes of a node share.
 pub(crate) struct FeedServer {
     pub peers: Peers,
+    pub control: Control,
     pub options: VenueOptions,
     pub logins: Rc<Logins>,
-    /// Indexed by node id.
+    /// Those of the configured nodes, indexed by node id.
     pub addresses: Vec<SocketAddr>,
-    pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
+    pub partitions: Partitions,
 }
 
 impl FeedServer {
@@ -86,6 +87,6 @@ impl FeedServer {
     }
 
     fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
-        self.partitions.get(&id).cloned()
+        self.partitions.find_partition(id)
     }
 }

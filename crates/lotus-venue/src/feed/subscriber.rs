@@ -11,6 +11,7 @@ use super::snapshot::{Chunks, encode_snapshot};
 use crate::connection::{Connection, Logout, authenticate};
 use crate::history::HistoryError;
 use crate::partition::Partition;
+use lotus_cluster::Layout;
 use crate::reference::Grant;
 use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
@@ -20,6 +21,7 @@ use lotus_types::{FirmId, PartitionId, Secret, SessionId, Symbol};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How often an idle channel gets a heartbeat.
@@ -37,6 +39,8 @@ pub(super) struct Subscriber {
     grant: Option<Grant>,
     /// The firm whose reports the channels carry instead of market data.
     drop_copy_firm: Option<FirmId>,
+    /// `None` before the login.
+    sent_layout: Option<Arc<Layout>>,
     channels: BTreeMap<PartitionId, Channel>,
     snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
     snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
@@ -56,6 +60,7 @@ impl Subscriber {
             server,
             grant: None,
             drop_copy_firm: None,
+sent_layout: None,
             channels: BTreeMap::new(),
             snapshot_requests: VecDeque::new(),
             snapshot_job: None,
@@ -122,32 +127,24 @@ impl Subscriber {
         let firm = authenticate(&self.server.logins, protocol_version, session, secret)?;
         self.connection.socket.set_authenticated(session.0);
         self.grant = Some(self.server.logins.create_grant(session));
-        self.send_directory();
+        self.accept_login();
         Ok(firm)
     }
 
-    fn send_directory(&self) {
-        let FeedServer { peers, addresses, options, .. } = &*self.server;
-        let placement = peers.get_placement();
+    fn accept_login(&mut self) {
+let FeedServer { peers, options, .. } = &*self.server;
         self.connection.send(&ServerMessage::FeedLoginAccepted {
-            partition_count: placement.get_group_count() as u16,
+            partition_count: peers.get_placement().get_group_count() as u16,
             heartbeat_interval_ms: options.session_heartbeat_interval.as_millis() as u32,
         });
-        for group in placement.iterate_groups() {
-            let leader = peers.get_leader(group).map(|(leader, _)| leader);
-            let mut voters = placement.get_voters(group).to_vec();
-            voters.sort_by_key(|&voter| Some(voter) != leader);
-            let addresses = voters.iter().map(|voter| addresses[voter.get_index()]).collect();
-            self.connection
-                .send(&ServerMessage::ChannelInfo { partition: PartitionId(group.0), addresses });
-        }
+        self.server.send_directory(&self.connection, &mut self.sent_layout);
     }
 
     fn find_current_partition(
         &self,
         id: PartitionId,
     ) -> Result<Rc<Partition>, SubscribeRejectReason> {
-        let partition = self.server.partitions.get(&id).ok_or(SubscribeRejectReason::NotHosted)?;
+        let partition = self.server.find_partition(id).ok_or(SubscribeRejectReason::NotHosted)?;
         partition.is_current().then(|| partition.clone()).ok_or(SubscribeRejectReason::Unavailable)
     }
 
@@ -279,6 +276,9 @@ impl Process for Subscriber {
         let (connection, now) = (self.connection.clone(), context.get_time());
         if self.grant.as_ref().is_some_and(|grant| !self.server.logins.is_current(grant)) {
             return Err(connection.log_out(LogoutReason::Revoked.into()));
+}
+        if self.sent_layout.is_some() {
+            self.server.send_directory(&connection, &mut self.sent_layout);
         }
         let mut has_more = connection
             .read_messages(now, MESSAGES_PER_ACTIVATION, |message, _| {
@@ -309,7 +309,7 @@ impl Process for Subscriber {
 
     fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
         let serial = context.get_address().get_id().serial;
-        for partition in self.server.partitions.values() {
+        for partition in self.server.partitions.list_partitions() {
             let _ = partition.publisher.call(|publisher, _| publisher.remove_subscriber(serial));
         }
     }

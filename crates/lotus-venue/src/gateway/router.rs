@@ -193,8 +193,8 @@ impl Router {
         }
     }
 
-    fn move_sessions_if_isolated(&self, context: &mut Context<Self>) {
-        if self.gateway.peers.is_isolated() && self.gateway.get_session_count() > 0 {
+    fn move_sessions_if_due(&self, context: &mut Context<Self>) {
+        if self.gateway.peers.should_move_clients() && self.gateway.get_session_count() > 0 {
             for session in self.gateway.list_sessions().into_iter().take(LOGOUT_BATCH_LENGTH) {
                 self.call_member(session, |_| Err(LogoutReason::Move.into()));
             }
@@ -229,7 +229,7 @@ impl Process for Router {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.update_routes(context);
         self.attach_in_background(context);
-        self.move_sessions_if_isolated(context);
+        self.move_sessions_if_due(context);
         Ok(())
     }
 

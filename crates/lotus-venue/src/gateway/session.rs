@@ -71,7 +71,7 @@ impl Session {
     ) -> Result<Member, Logout> {
         self.connection.socket.set_authenticated(session.0);
         let gateway = &self.gateway;
-        if gateway.peers.is_isolated() {
+        if gateway.peers.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };

@@ -19,6 +19,7 @@ mod admission;
 mod applier;
 mod barriers;
 mod drop_copy;
+mod hosted;
 mod instrument;
 mod market;
 mod publisher;
@@ -32,6 +33,7 @@ mod streams;
 
 pub(crate) use applier::Applier;
 pub(crate) use drop_copy::ReadResult;
+pub(crate) use hosted::{PartitionHost, Partitions};
 pub(crate) use publisher::Publisher;
 
 use crate::history::{History, HistoryError, RetentionOptions};
@@ -43,8 +45,8 @@ use instrument::Owners;
 use lotus_cluster::replica::{Group, Replicas};
 use lotus_cluster::{GroupId, Peers};
 use lotus_runtime::{
-    Address, Class, ExitReason, JobPanic, ProcessOptions, Restart, Strategy, Supervisor,
-    SupervisorOptions, System,
+    Address, Class, ExitReason, JobPanic, ProcessHandle, ProcessOptions, Restart, Strategy,
+    Supervisor, SupervisorOptions, System,
 };
 use lotus_types::{Instrument, PartitionId};
 use retention::Retention;
@@ -70,6 +72,7 @@ pub(crate) struct Partition {
     pub publisher: Address<Publisher>,
     pub owners: Owners,
     sequencer: Address<Sequencer>,
+    supervisor: ProcessHandle,
     pub system: System,
     pub peers: Peers,
     pub options: VenueOptions,
@@ -100,6 +103,7 @@ impl Partition {
             )
         };
         let supervisor = start_supervisor(parent, "partition", Strategy::RestForOne);
+        let supervisor_handle = supervisor.get_handle();
         let group = replicas.start_group(&supervisor, GroupId(id.0));
         let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
         let applier_options = ProcessOptions {
@@ -115,6 +119,7 @@ impl Partition {
             applier: system.create_address(format!("applier-{id}"), applier_options),
             publisher: system.create_address(format!("publisher-{id}"), flush_options),
             sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
+            supervisor: supervisor_handle,
             owners: Owners::new(supervisor.clone()),
             system: system.clone(),
             peers: options.peers,

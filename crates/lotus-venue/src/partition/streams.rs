@@ -33,25 +33,25 @@ struct Stream {
 pub(super) struct Streams {
     partition: PartitionId,
     peers: Peers,
-    /// Indexed by the gateway's node id.
+    /// Indexed by the gateway's node id, up to the highest that has requested a stream.
     streams: Vec<Stream>,
     has_output: bool,
 }
 
 impl Streams {
     pub fn new(partition: PartitionId, peers: Peers) -> Self {
-        let streams = peers.get_placement().iterate_nodes().map(|_| Stream::default()).collect();
-        Self { partition, peers, streams, has_output: false }
+        Self { partition, peers, streams: Vec::new(), has_output: false }
     }
 
     /// Replaces the gateway's stream with one that waits for its fence.
     pub fn handle_request(&mut self, gateway: NodeId, nonce: u64, received: Option<u64>) {
         let state = StreamState::Requested { received, is_proposed: false };
+        self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
         self.streams[gateway.get_index()] = Stream { nonce, state, output: Vec::new() };
     }
 
     pub fn handle_link_change(&mut self, gateway: NodeId) {
-        self.streams[gateway.get_index()] = Stream::default();
+        self.streams.get_mut(gateway.get_index()).map(std::mem::take);
     }
 
     /// Passes the fence of each requested stream to `propose`, once.
@@ -69,7 +69,7 @@ impl Streams {
     /// Returns the gateway epoch of the open stream named `nonce`.
     #[inline]
     pub fn get_gateway_epoch(&self, gateway: NodeId, nonce: u64) -> Option<u32> {
-        let stream = &self.streams[gateway.get_index()];
+        let stream = self.streams.get(gateway.get_index())?;
         match stream.state {
             StreamState::Open { gateway_epoch } if stream.nonce == nonce => Some(gateway_epoch),
             _ => None,
@@ -84,7 +84,7 @@ impl Streams {
         state: GatewayState,
         reports: Option<&Ring<RoutedReport>>,
     ) {
-        let stream = &mut self.streams[gateway.get_index()];
+        let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
         let received = match stream.state {
             // A fence from before this replica stopped serving opens nothing, because commands
             // would be dropped with no later `Closed`. It is proposed again when serving resumes.
@@ -163,7 +163,7 @@ impl Streams {
 
     /// Closes the open streams. A requested stream stays, in case this replica serves again.
     pub fn close_all(&mut self) {
-        for gateway in self.peers.get_placement().iterate_nodes() {
+        for gateway in (0..self.streams.len() as u16).map(NodeId) {
             self.close(gateway);
             let state = &mut self.streams[gateway.get_index()].state;
             if let StreamState::Requested { is_proposed, .. } = state {
@@ -174,7 +174,7 @@ impl Streams {
 
     /// Ends every stream, including the requested ones, because this process is exiting.
     pub fn abort_all(&mut self) {
-        for gateway in self.peers.get_placement().iterate_nodes() {
+        for gateway in (0..self.streams.len() as u16).map(NodeId) {
             let stream = &mut self.streams[gateway.get_index()];
             if !matches!(stream.state, StreamState::Closed) {
                 // A panic may have left a partial item.

@@ -12,7 +12,7 @@ use crate::encoding::append_encoded;
 use crate::frames::{FrameHeader, send_frame};
 use crate::gateway::Gateway;
 use crate::options::VenueOptions;
-use crate::partition::Partition;
+use crate::partition::Partitions;
 use leases::{Leases, SHARD_COUNT};
 use lotus_cluster::Peers;
 use lotus_runtime::{
@@ -59,7 +59,7 @@ pub(crate) struct PresenceOptions {
     pub peers: Peers,
     pub venue: VenueOptions,
     pub gateway: Option<Rc<Gateway>>,
-    pub partitions: BTreeMap<PartitionId, Rc<Partition>>,
+    pub partitions: Partitions,
 }
 
 pub(crate) struct Presence {

@@ -30,7 +30,8 @@ impl Presence {
     /// Does one slice of work in each partition, and returns whether more remains.
     pub(super) fn advance_watches(&mut self, expired: &[SessionId], now: Time) -> bool {
         let (mut previous, mut has_work) = (std::mem::take(&mut self.watches), false);
-        for (id, partition) in self.options.partitions.clone() {
+        for partition in self.options.partitions.list_partitions() {
+            let id = partition.id;
             partition.propose_commands(|term, ledger| {
                 let mut watch =
                     previous.remove(&id).filter(|watch| watch.term == term).unwrap_or(Watch {

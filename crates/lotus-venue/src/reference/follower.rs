@@ -99,7 +99,7 @@ impl Process for Follower {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         self.follow_records(BATCH_LENGTH);
-        for partition in self.dispatcher.partitions.values().cloned().collect::<Vec<_>>() {
+        for partition in self.dispatcher.partitions.list_partitions() {
             partition.propose_commands(|_, ledger| {
                 let version = ledger.protection.get_reference_version(self.reference.cluster_id);
                 let is_pending = (self.proposals.get(&partition.id))

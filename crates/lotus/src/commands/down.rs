@@ -16,7 +16,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&arguments.directory)?;
     let running_count = cluster.list_running_nodes()?.len();
     cluster.stop()?;
-    let node_count = cluster.get_node_ids().len();
+    let node_count = cluster.iterate_member_ids().count();
     match running_count {
         0 => writeln!(io::stdout(), "No node was running.")?,
         _ => writeln!(io::stdout(), "Stopped {running_count} of {node_count} nodes.")?,

@@ -29,12 +29,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for host in &arguments.hosts {
         let ip = resolve_host(host)?;
         let earlier_count = addresses.iter().filter(|addresses| addresses[0].ip() == ip).count();
-        let port_count = usize::from(NODE_PORT_COUNT);
-        let first_port = usize::from(arguments.base_port) + port_count * earlier_count;
-        u16::try_from(first_port + port_count - 1)
-            .map_err(|_| UsageError(format!("--base-port {} is too high", arguments.base_port)))?;
-        addresses
-            .push(std::array::from_fn(|offset| SocketAddr::new(ip, (first_port + offset) as u16)));
+        addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
     let config = lotus_control::create_cluster(&arguments.directory, &addresses, &options)?;
@@ -68,8 +63,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(writeln!(output, "To replace a lost disk, start its node with an empty data directory.")?)
 }
 
+/// Returns the addresses of a node whose host has `earlier_count` other nodes from `base_port` on.
+pub(super) fn create_addresses(
+    ip: IpAddr,
+    base_port: u16,
+    earlier_count: usize,
+) -> Result<NodeAddresses> {
+    let port_count = usize::from(NODE_PORT_COUNT);
+    let first_port = usize::from(base_port) + port_count * earlier_count;
+    u16::try_from(first_port + port_count - 1)
+        .map_err(|_| UsageError(format!("--base-port {base_port} is too high")))?;
+    Ok(std::array::from_fn(|offset| SocketAddr::new(ip, (first_port + offset) as u16)))
+}
+
 /// Prefers IPv4, which every machine of a private network has.
-fn resolve_host(host: &str) -> Result<IpAddr> {
+pub(super) fn resolve_host(host: &str) -> Result<IpAddr> {
     let addresses = (host.trim(), 0).to_socket_addrs();
     let addresses = addresses.with_context(|| format!("cannot resolve --host {host:?}"))?;
     let ip = addresses.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6);

@@ -14,6 +14,7 @@ pub mod drop_copy;
 pub mod fault;
 pub mod feed;
 pub mod init;
+pub mod join;
 pub mod journal;
 mod mass_cancel;
 mod member;

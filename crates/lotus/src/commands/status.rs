@@ -1,6 +1,7 @@
 //! `lotus status`.
 
 use anyhow::{Result, ensure};
+use lotus_cluster::NodeState;
 use lotus_control::{ClusterStatus, LocalCluster, NodeReport, PartitionSummary};
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
@@ -37,7 +38,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
             }
             write_waits(&mut output, status.partitions.iter())?;
-            if status.partitions.iter().any(PartitionSummary::can_force_recovery) {
+            if status
+                .partitions
+                .iter()
+                .chain([&status.control])
+                .any(PartitionSummary::can_force_recovery)
+            {
                 let directory = arguments.directory.display();
                 writeln!(
                     output,
@@ -57,7 +63,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
         output,
         "node  zone  state      pid  memory  leads  orders                 feed                   FIX                    ITCH"
     )?;
-    for node in &status.nodes {
+    for node in status.nodes.iter().filter(|node| node.state != NodeState::Removed) {
         let NodeReport { id, zone, order_address, feed_address, .. } = node;
         if let Some(error) = &node.error {
             writeln!(output, "{id:>4}  {zone:>4}  down   {error}")?;
@@ -65,6 +71,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
         }
         let fix_address = format_optional(node.fix_address);
         let itch_address = format_optional(node.itch_address);
+        let state = if node.state == NodeState::Draining { "drain" } else { "up" };
         let pid = format_optional(node.pid);
         let memory =
             format_optional(node.rss_bytes.map(|bytes| format!("{} MB", bytes / 1_000_000)));
@@ -72,7 +79,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             status.partitions.iter().filter(|partition| partition.leader == Some(*id)).count();
         writeln!(
             output,
-            "{id:>4}  {zone:>4}  up    {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address:<21}  {itch_address}"
+            "{id:>4}  {zone:>4}  {state:<5} {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address:<21}  {itch_address}"
         )?;
     }
     Ok(())
@@ -90,6 +97,8 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
             "{id:>9}  {leader:>6}  {term:>4}  {commit_index:>10}  {lag:>3}  {replicas}"
         )?;
     }
+    let (control, version) = (status.control.describe_replicas(), status.layout.protocol_version);
+    writeln!(output, "\nControl group (protocol version {version}): {control}")?;
     let trading_count =
         status.partitions.iter().filter(|partition| partition.leader.is_some()).count();
     writeln!(output, "\n{trading_count} of {} partitions are trading.", status.partitions.len())

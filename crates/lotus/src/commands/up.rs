@@ -45,7 +45,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     print_usage(&cluster, &arguments)?;
     monitor_nodes(&cluster, &interrupt)?;
-    cluster.stop()?;
+    // Nodes may have been added meanwhile.
+    LocalCluster::open(&arguments.directory).as_ref().unwrap_or(&cluster).stop()?;
     Ok(writeln!(io::stdout(), "The cluster has stopped.")?)
 }
 
@@ -54,7 +55,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     let cluster = LocalCluster::open(&arguments.directory)?;
     let (config, directory) = (cluster.get_config(), arguments.directory.display());
     for (name, given_count, count) in [
-        ("nodes", arguments.nodes, cluster.get_node_ids().end),
+        ("nodes", arguments.nodes, config.iterate_members().count() as u16),
         ("partitions", arguments.creation.partitions, config.partition_count),
     ] {
         if let Some(given_count) = given_count.filter(|&given_count| given_count != count) {
@@ -94,7 +95,7 @@ fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
     writeln!(
         output,
         "The cluster in {directory} is trading: {} nodes, {} partitions, {} instruments.",
-        config.nodes.len(),
+        config.iterate_members().count(),
         config.partition_count,
         instruments.len(),
     )?;
@@ -119,7 +120,7 @@ fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
 
 /// Reports each node that exits, until an interrupt or until none is left.
 fn monitor_nodes(cluster: &LocalCluster, interrupt: &Interrupt) -> Result<()> {
-    let mut previous_nodes: Vec<_> = cluster.get_node_ids().collect();
+    let mut previous_nodes: Vec<_> = cluster.iterate_member_ids().collect();
     loop {
         std::thread::sleep(POLL_INTERVAL);
         let nodes = cluster.list_running_nodes()?;

@@ -2,9 +2,11 @@
 
 mod directory;
 mod market;
+pub mod nodes;
 mod protection;
 mod recovery;
 mod reference;
+mod restart;
 mod target;
 mod trade_file;
 
@@ -29,6 +31,9 @@ enum Command {
     #[command(flatten)]
     Reference(reference::Command),
     TradeFile(trade_file::Arguments),
+    #[command(flatten)]
+    Nodes(nodes::Command),
+    RollingRestart(restart::Arguments),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
 
@@ -39,6 +44,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Directory(command) => directory::run(command),
         Command::Reference(command) => reference::run(command),
         Command::TradeFile(arguments) => trade_file::run(arguments),
+        Command::Nodes(command) => nodes::run(command),
+        Command::RollingRestart(arguments) => restart::run(arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }
 }

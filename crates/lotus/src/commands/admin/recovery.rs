@@ -5,9 +5,9 @@ mod survivors;
 use self::survivors::{Survivor, find_survivors, list_replicas};
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::CONTROL_GROUP;
-use lotus_control::{ClusterStatus, LocalCluster, PartitionSummary};
+use lotus_control::{AdminClient, ClusterStatus, LocalCluster, PartitionSummary};
 use lotus_types::PartitionId;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -74,7 +74,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     }
     confirm_data_loss(&mut output, arguments)?;
     for (_, node, _) in control_replicas {
-        if cluster.get_admin_client(node).force_recovery(PartitionId(CONTROL_GROUP.0))? {
+        if create_client(&cluster, node)?.force_recovery(PartitionId(CONTROL_GROUP.0))? {
             writeln!(output, "Forced the recovery of the control group on node {node}.")?;
         }
     }
@@ -93,7 +93,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             for replica in replicas.iter().filter(|replica| replica.can_force_recovery) {
                 let node = replica.node;
                 if !forced.contains(&(*id, node))
-                    && cluster.get_admin_client(node).force_recovery(*id)?
+                    && create_client(&cluster, node)?.force_recovery(*id)?
                 {
                     forced.insert((*id, node));
                     writeln!(output, "Forced the recovery of partition {id} on node {node}.")?;
@@ -109,6 +109,14 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// `node` need not be in the local cluster file.
+fn create_client(cluster: &LocalCluster, node: u16) -> Result<AdminClient> {
+    let config = cluster.get_config();
+    let found = lotus_control::discover_nodes(config).into_iter().find(|other| other.id == node);
+    let found = found.with_context(|| format!("node {node} is not a member"))?;
+    Ok(AdminClient::for_cluster(config, found.admin_address))
 }
 
 fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments) -> Result<()> {
@@ -134,7 +142,7 @@ fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -
     confirm_data_loss(&mut output, arguments)?;
     for Survivor { group, node, .. } in &survivors {
         ensure!(
-            cluster.get_admin_client(*node).force_sole_voter(PartitionId(group.0))?,
+            create_client(cluster, *node)?.force_sole_voter(PartitionId(group.0))?,
             "node {node} refused, because the state of group {group} has changed; run this again"
         );
     }

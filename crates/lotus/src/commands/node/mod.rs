@@ -4,13 +4,14 @@ mod admin;
 mod http_server;
 mod logging;
 mod options;
+mod restart;
 
 use anyhow::{Context, Result, bail};
 use lotus_bench::Interrupt;
 use lotus_config::ClusterConfig;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
 use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
-use lotus_runtime::System;
+use lotus_runtime::{ExitReason, System};
 use lotus_venue::Node;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,6 +43,7 @@ struct RunningNode {
     node: Node,
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
+    is_restart_requested: bool,
 }
 
 impl RunningNode {
@@ -55,17 +57,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
     config.settings.busy_poll |= arguments.cpu.is_some();
-    let _log_guard = logging::start_logging(arguments.log_level);
+    let log_guard = logging::start_logging(arguments.log_level);
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
     let mut running = start_node(&config, node_id, driver_options)?;
     let request_latency = running.get_system().get_metrics().register_stage("admin_request");
+    let restart_process = restart::prepare_restart()?;
     // After the background threads have started, because they would inherit the CPU.
     arguments.cpu.map(lotus_control::pin_thread).transpose()?;
-    while interrupt.check().is_ok() {
+    while interrupt.check().is_ok() && !running.is_restart_requested {
         running.driver.run_iteration().context("cannot poll for I/O")?;
-        if let Some(reason) = running.driver.get_runtime().get_exit_reason() {
-            bail!("node {node_id} stopped: {reason}");
+        match running.driver.get_runtime().get_exit_reason() {
+            // The node was removed from the cluster.
+            Some(ExitReason::Shutdown) => return Ok(()),
+            Some(reason) => bail!("node {node_id} stopped: {reason}"),
+            None => {}
         }
         if let Ok(request) = requests.try_recv() {
             let start_time = running.get_system().get_time();
@@ -73,10 +79,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
             request_latency.record_interval(start_time, running.get_system().get_time());
         }
     }
-    tracing::info!(node = node_id, "stopping on a signal");
-    hand_over_groups(&mut running)?;
+    let is_restarting = interrupt.check().is_ok();
+    tracing::info!(
+        node = node_id,
+        "{}",
+        if is_restarting { "restarting" } else { "stopping on a signal" }
+    );
+hand_over_groups(&mut running)?;
     running.driver.shut_down();
-    running.node.close().context("cannot record a clean stop")
+    running.node.close().context("cannot record a clean stop")?;
+    drop(log_guard);
+    // A signal during the stop cancels the restart.
+    if interrupt.check().is_ok() { restart_process() } else { Ok(()) }
 }
 
 /// Moves every leadership to another node, so that the stop causes no failover.
@@ -120,5 +134,5 @@ fn start_node(
     driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;
     let node = Node::start(driver.get_runtime().get_root_supervisor(), node_options, &mut store);
     tracing::info!(pid = std::process::id(), "started {identity}");
-    Ok(RunningNode { driver, node, log_device, file_system })
+    Ok(RunningNode { driver, node, log_device, file_system, is_restart_requested: false })
 }

@@ -1,7 +1,9 @@
 //! Translates the configuration into the options of each layer.
 
 use anyhow::{Context, Result};
-use lotus_cluster::{ClusterId, ClusterOptions, DetectorOptions, NodeId, ReplicaOptions};
+use lotus_cluster::{
+    ClusterId, ClusterOptions, ControlOptions, DetectorOptions, NodeId, ReplicaOptions,
+};
 use lotus_config::{ClusterConfig, Durability, Role, Settings};
 use lotus_driver::{DriverOptions, NodeTls};
 use lotus_journal::StoreOptions;
@@ -38,7 +40,11 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
                 failure_timeout: settings.failure_timeout,
             },
         },
-        control: lotus_cluster::ControlOptions::default(),
+        control: ControlOptions {
+            heal_delay: settings.heal_delay,
+            balance_threshold: settings.balance_threshold.into(),
+            ..ControlOptions::default()
+        },
         replica: ReplicaOptions {
             election_timeout: settings.election_timeout,
             leader_return_delay: settings.leader_return_delay,
@@ -75,7 +81,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             rerequest_sources: settings.rerequest_sources.clone(),
             rerequest_rate: settings.rerequest_rate,
         },
-        feed_addresses: config.list_feed_addresses(),
+        feed_addresses: config.nodes.iter().map(|node| node.feed_address).collect(),
         firms: reference_data.firms.into_iter().map(|firm| (firm.id, firm.name)).collect(),
         logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),
         instruments: reference_data.instruments,

@@ -6,6 +6,7 @@ mod faults;
 mod health;
 mod market;
 mod metrics;
+mod nodes;
 mod protection;
 mod recovery;
 mod status;
@@ -92,6 +93,7 @@ pub(super) fn start_server(
         .merge(market::create_routes())
         .merge(metrics::create_routes())
         .merge(protection::create_routes())
+        .merge(nodes::create_routes(config))
         .merge(recovery::create_routes())
         .merge(status::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))

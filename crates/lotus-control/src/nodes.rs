@@ -1,0 +1,128 @@
+//! Adds, drains and removes the nodes of a running cluster.
+//!
+//! The control group has the authoritative node list. A cluster file can lack later changes, so
+//! tools ask a node for the layout and [`merge_nodes`] the two.
+
+use crate::{AdminClient, ClusterStatus};
+use anyhow::{Context, Result};
+use lotus_cluster::{Layout, NodeId, NodeState};
+use lotus_config::{ClusterConfig, ClusterFiles, NodeAddresses, NodeConfig, Role};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the nodes of `config`, followed by those that only `layout` has.
+pub fn merge_nodes(config: &ClusterConfig, layout: &Layout) -> Vec<NodeConfig> {
+    let joined_nodes = layout.joined_nodes.range(NodeId(config.nodes.len() as u16)..);
+    let joined_nodes =
+        joined_nodes.map_while(|(_, node)| serde_json::from_str(&node.description).ok());
+    let mut nodes: Vec<NodeConfig> = config.nodes.iter().cloned().chain(joined_nodes).collect();
+    for (node, id) in nodes.iter_mut().zip(layout.placement.iterate_nodes()) {
+        node.removed |= !layout.placement.is_member(id);
+    }
+    nodes
+}
+
+/// Returns the members of the cluster according to the first node that answers, or else to `config`.
+pub fn discover_nodes(config: &ClusterConfig) -> Vec<NodeConfig> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    for node in config.iterate_members() {
+        let client =
+            AdminClient::for_cluster(config, node.admin_address).with_timeout(STATUS_TIMEOUT);
+        let sender = sender.clone();
+        std::thread::spawn(move || client.get_json("/layout").map(|it| sender.send(it).is_ok()));
+    }
+    drop(sender);
+    let nodes = receiver.recv().map(|layout| merge_nodes(config, &layout));
+    nodes
+        .unwrap_or_else(|_| config.nodes.clone())
+        .into_iter()
+        .filter(|node| !node.removed)
+        .collect()
+}
+
+/// Changes the nodes of a running cluster, and keeps the local cluster file up to date.
+pub struct NodeAdministration {
+    /// The configuration, with every change so far.
+    pub config: ClusterConfig,
+    /// The state of the cluster at the last [`refresh`](Self::refresh).
+    pub status: ClusterStatus,
+}
+
+impl NodeAdministration {
+    /// Fetches the status. Nothing is written yet.
+    pub fn new(config: ClusterConfig) -> Self {
+        Self { status: ClusterStatus::fetch(&config, STATUS_TIMEOUT), config }
+    }
+
+    /// Fetches the status again.
+    pub fn refresh(&mut self) {
+        self.status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+    }
+
+    /// Returns every node, indexed by id.
+    pub fn list_nodes(&self) -> Vec<NodeConfig> {
+        merge_nodes(&self.config, &self.status.layout)
+    }
+
+    /// Returns a client of a node that answered, preferably an active one that reaches the control
+    /// leader.
+    fn select_client(&self) -> Result<AdminClient> {
+        let nodes = self.status.nodes.iter().filter(|node| node.error.is_none());
+        let node = nodes.min_by_key(|node| {
+            (node.status["control"]["leader"].is_null(), node.state != NodeState::Active)
+        });
+        let node = node.context("no node of the cluster answers")?;
+        Ok(AdminClient::for_cluster(&self.config, node.admin_address))
+    }
+
+    /// Registers a node, by default in the zone with the fewest matching nodes, and writes its
+    /// files. If a joined node has the same peer address, it completes that registration instead.
+    pub fn add_node(
+        &mut self,
+        addresses: NodeAddresses,
+        zone: Option<u16>,
+        roles: &[Role],
+    ) -> Result<NodeConfig> {
+        let (client, mut nodes) = (self.select_client()?, self.list_nodes());
+        let mut node = NodeConfig::new(nodes.len() as u16, addresses);
+        let is_same = |other: &&NodeConfig| {
+            other.joined && !other.removed && other.peer_address == node.peer_address
+        };
+        if let Some(registered) = nodes.iter().find(is_same) {
+            let (id, address) = (registered.id, registered.peer_address);
+            let is_running = self.status.nodes[usize::from(id)].error.is_none();
+            anyhow::ensure!(!is_running, "node {id} is already running at {address}");
+            node = registered.clone();
+        } else {
+            node.zone = zone.unwrap_or_else(|| find_smallest_zone(&nodes));
+            node.joined = true;
+            node.roles.retain(|role| roles.is_empty() || roles.contains(role));
+            nodes.push(node.clone());
+            self.config.check_nodes(&nodes)?;
+            let files: ClusterFiles = client.post_json("/nodes", &node)?;
+            lotus_config::write_cluster_files(&self.config.path.with_file_name(""), &files)?;
+        }
+        self.config = self.config.store_nodes(&nodes)?;
+        Ok(node)
+    }
+
+    /// Drains, undrains or removes `node`, without waiting for replicas to move.
+    pub fn set_node_state(&mut self, node: u16, state: NodeState) -> Result<()> {
+        let path = format!("/nodes/{node}/state");
+        self.status.layout = self.select_client()?.post_json(&path, &state)?;
+        if state == NodeState::Removed {
+            self.config = self.config.store_nodes(&self.list_nodes())?;
+        }
+        Ok(())
+    }
+}
+
+fn find_smallest_zone(nodes: &[NodeConfig]) -> u16 {
+    let mut node_counts = BTreeMap::<u16, usize>::new();
+    for node in nodes.iter().filter(|node| !node.removed && node.has_role(Role::Matching)) {
+        *node_counts.entry(node.zone).or_default() += 1;
+    }
+    node_counts.into_iter().min_by_key(|&(_, count)| count).map_or(0, |(zone, _)| zone)
+}

@@ -1,0 +1,210 @@
+//! `lotus admin add-node`, `drain`, `undrain`, `remove` and `replace`.
+
+use crate::commands::UsageError;
+use crate::commands::init::{create_addresses, resolve_host};
+use anyhow::{Context, Result, bail, ensure};
+use lotus_cluster::{NodeId, NodeState};
+use lotus_config::{NodeConfig, Role, get_node_file};
+use lotus_control::{ClusterStatus, LocalCluster, NodeAdministration};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const START_TIMEOUT_SECONDS: u64 = 60;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a node, which takes its share of the replicas once it runs
+    AddNode {
+        /// Directory of the cluster
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        #[command(flatten)]
+        node: NewNodeArguments,
+    },
+    /// Move a node's sessions, leaderships and replicas to other nodes
+    Drain(NodeArguments),
+    /// Give a drained node work again
+    Undrain(NodeArguments),
+    /// Drain a running or dead node, and take it out of the cluster permanently
+    Remove(NodeArguments),
+    /// Add a node with the zone and roles of an old one, and then remove the old one
+    Replace {
+        #[command(flatten)]
+        old: NodeArguments,
+        #[command(flatten)]
+        machine: MachineArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The id of the node
+    node: u16,
+    /// How long to wait. The cluster continues afterwards, and the command can be repeated
+    #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 3600)]
+    timeout_seconds: u64,
+}
+
+#[derive(clap::Args)]
+pub struct MachineArguments {
+    /// Address or name of the new node's machine. Without it, the node starts here on loopback
+    #[arg(long)]
+    host: Option<String>,
+    /// First of the new node's ports, as for `lotus init`
+    #[arg(long, value_name = "PORT", default_value_t = 7000, requires = "host")]
+    base_port: u16,
+}
+
+#[derive(clap::Args)]
+pub struct NewNodeArguments {
+    #[command(flatten)]
+    machine: MachineArguments,
+    /// Failure domain [default: the zone with the fewest matching nodes]
+    #[arg(long, value_name = "N")]
+    zone: Option<u16>,
+    /// `matching` or `gateway` [default: both]
+    #[arg(long = "role", value_name = "ROLE", value_delimiter = ',', value_parser = parse_role)]
+    roles: Vec<Role>,
+}
+
+fn parse_role(text: &str) -> serde_json::Result<Role> {
+    serde_json::from_value(text.trim().to_lowercase().into())
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::AddNode { directory, node } => {
+            add_node(&mut open_cluster(&directory)?, &directory, &node).map(drop)
+        }
+        Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?.0, &arguments),
+        Command::Undrain(arguments) => {
+            open_node(&arguments)?.0.set_node_state(arguments.node, NodeState::Active)?;
+            Ok(writeln!(io::stdout(), "Node {} is active.", arguments.node)?)
+        }
+        Command::Remove(arguments) => remove_node(&mut open_node(&arguments)?.0, &arguments),
+        Command::Replace { old, machine } => {
+            let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old)?;
+            let new = NewNodeArguments { machine, zone: Some(zone), roles };
+            let id = add_node(&mut cluster, &old.directory, &new)?;
+            wait_until(&mut cluster, old.timeout_seconds, |status| check_answer(status, id))?;
+            remove_node(&mut cluster, &old)
+        }
+    }
+}
+
+pub fn open_cluster(directory: &Path) -> Result<NodeAdministration> {
+    Ok(NodeAdministration::new(LocalCluster::open(directory)?.get_config().clone()))
+}
+
+fn open_node(arguments: &NodeArguments) -> Result<(NodeAdministration, NodeConfig)> {
+    let cluster = open_cluster(&arguments.directory)?;
+    find_member(&cluster, arguments.node).map(|node| (cluster, node))
+}
+
+pub(super) fn find_member(cluster: &NodeAdministration, id: u16) -> Result<NodeConfig> {
+    let node = cluster.list_nodes().into_iter().find(|node| node.id == id && !node.removed);
+    node.ok_or_else(|| UsageError(format!("the cluster has no node {id}")).into())
+}
+
+/// Returns the id of the new node.
+pub fn add_node(
+    cluster: &mut NodeAdministration,
+    directory: &Path,
+    NewNodeArguments { machine, zone, roles }: &NewNodeArguments,
+) -> Result<u16> {
+    let (addresses, _reservation) = match &machine.host {
+        Some(host) => (create_addresses(resolve_host(host)?, machine.base_port, 0)?, None),
+        None => lotus_control::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
+    };
+    let node = cluster.add_node(addresses, *zone, roles)?;
+    let (id, mut output) = (node.id, io::stdout());
+    writeln!(output, "Added node {id} in zone {}.", node.zone)?;
+    cluster.config.issue_missing_certificate(&node).with_context(|| {
+        let host = node.peer_address.ip();
+        format!("node {id} needs the files of `lotus certificate --node {id} --host {host}`")
+    })?;
+    if let Some(host) = &machine.host {
+        let (file, directory) = (get_node_file(directory, id), directory.display());
+        let file = file.display();
+        writeln!(output, "With {directory} on {host}, run there:\n  lotus node --config {file}")?;
+    } else {
+        let processes = LocalCluster::open(directory)?;
+        processes.start_node(id)?;
+        processes.detach()?;
+        wait_until(cluster, START_TIMEOUT_SECONDS, |status| {
+            check_answer(status, id).or_else(|error| match processes.find_pid(id)? {
+                Some(_) => Err(error),
+                None => Ok(()),
+            })
+        })?;
+        processes.check_running(id)?;
+        writeln!(output, "Node {id} is running.")?;
+    }
+    Ok(id)
+}
+
+fn check_answer(status: &ClusterStatus, id: u16) -> Result<()> {
+    let has_answered = status.nodes.get(usize::from(id)).is_some_and(|node| node.error.is_none());
+    ensure!(has_answered, "node {id} has not started");
+    Ok(())
+}
+
+fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
+    let node = NodeId(arguments.node);
+    cluster.set_node_state(node.0, NodeState::Draining)?;
+    let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
+    wait_until(cluster, arguments.timeout_seconds, |status| {
+        let led_count = status.partitions.iter().filter(|it| it.leader == Some(node.0)).count();
+        ensure!(led_count == 0, "node {node} leads {led_count} partitions");
+        let replica_count = status.layout.iterate_hosted_groups(node).count();
+        ensure!(
+            replica_count == 0 || !is_replaceable,
+            "node {node} holds {replica_count} replicas"
+        );
+        Ok(())
+    })?;
+    let remark = match is_replaceable {
+        true => "",
+        false => " It keeps its replicas, because no other active node is in a suitable zone.",
+    };
+    Ok(writeln!(io::stdout(), "Node {node} is drained.{remark}")?)
+}
+
+fn remove_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
+    let (node, placement) = (NodeId(arguments.node), &cluster.status.layout.placement);
+    ensure!(
+        placement.is_replaceable(node),
+        "no active node can take the replicas of node {node}; add a node to its zone first, or \
+         use `lotus admin replace`"
+    );
+    drain_node(cluster, arguments)?;
+    cluster.set_node_state(node.0, NodeState::Removed)?;
+    Ok(writeln!(io::stdout(), "Node {node} is removed, and stops if it is running.")?)
+}
+
+/// Polls until `check` succeeds. Prints each new cause of its failure to standard error.
+pub(super) fn wait_until(
+    cluster: &mut NodeAdministration,
+    timeout_seconds: u64,
+    check: impl Fn(&ClusterStatus) -> Result<()>,
+) -> Result<()> {
+    let (start, mut last_cause) = (Instant::now(), String::new());
+    loop {
+        cluster.refresh();
+        let Err(cause) = check(&cluster.status).map_err(|error| format!("{error:#}")) else {
+            return Ok(());
+        };
+        if start.elapsed().as_secs() >= timeout_seconds {
+            bail!("after {timeout_seconds} s, {cause}");
+        } else if cause != last_cause {
+            writeln!(io::stderr(), "Waiting: {cause}")?;
+            last_cause = cause;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

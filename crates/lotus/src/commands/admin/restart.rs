@@ -1,0 +1,104 @@
+//! `lotus admin rolling-restart`.
+
+use super::nodes::{find_member, open_cluster, wait_until};
+use anyhow::{Context, Result, ensure};
+use lotus_cluster::REPLICATION_FACTOR;
+use lotus_config::{ClusterConfig, NodeConfig};
+use lotus_control::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::Command;
+
+/// Restart the nodes one at a time, which also starts a newly installed binary
+///
+/// A node restarts only while every replica of each of its groups is ready. Otherwise the group
+/// would lose its quorum, or the restarted replica would wait for a missing one.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Only this node; repeatable. The default is every node
+    #[arg(long = "node", value_name = "N")]
+    nodes: Vec<u16>,
+    /// Shell command that restarts node $LOTUS_NODE on $LOTUS_HOST. By default a node restarts itself
+    #[arg(long)]
+    command: Option<String>,
+    /// How long to wait for each node
+    #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 600)]
+    timeout_seconds: u64,
+}
+
+pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) -> Result<()> {
+    let mut cluster = open_cluster(&directory)?;
+    let nodes = match nodes.is_empty() {
+        true => cluster.list_nodes().into_iter().filter(|node| !node.removed).collect(),
+        false => nodes.iter().map(|&id| find_member(&cluster, id)).collect::<Result<Vec<_>>>()?,
+    };
+    for node in &nodes {
+        check_redundancy(&cluster.status, node.id)?;
+    }
+    for node in &nodes {
+        let id = node.id;
+        check_redundancy(&cluster.status, id)?;
+        wait_until(&mut cluster, timeout_seconds, |status| check_readiness(status, id))?;
+        let get_incarnation = |status: &ClusterStatus| {
+            status.nodes.get(usize::from(id))?.status["membership"]["incarnation"].as_u64()
+        };
+        let incarnation = get_incarnation(&cluster.status);
+        restart_node(&cluster.config, node, command.as_deref())?;
+        wait_until(&mut cluster, timeout_seconds, |status| {
+            let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
+            ensure!(is_new, "node {id} has not restarted");
+            check_readiness(status, id)
+        })?;
+        writeln!(io::stdout(), "Restarted node {id}.")?;
+    }
+    Ok(())
+}
+
+fn restart_node(config: &ClusterConfig, node: &NodeConfig, command: Option<&str>) -> Result<()> {
+    let Some(command) = command else {
+        return AdminClient::for_cluster(config, node.admin_address).post_json("/restart", &());
+    };
+    let mut shell = Command::new("sh");
+    shell.args(["-c", command]).env("LOTUS_NODE", node.id.to_string());
+    let status = shell.env("LOTUS_HOST", node.peer_address.ip().to_string()).status();
+    let status = status.context("cannot run sh")?;
+    ensure!(status.success(), "--command failed for node {} ({status})", node.id);
+    Ok(())
+}
+
+fn iterate_groups(status: &ClusterStatus, node: u16) -> impl Iterator<Item = &PartitionSummary> {
+    let groups = status.partitions.iter().chain([&status.control]);
+    groups.filter(move |group| group.replicas.iter().any(|replica| replica.node == node))
+}
+
+fn describe_group(group: &PartitionSummary) -> String {
+    format!("{} has {}", group.get_name(), group.describe_replicas())
+}
+
+/// Fails for a cause that waiting does not remove.
+fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
+    iterate_groups(status, node).try_for_each(|group| {
+        let is_up = |replica: &ReplicaSummary| replica.state != "unreachable";
+        ensure!(
+            group.replicas.len() >= REPLICATION_FACTOR && group.replicas.iter().all(is_up),
+            "refusing to restart node {node}, which could cost a group its quorum or leave its \
+             Recovery waiting: {}",
+            describe_group(group)
+        );
+        Ok(())
+    })
+}
+
+fn check_readiness(status: &ClusterStatus, node: u16) -> Result<()> {
+    iterate_groups(status, node).try_for_each(|group| {
+        let is_ready = |replica: &ReplicaSummary| replica.is_ready() && !replica.is_retiring;
+        ensure!(
+            group.leader.is_some() && group.replicas.iter().all(is_ready),
+            describe_group(group)
+        );
+        Ok(())
+    })
+}

@@ -1,0 +1,53 @@
+//! `lotus join`.
+
+use super::UsageError;
+use super::admin::nodes::{NewNodeArguments, add_node, open_cluster};
+use anyhow::{Context, Result, ensure};
+use lotus_config::{ClusterFiles, read_secret, write_cluster_files};
+use lotus_control::{AdminClient, LocalCluster};
+use lotus_tls::{TlsOptions, TlsScope};
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
+
+/// Add this machine to a running cluster, and fetch the configuration of its node
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// New directory for the cluster's configuration and the node's data
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Admin address of any running node
+    #[arg(long, value_name = "HOST:PORT")]
+    seed: String,
+    /// File with the cluster's admin secret, which only its owner may read
+    #[arg(long, value_name = "FILE")]
+    secret_file: PathBuf,
+    /// The cluster's tls/ca.pem, if it uses TLS
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// Reach the seed without TLS, in a cluster with the setting private_network
+    #[arg(long, conflicts_with = "ca_file")]
+    private_network: bool,
+    #[command(flatten)]
+    node: NewNodeArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { directory, seed, secret_file, ca_file, private_network, node } = arguments;
+    let address = seed.to_socket_addrs().ok().and_then(|all| all.min_by_key(|it| it.is_ipv6()));
+    let address =
+        address.with_context(|| format!("cannot resolve --seed {seed:?} as HOST:PORT"))?;
+    ensure!(
+        ca_file.is_some() || private_network || address.ip().is_loopback(),
+        UsageError("pass --ca-file, or --private-network if the cluster has no TLS".to_owned())
+    );
+    let secret = read_secret(&secret_file)?;
+    // The directory exists if an earlier attempt failed, or if the machine has another node.
+    if !LocalCluster::exists(&directory) {
+        let scope = if ca_file.is_some() { TlsScope::Everywhere } else { TlsScope::Nowhere };
+        let client = AdminClient::new(address, secret, TlsOptions { scope, ca_file });
+        write_cluster_files(&directory, &client.get_json::<ClusterFiles>("/cluster-files")?)?;
+    }
+    let mut cluster = open_cluster(&directory)?;
+    ensure!(cluster.config.admin_secret == secret, "{} holds another cluster", directory.display());
+    add_node(&mut cluster, &directory, &node).map(drop)
+}

@@ -1,0 +1,82 @@
+//! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
+//! `POST /nodes/{node}/state` and `POST /restart`.
+
+use super::{Api, ApiError};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use lotus_cluster::{Change, JoinedNode, Layout, LayoutChange, NodeId, NodeState};
+use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
+use lotus_control::{convert_node, merge_nodes};
+use std::sync::Arc;
+
+type Config = Extension<Arc<ClusterConfig>>;
+
+pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
+    Router::new()
+        .route("/layout", get(get_layout))
+        .route("/cluster-files", get(get_cluster_files))
+        .route("/nodes", post(add_node))
+        .route("/nodes/{node}/state", post(set_node_state))
+        .route("/restart", post(restart_node))
+        .layer(Extension(Arc::new(config.clone())))
+}
+
+fn create_refusal(cause: impl ToString) -> ApiError {
+    (StatusCode::UNPROCESSABLE_ENTITY, cause.to_string())
+}
+
+async fn get_layout(State(api): State<Api>) -> Result<Json<Layout>, ApiError> {
+    let layout = api.execute(|running| running.node.get_control().get_layout()).await?;
+    Ok(Json(Arc::unwrap_or_clone(layout)))
+}
+
+async fn get_cluster_files(Extension(config): Config) -> Result<Json<ClusterFiles>, ApiError> {
+    tracing::warn!("sending the cluster's configuration and secrets to a joining machine");
+    let files = config.collect_files();
+    files.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+}
+
+/// Answers with the node's certificate if it needs one and this node has the authority's key.
+async fn add_node(
+    State(api): State<Api>,
+    Extension(config): Config,
+    Json(node): Json<NodeConfig>,
+) -> Result<Json<ClusterFiles>, ApiError> {
+    let node = NodeConfig { joined: true, removed: false, ..node };
+    let mut nodes = merge_nodes(&config, &get_layout(State(api.clone())).await?.0);
+    nodes.push(node.clone());
+    config.check_nodes(&nodes).map_err(create_refusal)?;
+    let joined = JoinedNode {
+        peer_address: node.peer_address,
+        client_address: node.feed_address,
+        description: serde_json::to_string(&node).map_err(create_refusal)?,
+    };
+    let change = LayoutChange::AddNode(NodeId(node.id), convert_node(&node), joined);
+    api.submit_change(Change::Layout(change)).await?;
+    Ok(Json(config.collect_certificate(&node).unwrap_or_default()))
+}
+
+async fn set_node_state(
+    State(api): State<Api>,
+    Extension(config): Config,
+    Path(id): Path<u16>,
+    Json(state): Json<NodeState>,
+) -> Result<Json<Layout>, ApiError> {
+    let Json(layout) = get_layout(State(api.clone())).await?;
+    let mut nodes = layout.placement.iterate_nodes().zip(merge_nodes(&config, &layout));
+    let has_other_gateway = nodes.any(|(other, node)| {
+        let is_active = layout.placement.get_node_state(other) == NodeState::Active;
+        other.0 != id && is_active && node.has_role(Role::Gateway)
+    });
+    if state != NodeState::Active && !has_other_gateway {
+        return Err(create_refusal(format!("node {id} is the last active gateway")));
+    }
+    api.submit_change(Change::Layout(LayoutChange::SetNodeState(NodeId(id), state))).await?;
+    get_layout(State(api)).await
+}
+
+async fn restart_node(State(api): State<Api>) -> Result<Json<()>, ApiError> {
+    api.execute(|running| running.is_restart_requested = true).await.map(Json)
+}

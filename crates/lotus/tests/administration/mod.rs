@@ -1,0 +1,178 @@
+//! Healing, joining, draining, removing and restarting nodes, under load and with the history checked.
+
+use super::{DetachedCluster, Run, format_output, lock_cluster};
+use lotus_cluster::NodeId;
+use lotus_control::{ClusterStatus, LocalCluster};
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::MutexGuard;
+use std::time::{Duration, Instant};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+struct Cluster {
+    run: Run,
+    _guard: MutexGuard<'static, ()>,
+}
+
+impl Cluster {
+    fn start(options: &str) -> Self {
+        let cluster = Self { _guard: lock_cluster(), run: Run::new() };
+        cluster.run_command(&format!(
+            "up --dir cluster --partitions 4 --enable-faults --detach --set order_deadline=500ms \
+             --set journal_segment_size=1MiB --set leader_return_delay=100ms {options}"
+        ));
+        cluster
+    }
+
+    fn open_processes(&self) -> LocalCluster {
+        let processes = LocalCluster::open(&self.run.directory.path().join("cluster")).unwrap();
+        processes.with_executable(env!("CARGO_BIN_EXE_lotus"))
+    }
+
+    /// Returns the output of a command that must succeed.
+    #[track_caller]
+    fn run_command(&self, arguments: &str) -> String {
+        let output = self.run.run_lotus(arguments);
+        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
+        format_output(&output)
+    }
+
+    #[track_caller]
+    fn assert_refusal(&self, arguments: &str, expected: &str) {
+        let output = self.run.run_lotus(arguments);
+        let actual = format_output(&output);
+        assert!(!output.status.success() && actual.contains(expected), "{arguments}:\n{actual}");
+    }
+
+    fn fetch_status(&self) -> ClusterStatus {
+        ClusterStatus::fetch(self.open_processes().get_config(), Duration::from_secs(5))
+    }
+
+    #[track_caller]
+    fn wait_until(&self, condition: impl Fn(&ClusterStatus) -> bool) {
+        let start = Instant::now();
+        while !condition(&self.fetch_status()) {
+            assert!(start.elapsed() < TIMEOUT, "{}", self.run_command("status --dir cluster"));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Starts `operate` together with a load, whose history must have no violation.
+    fn run_under_load(&self, load: &str, operate: impl FnOnce()) {
+        let mut command = self.run.create_command(&format!("bench --cluster cluster {load}"));
+        let mut bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let mut log: Vec<_> =
+            lines.by_ref().take_while(|line| !line.starts_with("Applying")).collect();
+        operate();
+        log.extend(lines);
+        let output = bench.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}\n{}", log.join("\n"), format_output(&output));
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        drop(DetachedCluster(self.open_processes()));
+    }
+}
+
+fn count_replicas(status: &ClusterStatus, node: u16) -> usize {
+    status.layout.iterate_hosted_groups(NodeId(node)).count()
+}
+
+fn format_load(seconds: u32) -> String {
+    format!("--scenario steady --scale 0.005 --seconds {seconds}")
+}
+
+#[test]
+fn heals_a_lost_node_and_then_survives_the_loss_of_its_partner() {
+    let cluster = Cluster::start("--nodes 4 --set heal_delay=500ms");
+    let status = cluster.fetch_status();
+    assert!(count_replicas(&status, 0) >= 3 && count_replicas(&status, 1) == 5);
+
+    cluster.run_under_load(&format_load(4), || {
+        cluster.run_command("fault --dir cluster cut:node=0");
+        cluster.wait_until(|status| count_replicas(status, 0) == 0);
+        cluster.run_command("fault --dir cluster cut:node=0 cut:node=1");
+        cluster.wait_until(|status| {
+            let mut groups = status.partitions.iter().chain([&status.control]);
+            groups.all(|group| group.leader >= Some(2))
+        });
+        cluster.run_command("fault --dir cluster --clear");
+    });
+
+    cluster.wait_until(|status| count_replicas(status, 0) >= 2 && status.is_replicated());
+}
+
+#[test]
+fn replaces_a_node_and_restarts_without_it() {
+    let cluster = Cluster::start("--nodes 3");
+    cluster.assert_refusal("admin remove --dir cluster 1", "add a node to its zone first");
+
+    cluster.run_under_load(&format_load(4), || {
+        assert!(cluster.run_command("admin drain --dir cluster 2").contains("keeps its replicas"));
+        cluster.run_command("admin undrain --dir cluster 2");
+        assert!(cluster.run_command("admin replace --dir cluster 1").contains("3 in zone 1"));
+    });
+
+    cluster.wait_until(|status| status.nodes[1].error.is_some() && count_replicas(status, 3) == 5);
+    cluster.assert_refusal("admin undrain --dir cluster 1", "has no node 1");
+    cluster.run_command("down --dir cluster");
+    cluster.run_command("up --dir cluster --detach");
+    assert_eq!(cluster.open_processes().list_running_nodes().unwrap(), [0, 2, 3]);
+    cluster.run_command("fault --dir cluster kill:zone=1:0.1");
+    cluster.run_command("down --dir cluster");
+    // The removed node's data is not needed, even with another zone missing.
+    [1, 2].into_iter().for_each(|node| cluster.open_processes().wipe_node(node).unwrap());
+    let commands = cluster.run_command("journal export --dir cluster --kind commands");
+    assert!(commands.lines().count() > 100, "{commands}");
+}
+
+#[test]
+fn joins_through_a_seed_over_tls_and_leaves_again() {
+    let cluster = Cluster::start("--nodes 3 --set force_tls=true");
+    let seed = cluster.open_processes().get_config().nodes[1].admin_address;
+    let (addresses, _reservation) = lotus_control::reserve_addresses().unwrap();
+    let join = format!(
+        "join --dir machine --seed {seed} --ca-file cluster/tls/ca.pem --host 127.0.0.1 \
+         --base-port {} --zone 2 --secret-file cluster",
+        addresses[0].port()
+    );
+    cluster.assert_refusal(&format!("{join}/peer.secret"), "401");
+    assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
+    assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
+    let machine = LocalCluster::open(&cluster.run.directory.path().join("machine")).unwrap();
+    let machine = machine.with_executable(env!("CARGO_BIN_EXE_lotus"));
+    machine.start_node(3).unwrap();
+
+    cluster.run_under_load(&format_load(3), || {
+        cluster.wait_until(|status| status.partitions.iter().any(|it| it.leader == Some(3)));
+        cluster.run_command("admin remove --dir cluster 3");
+    });
+
+    cluster.wait_until(|_| machine.find_pid(3).unwrap().is_none());
+    assert!(machine.check_running(3).unwrap_err().to_string().contains("exit status: 0"));
+}
+
+#[test]
+fn restarts_every_node_in_turn_but_none_while_another_is_down() {
+    let cluster = Cluster::start("--nodes 3");
+    let list_incarnations = || {
+        let nodes = cluster.fetch_status().nodes.into_iter();
+        BTreeSet::from_iter(nodes.filter_map(|it| it.status["membership"]["incarnation"].as_u64()))
+    };
+    let old_incarnations = list_incarnations();
+
+    cluster.run_under_load(&format_load(3), || {
+        cluster.run_command("admin rolling-restart --dir cluster");
+    });
+
+    assert_eq!(list_incarnations().union(&old_incarnations).count(), 6);
+    let restart = "admin rolling-restart --dir cluster --node 0";
+    cluster.assert_refusal(&format!("{restart} --command false"), "--command failed for node 0");
+    cluster.open_processes().stop_nodes(&[2]).unwrap();
+    cluster.assert_refusal(restart, "refusing to restart node 0");
+}

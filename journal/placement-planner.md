@@ -1,0 +1,30 @@
+# The placement planner: fewest moves, never two replicas in a zone
+
+## Problem
+
+Replicas must leave dead and draining nodes, fill new ones and follow load. Every move copies a day's
+journal and every hand-over risks a refusal, so a healthy cluster under ordinary load must see none.
+
+## Which replicas move
+
+- Recomputing the [founding placement](placement.md) for the new node list keeps five peers per node, but
+  shifts the range of every node in the zone. It was not built.
+- Chosen: move only what must move, and break ties by the number of new replication peers. In the
+  planner's model of 16 nodes, a join copies 10 replicas, all to the new node. Tests bound the peers per
+  node at 8 after a heal and refill, and at 10 after a join.
+
+A lost zone is not healed into the other two. That would add half to their load during an outage, and a
+second zone failure could then lose acknowledged orders instead of only stopping.
+
+## When load moves a leader
+
+`steady` gives the busiest instrument 8,000 of 120,000 requests per second, so its node leads about twice
+the mean of 7,500. A relative threshold alone would therefore move leaders in every benchmark run.
+
+| Rule | What it excludes |
+|---|---|
+| The minimum over 3 s counts | the one-second opening burst |
+| The busier node must lose 10,000 messages per second | `steady` |
+| The gain is measured on the busier of both nodes | moving one hot partition back and forth |
+| 1.5 times the mean, and an eighth of the node's load | noise at high, even load |
+| A move for counts adds at most half the threshold | count balancing undoing load balancing |
