@@ -27,6 +27,9 @@ Only the chosen one was built.
   read-your-writes, and a compare-and-set on it makes retransmissions harmless without a session table.
 - A node whose state file is damaged has replicas that its layout does not list. Deleting them would turn
   one bad file into a wiped disk, so a node deletes nothing until a write of its own has committed.
+- At first the lower id always dialed. In a test that replaced all three founders and then wiped the oldest
+  remaining node, that node knew no living peer and nobody dialed it. A node that joined now dials all
+  earlier ones, and an authenticated dialer is accepted before the layout lists it.
 - A replaced machine gets a new id. With the old id, the old machine could return and vote beside it.
 - A rolling restart makes the node execute itself again. Exiting would depend on a service manager, which
   a local cluster does not have.

@@ -11,7 +11,8 @@ journal and every hand-over risks a refusal, so a healthy cluster under ordinary
   shifts the range of every node in the zone. It was not built.
 - Chosen: move only what must move, and break ties by the number of new replication peers. In the
   planner's model of 16 nodes, a join copies 10 replicas, all to the new node. Tests bound the peers per
-  node at 8 after a heal and refill, and at 10 after a join.
+  node at 10 after a heal, a refill or a join. Adding the peer count to the replica count, instead of using it
+for ties only, healed unevenly: up to 16 replicas were copied for a node that held 13 at most.
 
 A lost zone is not healed into the other two. That would add half to their load during an outage, and a
 second zone failure could then lose acknowledged orders instead of only stopping.

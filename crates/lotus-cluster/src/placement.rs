@@ -57,6 +57,7 @@ pub struct Placement {
     nodes: Vec<(PlacementNode, NodeState)>,
     voters: Vec<Vec<NodeId>>,
     control_voters: Vec<NodeId>,
+    founder_count: usize,
 }
 
 impl Placement {
@@ -76,8 +77,9 @@ impl Placement {
         let mut voters = assign_replicas(&zones, nodes.len(), group_count.into());
         assign_leaders(&mut voters, nodes.len());
         assign_successors(&mut voters, nodes.len());
+        let founder_count = nodes.len();
         let nodes = nodes.iter().map(|&node| (node, NodeState::Active)).collect();
-        let mut placement = Self { nodes, voters, control_voters: Vec::new() };
+        let mut placement = Self { nodes, voters, control_voters: Vec::new(), founder_count };
         let mut matching_nodes = zones.concat();
         matching_nodes.sort();
         placement.control_voters = (placement.select_control_voters(&matching_nodes))
@@ -134,6 +136,11 @@ impl Placement {
     /// Returns the stage of the membership of `node`.
     pub fn get_node_state(&self, node: NodeId) -> NodeState {
         self.nodes[node.get_index()].1
+    }
+
+    /// Returns whether `node` was part of the cluster at its creation.
+    pub(crate) fn is_founder(&self, node: NodeId) -> bool {
+        node.get_index() < self.founder_count
     }
 
     /// Returns whether `node` exists and was not removed.

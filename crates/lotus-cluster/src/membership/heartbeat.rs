@@ -122,7 +122,7 @@ pub(crate) struct MembershipProcess {
 
 impl MembershipProcess {
     pub fn new(peers: Peers) -> Self {
-        Self { nodes: peers.iterate_remote_nodes().collect(), peers }
+        Self { nodes: VecDeque::new(), peers }
     }
 }
 
@@ -145,6 +145,7 @@ impl Process for MembershipProcess {
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
         }
+        self.nodes.extend(peers.iterate_remote_nodes().skip(self.nodes.len()));
         self.nodes.iter().for_each(|&node| peers.send_or_defer_heartbeat(node));
         self.nodes.rotate_left(self.nodes.len().min(1));
         context.set_timer(peers.get_next_tick());

@@ -1,4 +1,4 @@
-//! The end of a link that has the lower node id, and so chooses when and by which route to connect.
+//! The end of a link that dials, and so chooses when and by which route to connect.
 //!
 //! - Without a working direct link it dials directly, again and again. A cut silences a connection
 //!   attempt without failing it, so attempts overlap: the oldest is kept, for a slow network, and

@@ -3,7 +3,7 @@
 
 use super::LinkProcess;
 use super::handshake::VersionRange;
-use crate::{NodeId, Peers, Placement};
+use crate::{MAX_NODE_COUNT, NodeId, Peers, Placement, PlacementNode};
 use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, Waker};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -12,7 +12,7 @@ use std::rc::Rc;
 /// The nodes that the local node knows.
 pub(crate) struct Directory {
     pub placement: Rc<Placement>,
-    /// Indexed by node id.
+    /// Indexed by node id. It lacks the nodes that are known only from their connections.
     pub addresses: Vec<SocketAddr>,
     pub link_processes: BTreeMap<NodeId, Address<LinkProcess>>,
     pub supervisor: Supervisor,
@@ -31,18 +31,38 @@ impl Peers {
         mut placement: Placement,
         get_address: impl Fn(NodeId) -> SocketAddr,
     ) {
-        let old = self.get_placement();
+        let (old, known_nodes) = (self.get_placement(), placement.iterate_nodes());
         for node in old.iterate_nodes().skip(placement.get_node_count()) {
             placement.add_node(old.get_node(node));
         }
         let mut directory = self.state.directory.borrow_mut();
-        let new_nodes = placement.iterate_nodes().skip(old.get_node_count());
+        let new_nodes = known_nodes.skip(directory.addresses.len());
         directory.addresses.extend(new_nodes.map(get_address));
         directory.placement = Rc::new(placement);
         drop(directory);
         self.start_link_processes();
         self.refresh_view();
         self.wake_suspicion_subscribers();
+    }
+
+    /// Returns whether the local node dials `node`. Of two founders the lower id does. A node that
+    /// joined dials all earlier ones, because their configurations need not list it.
+    pub(super) fn is_dialer(&self, node: NodeId) -> bool {
+        let local_node = self.get_local_node();
+        (local_node < node) == self.get_placement().is_founder(local_node.max(node))
+    }
+
+    /// Adds an authenticated dialer if it is unknown. The control state that it brings has its role.
+    pub(super) fn admit_node(&self, node: NodeId) {
+        let unknown_ids = self.get_placement().get_node_count()..=node.get_index();
+        if !unknown_ids.is_empty() && node.get_index() < MAX_NODE_COUNT {
+            let mut directory = self.state.directory.borrow_mut();
+            let placement = Rc::make_mut(&mut directory.placement);
+            unknown_ids
+                .for_each(|_| placement.add_node(PlacementNode { zone: 0, is_matching: false }));
+            drop(directory);
+            self.start_link_processes();
+        }
     }
 
     /// Sets the protocol versions that later handshakes offer.
@@ -72,6 +92,10 @@ impl Peers {
 
     pub(super) fn get_link_waker(&self, node: NodeId) -> Waker {
         self.find_link_process(node).map_or(Waker::noop(), |address| address.get_waker())
+    }
+
+    pub(super) fn has_address(&self, node: NodeId) -> bool {
+        node.get_index() < self.state.directory.borrow().addresses.len()
     }
 
     pub(super) fn get_address(&self, node: NodeId) -> SocketAddr {

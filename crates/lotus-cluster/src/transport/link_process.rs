@@ -25,7 +25,7 @@ pub(crate) struct LinkProcess {
 
 impl LinkProcess {
     pub fn new(peers: Peers, node: NodeId) -> Self {
-        let role = if peers.get_local_node() < node {
+        let role = if peers.is_dialer(node) {
             Role::Dialer(Box::new(Dialer::new(peers.clone(), node)))
         } else {
             Role::Acceptor(Acceptor::default())
@@ -83,7 +83,7 @@ impl Process for LinkProcess {
     }
 }
 
-/// The end of a link that has the higher node id.
+/// The end of a link that does not dial.
 ///
 /// The dialer closes all its other connections when it sends `Ready`, so it dials a later link's
 /// connection after the earlier link's was accepted. A connection that was accepted before the

@@ -70,8 +70,10 @@ impl ListenerProcess {
     fn route_connection(&self, pending: PendingConnection, remote: Hello) {
         let request = remote.request.expect("the handshake requires a request from the dialer");
         let dialer = remote.identity.node;
-        // A node that has just joined retries until this one has learned of it.
-        let Some(link) = self.peers.find_link_process(dialer) else { return };
+        self.peers.admit_node(dialer);
+        let Some(link) = self.peers.find_link_process(dialer) else {
+            return tracing::warn!(peer = dialer.0, "refused a connection with an invalid node id");
+        };
         let PendingConnection { socket, serial, .. } = pending;
         socket.set_authenticated(dialer.0.into());
         let connection = AuthenticatedConnection { socket, remote, request, serial };

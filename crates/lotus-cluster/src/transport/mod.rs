@@ -1,7 +1,7 @@
 //! Authenticated, ordered delivery of frames between nodes.
 //!
 //! Each pair of nodes has at most one *link*: a main connection and a bulk connection between two
-//! incarnations. The node with the lower id dials both, directly or through a relay.
+//! incarnations. One of the nodes dials both, directly or through a relay.
 //!
 //! Invariants:
 //! - The frames of one link and connection arrive in order, with no gap, or the link ends. Any

@@ -58,6 +58,7 @@ impl Process for RelayProcess {
         let (AuthenticatedConnection { socket, remote, .. }, target) = message;
         let source = remote.identity.node;
         if self.splices.len() < MAX_SPLICE_COUNT
+            && self.peers.has_address(target)
             && let Some(source_link) = self.get_direct_link(source)
             && let Some(target_link) = self.get_direct_link(target)
         {

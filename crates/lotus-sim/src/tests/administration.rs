@@ -174,8 +174,12 @@ fn keeps_the_records_of_any_node_when_the_whole_control_log_is_lost() {
     let result = run_simulation(
         0,
         |drawn| {
-            let create_node =
-                |id: u16| NodePlan { zone: id % 3, is_matching: id < 3, is_gateway: true, drift_ppm: 0 };
+            let create_node = |id: u16| NodePlan {
+                zone: id % 3,
+                is_matching: id < 3,
+                is_gateway: true,
+                drift_ppm: 0,
+            };
             drawn.nodes = (0..4).map(create_node).collect();
         },
         |simulation, _| {

@@ -40,8 +40,8 @@ impl Draft<'_> {
                 (
                     get_health(source),
                     get_health(target) != Health::Stable,
-                    self.replica_counts[target.get_index()]
-                        + self.count_new_peers(group, source, target),
+                    self.replica_counts[target.get_index()],
+                    self.count_new_peers(group, source, target),
                 )
             });
         // Waiting for the best target keeps the result balanced and the peers few.

@@ -151,13 +151,13 @@ fn heals_after_the_delay_and_refills_the_node_when_it_returns() {
         assert_eq!(model.layout.iterate_hosted_groups(NodeId(node)).count(), 0);
         assert!(model.build_count <= replica_count + 2, "{} builds", model.build_count);
         assert_eq!(model.get_control_voters().len(), 5);
-        assert!(model.get_max_peer_count() <= 8, "{} peers", model.get_max_peer_count());
+        assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
 
         model.down_nodes.clear();
         model.run_for(30);
         assert!(model.list_groups(node).len() + 1 >= replica_count);
         assert!(model.list_led_groups(node).len() >= 3, "{:?}", model.list_led_groups(node));
-        assert!(model.get_max_peer_count() <= 8, "{} peers", model.get_max_peer_count());
+        assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
         let version = model.layout.version;
         model.run_for(40);
         assert_eq!(model.layout.version, version);
