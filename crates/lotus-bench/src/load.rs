@@ -87,11 +87,13 @@ pub(crate) fn check_nodes(
     interrupt: &Interrupt,
 ) -> Result<()> {
     interrupt.check()?;
-    list_local_nodes(cluster, options).try_for_each(|node| {
-        cluster.check_running(node).or_else(|error| {
-            let members = lotus_control::discover_nodes(cluster.get_config());
-            if members.iter().any(|member| member.id == node) { Err(error) } else { Ok(()) }
-        })
+    list_local_nodes(cluster, options).try_for_each(|node| check_node(cluster, node))
+}
+
+fn check_node(cluster: &LocalCluster, node: u16) -> Result<()> {
+    cluster.check_running(node).or_else(|error| {
+        let members = lotus_control::discover_nodes(cluster.get_config());
+        if members.iter().any(|member| member.id == node) { Err(error) } else { Ok(()) }
     })
 }
 
@@ -121,8 +123,8 @@ struct Coordinator<'a> {
     start: Instant,
     monitor: Sender<MonitorEvent>,
     faults: Vec<StartedFault>,
-    /// The first unplanned exit of each node.
-    exits: BTreeMap<u16, String>,
+    /// The first exit of each node without a fault; `None` if the node was removed.
+    exits: BTreeMap<u16, Option<String>>,
 }
 
 impl Coordinator<'_> {
@@ -144,8 +146,11 @@ impl Coordinator<'_> {
     fn record_exits(&mut self, schedule: &FaultSchedule) {
         let nodes = list_local_nodes(self.cluster, self.options);
         for node in nodes.filter(|&node| !schedule.is_killed(node)) {
-            if let Err(error) = self.cluster.check_running(node) {
-                self.exits.entry(node).or_insert_with(|| format!("unplanned exit: {error}"));
+            if self.cluster.check_running(node).is_err() {
+                let describe = |error| format!("unplanned exit: {error}");
+                self.exits
+                    .entry(node)
+                    .or_insert_with(|| check_node(self.cluster, node).err().map(describe));
             }
         }
     }
@@ -225,7 +230,7 @@ pub(crate) fn apply_load(
             start_time,
             faults,
             observations,
-            violations: exits.into_values().collect(),
+            violations: exits.into_values().flatten().collect(),
         })
     })
 }

@@ -150,6 +150,8 @@ impl Benchmark {
         eprintln!("Checking the history");
         let check_options =
             CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
+        // Nodes may have been added or removed during the load.
+        let config = &lotus_config::ClusterConfig::load(&config.path)?;
         let history = check_history(config, recordings, check_options, interrupt)?;
         report.journaled_requests = Some(history.request_count);
         report.violations.extend(history.violations);

@@ -11,7 +11,7 @@ use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, Reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_cluster::replica::Replicas;
-use lotus_cluster::{CONTROL_GROUP, Cluster, Control, Peers, Service};
+use lotus_cluster::{Cluster, Control, Peers, Service};
 use lotus_journal::{Journal, Store};
 use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
 use lotus_types::{PartitionId, Symbol};
@@ -188,11 +188,8 @@ impl Node {
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
     /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
-    /// replica. The id of [`CONTROL_GROUP`] selects that group.
+    /// replica.
     pub fn force_recovery(&self, partition: PartitionId) -> bool {
-        if partition.0 == CONTROL_GROUP.0 {
-            return self.control.get_group().is_some_and(|group| group.force_recovery());
-        }
         let partition = self.dispatcher.partitions.find_partition(partition);
         partition.is_some_and(|partition| partition.group.force_recovery())
     }

@@ -50,7 +50,7 @@ impl Peers {
     }
 
     /// Returns whether this node is on the minority side of a cut: it reaches neither a majority of
-    /// the matching nodes nor a quorum of most groups. That includes the time before the first links.
+    /// the matching nodes and zones nor a quorum of most groups. That includes the time before the first links.
     pub fn is_isolated(&self) -> bool {
         self.state.view.borrow().is_isolated
     }
@@ -201,7 +201,12 @@ impl Peers {
         let matching_nodes = placement
             .iterate_nodes()
             .filter(|&node| placement.get_node(node).is_matching && placement.is_member(node));
-        !is_majority(matching_nodes.map(is_reachable))
+        let nodes = Vec::from_iter(matching_nodes);
+        let mut zones = std::collections::BTreeMap::<u16, bool>::new();
+        for &node in &nodes {
+            *zones.entry(placement.get_node(node).zone).or_default() |= is_reachable(node);
+        }
+        !(is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values()))
             && !is_majority(placement.iterate_groups().map(has_quorum))
     }
 

@@ -132,7 +132,8 @@ impl Dialer {
     }
 
     fn dial_relay_if_due(&mut self, now: Time) {
-        let relays = self.peers.find_relays(self.node);
+        let mut relays = self.peers.find_relays(self.node);
+        relays.retain(|&relay| self.peers.has_address(relay));
         if relays.is_empty() {
             self.relay_available_since = None;
             return;

@@ -3,7 +3,7 @@
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::random::Random;
 use lotus_journal::{
-    FileSystem, Identity, MemoryFileSystem, OpenMode, Store, StoreOptions, open_store, read_store,
+GroupId,    FileSystem, Identity, MemoryFileSystem, OpenMode, Store, StoreOptions, open_store, read_store,
 };
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -41,10 +41,16 @@ impl Disk {
     }
 
     /// Reads every retained entry and snapshot from a copy of the disk.
-    pub fn verify_archives(&self, identity: Identity) -> lotus_journal::Result<()> {
+    pub fn verify_archives(
+        &self,
+        identity: Identity,
+        is_hosted: impl Fn(&GroupId) -> bool,
+    ) -> lotus_journal::Result<()> {
         let store =
             read_store(Arc::new(self.files.copy_disk()), Path::new(DATA_DIRECTORY), identity)?;
-        for archive in store.list_groups().into_iter().map(|group| store.get_archive(group)) {
+        for archive in
+            store.list_groups().into_iter().filter(is_hosted).map(|group| store.get_archive(group))
+        {
             archive
                 .visit_entries(archive.get_coverage().first_index, |_| ControlFlow::Continue(()))?;
             for index in archive.list_snapshots() {

@@ -274,7 +274,14 @@ impl SimulatedNode {
     /// Fails while the disk has damage that the node has not repaired.
     pub fn check_repair(&mut self, plan: &Plan) -> Result<(), String> {
         if self.disk.has_latent_damage && !self.is_absent {
-            let result = self.disk.verify_archives(plan.get_identity(self.host));
+            // The tombstone of a replica that has moved needs no repair.
+            let layout = self.get_control().map(|control| control.get_layout());
+            let is_hosted = |group: &_| {
+                layout
+                    .iter()
+                    .all(|it| it.iterate_hosts(*group).any(|id| id.get_index() == self.host))
+            };
+            let result = self.disk.verify_archives(plan.get_identity(self.host), is_hosted);
             result.map_err(|error| format!("node {} has not repaired: {error}", self.host))?;
             self.disk.has_latent_damage = false;
         }

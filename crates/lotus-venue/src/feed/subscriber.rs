@@ -11,8 +11,8 @@ use super::snapshot::{Chunks, encode_snapshot};
 use crate::connection::{Connection, Logout, authenticate};
 use crate::history::HistoryError;
 use crate::partition::Partition;
-use lotus_cluster::Layout;
 use crate::reference::Grant;
+use lotus_cluster::Layout;
 use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
 };
@@ -60,7 +60,7 @@ impl Subscriber {
             server,
             grant: None,
             drop_copy_firm: None,
-sent_layout: None,
+            sent_layout: None,
             channels: BTreeMap::new(),
             snapshot_requests: VecDeque::new(),
             snapshot_job: None,
@@ -132,7 +132,7 @@ sent_layout: None,
     }
 
     fn accept_login(&mut self) {
-let FeedServer { peers, options, .. } = &*self.server;
+        let FeedServer { peers, options, .. } = &*self.server;
         self.connection.send(&ServerMessage::FeedLoginAccepted {
             partition_count: peers.get_placement().get_group_count() as u16,
             heartbeat_interval_ms: options.session_heartbeat_interval.as_millis() as u32,
@@ -276,7 +276,7 @@ impl Process for Subscriber {
         let (connection, now) = (self.connection.clone(), context.get_time());
         if self.grant.as_ref().is_some_and(|grant| !self.server.logins.is_current(grant)) {
             return Err(connection.log_out(LogoutReason::Revoked.into()));
-}
+        }
         if self.sent_layout.is_some() {
             self.server.send_directory(&connection, &mut self.sent_layout);
         }

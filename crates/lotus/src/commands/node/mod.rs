@@ -85,7 +85,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "{}",
         if is_restarting { "restarting" } else { "stopping on a signal" }
     );
-hand_over_groups(&mut running)?;
+    hand_over_groups(&mut running)?;
     running.driver.shut_down();
     running.node.close().context("cannot record a clean stop")?;
     drop(log_guard);
