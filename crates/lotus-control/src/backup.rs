@@ -50,7 +50,8 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
     ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
 
     let mut led_partitions = BTreeMap::<u16, Vec<PartitionId>>::new();
-    for partition in ClusterStatus::fetch(config, STATUS_TIMEOUT).partitions {
+    let ClusterStatus { nodes, partitions, .. } = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    for partition in partitions {
         let describe = || {
             format!("partition {} has no leader: {}", partition.id, partition.describe_replicas())
         };
@@ -61,8 +62,7 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
     }
     let request = BackupRequest { directory: directory.clone() };
     run_in_parallel(led_partitions, |(node, partitions)| {
-        let client =
-            AdminClient::for_cluster(config, config.nodes[usize::from(node)].admin_address);
+        let client = AdminClient::for_cluster(config, nodes[usize::from(node)].admin_address);
         let client = client.with_timeout(PARTITION_TIMEOUT);
         partitions
             .iter()
@@ -89,7 +89,10 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
         WriteMode::Create,
     )?;
     let description = BackupDescription {
-        node_count: config.nodes.len() as u16,
+        node_count: nodes
+            .iter()
+            .filter(|node| node.state != lotus_cluster::NodeState::Removed)
+            .count() as u16,
         partition_count: config.partition_count,
         settings: config.settings.clone(),
     };

@@ -3,7 +3,8 @@
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::random::Random;
 use lotus_journal::{
-GroupId,    FileSystem, Identity, MemoryFileSystem, OpenMode, Store, StoreOptions, open_store, read_store,
+    FileSystem, GroupId, Identity, MemoryFileSystem, OpenMode, Store, StoreOptions, open_store,
+    read_store,
 };
 use std::ops::ControlFlow;
 use std::path::Path;
