@@ -136,7 +136,8 @@ fn shows_a_killed_node_and_restarts_only_that_one() {
     let text = workspace.run_command("status --dir cluster");
     workspace.run_command("up --dir cluster --detach");
 
-    assert_eq!(text.matches("node 1 unreachable").count(), 3, "{text}");
+    // Three partitions and the control group.
+    assert_eq!(text.matches("node 1 unreachable").count(), 4, "{text}");
     let after = workspace.fetch_status();
     let has_same_pid = |node: usize| before["nodes"][node]["pid"] == after["nodes"][node]["pid"];
     assert_eq!([0, 1, 2].map(has_same_pid), [true, false, true]);
