@@ -89,6 +89,12 @@ impl Book {
         self.store.get_best_price(side)
     }
 
+    /// Returns each price of `side`, best first, with its displayed and hidden quantity.
+    pub fn iterate_levels(&self, side: Side) -> impl Iterator<Item = (Price, u128)> {
+        let levels = self.store.iterate_crossing_levels(side.get_opposite(), None);
+        levels.map(|level| (level.price, level.quantity))
+    }
+
     /// Returns whether `session` has a resting order named `order_id`.
     pub fn contains_order(&self, session: SessionId, order_id: OrderId) -> bool {
         self.find_slot(session, order_id).is_some()

@@ -6,6 +6,7 @@ mod backup;
 mod cpus;
 mod create;
 mod fault;
+mod inspection;
 mod journals;
 mod local_cluster;
 mod market;
@@ -21,6 +22,9 @@ pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, restore_cl
 pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
+pub use inspection::{
+    InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, NodeSample, SampleCursor, TradeView,
+};
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::LocalCluster;
 pub use market::{MarketResponse, execute_market_request, fetch_market_status};

@@ -38,6 +38,7 @@ pub use market::{Interruption, MarketError, MarketOptions, MarketRequest, Market
 pub use node::Node;
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, PlantedBug, VenueOptions};
+pub use partition::{Depth, RecentTrade};
 pub use reference::{
     FirmLimits, FirmRecord, LoginRecord, Logins, ReferenceChange, ReferenceError, ReferenceRecord,
     SecretHashes,

@@ -37,6 +37,7 @@ define_commands! {
     Up => up,
     Down => down,
     Status => status,
+    Console => console,
     Init => init,
     Join => join,
     Certificate => certificate,

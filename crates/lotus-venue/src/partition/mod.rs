@@ -20,6 +20,7 @@ mod applier;
 mod barriers;
 mod drop_copy;
 mod hosted;
+mod inspection;
 mod instrument;
 mod market;
 mod publisher;
@@ -34,6 +35,7 @@ mod streams;
 pub(crate) use applier::Applier;
 pub(crate) use drop_copy::ReadResult;
 pub(crate) use hosted::{PartitionHost, Partitions};
+pub use inspection::{Depth, RecentTrade};
 pub(crate) use publisher::Publisher;
 
 use crate::history::{History, HistoryError, RetentionOptions};

@@ -7,6 +7,7 @@ pub mod bench_worker;
 pub mod book;
 pub mod certificate;
 pub mod check;
+pub mod console;
 mod creation;
 pub mod demo;
 pub mod down;

@@ -1,6 +1,7 @@
 //! What members see of a real three-node cluster, through the library, raw sockets and commands.
 
 mod commands;
+mod console;
 mod feed;
 mod fix;
 mod http;

@@ -15,7 +15,7 @@ fn scrape_node(venue: &Venue, node: usize) -> String {
     response.body
 }
 
-fn sum_series(venue: &Venue, nodes: &[usize], series: &str) -> u64 {
+pub fn sum_series(venue: &Venue, nodes: &[usize], series: &str) -> u64 {
     let read_value = |&node: &usize| {
         let text = scrape_node(venue, node);
         let value = text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));

@@ -1,4 +1,4 @@
-//! The demo's output: a line per second, then the books and the totals.
+//! The demo's output: a line per interval, then the books and the totals.
 
 use super::trader::Latency;
 use anyhow::{Context, Result};

@@ -1,34 +1,50 @@
 //! `lotus demo`.
 
+mod controls;
 mod display;
 mod trader;
 
+use super::console::start_console;
 use super::creation::{START_TIMEOUT, create_samples};
 use super::member::parse_seconds;
 use anyhow::{Context, Result, bail, ensure};
+use controls::Controls;
 use display::Display;
 use lotus_bench::Interrupt;
-use lotus_client::{Credentials, SessionOptions, Start};
+use lotus_client::{Client, Credentials, SessionOptions, Start};
 use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
-use lotus_config::{Login, ReferenceData, Settings};
+use lotus_config::{Firm, Login, ReferenceData, Settings, generate_secret};
 use lotus_control::{LocalCluster, LocalClusterOptions};
-use lotus_types::PartitionId;
-use std::io::{self, Write};
-use std::sync::mpsc;
+use lotus_types::{FirmId, PartitionId, SessionId};
+use std::io::{self, IsTerminal, Write};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use trader::Trader;
 
 const NODE_COUNT: u16 = 3;
+/// The default of `--seconds` without a terminal, where nobody may be there to press Ctrl-C.
+const UNATTENDED_DURATION: Duration = Duration::from_secs(10);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval after the first lines, so that the console's link stays on the screen.
+const LATE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Run a temporary cluster with simulated members and show it trading
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// How long to trade
-    #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
-    seconds: Duration,
+    /// How long to trade [default: until Ctrl-C, or 10 if the output is not a terminal]
+    #[arg(long, value_name = "S", value_parser = parse_seconds)]
+    seconds: Option<Duration>,
+    /// The loopback port of the web console [default: any free one]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+impl Arguments {
+    fn get_duration(&self) -> Option<Duration> {
+        self.seconds.or((!io::stdout().is_terminal()).then_some(UNATTENDED_DURATION))
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -44,23 +60,57 @@ pub fn run(arguments: Arguments) -> Result<()> {
             failure_timeout: Duration::from_millis(500),
             election_timeout: Duration::from_secs(2),
             journal_segment_size: 4 << 20,
+            fault_injection: true,
+            reopening_auction: Duration::from_secs(3),
             ..Settings::default()
         },
-        reference_data: create_samples(),
+        reference_data: create_reference_data(),
     };
     writeln!(io::stdout(), "Starting {NODE_COUNT} nodes in {}", directory.path().display())?;
-    let cluster = LocalCluster::create(directory.path(), &options)?;
+    let cluster = Arc::new(LocalCluster::create(directory.path(), &options)?);
     cluster.start()?;
     cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())?;
-    run_market(&cluster, &options.reference_data, arguments.seconds, &interrupt)?;
-    cluster.stop()
+    let result = run_market(&cluster, &options.reference_data, &arguments, &interrupt);
+    // The console's threads keep `cluster`, and a node may be paused.
+    result.and(cluster.kill_nodes(&cluster.list_running_nodes()?))
+}
+
+/// Returns the samples, with a last firm and login for the console's order ticket.
+fn create_reference_data() -> ReferenceData {
+    let mut data = create_samples();
+    let firm = FirmId(data.firms.len() as u32 + 1);
+    let session = SessionId(data.logins.len() as u32 + 1);
+    data.firms.push(Firm { id: firm, name: "Order ticket".to_owned() });
+    data.logins.push(Login { session, firm, secret: generate_secret() });
+    data
+}
+
+/// Starts the console with the demo's controls, and prints its link.
+fn start_controls(
+    cluster: &Arc<LocalCluster>,
+    ticket_options: SessionOptions,
+    arguments: &Arguments,
+) -> Result<Arc<Controls>> {
+    let client = Client::connect(ticket_options, None, CLIENT_TIMEOUT)?;
+    let controls = Arc::new(Controls::new(cluster.clone(), client));
+    let (config, port) = (cluster.get_config().clone(), arguments.port.unwrap_or(0));
+    let link = start_console(config, port, Some(controls.clone()))?;
+    let end = match arguments.get_duration() {
+        Some(duration) => format!("The demo ends after {duration:?}; --seconds changes that."),
+        None => "Ctrl-C ends the demo.".to_owned(),
+    };
+    writeln!(
+        io::stdout(),
+        "\nConsole: {link}\nOpen it to enter orders, or to kill a node and watch the failover. {end}\n"
+    )?;
+    Ok(controls)
 }
 
 /// Runs one trader per login, and displays the feed and their latencies until the end.
 fn run_market(
-    cluster: &LocalCluster,
+    cluster: &Arc<LocalCluster>,
     reference_data: &ReferenceData,
-    duration: Duration,
+    arguments: &Arguments,
     interrupt: &Interrupt,
 ) -> Result<()> {
     let ReferenceData { instruments, logins, .. } = reference_data;
@@ -73,12 +123,16 @@ fn run_market(
     for partition in 0..config.partition_count {
         subscriber.subscribe(PartitionId(partition), Start::Number(1))?;
     }
+    let create_options = |login| {
+        let options = SessionOptions::new(config.list_order_addresses(), get_credentials(login));
+        SessionOptions { tls: config.get_tls_options(), ..options }
+    };
+    let (ticket_login, logins) = logins.split_last().expect("the samples have logins");
     let mut traders = Vec::new();
     for login in logins {
-        let options = SessionOptions::new(config.list_order_addresses(), get_credentials(login));
-        let options = SessionOptions { tls: config.get_tls_options(), ..options };
-        traders.push(Trader::connect(options, instruments, CLIENT_TIMEOUT)?);
+        traders.push(Trader::connect(create_options(login), instruments, CLIENT_TIMEOUT)?);
     }
+    let controls = start_controls(cluster, create_options(ticket_login), arguments)?;
     let mut display = Display::start(instruments, logins.len())?;
     let (sender, receiver) = mpsc::channel();
     for trader in traders {
@@ -86,7 +140,7 @@ fn run_market(
         let sender = sender.clone();
         std::thread::spawn(move || trader.run(&sender));
     }
-    let start = Instant::now();
+    let (start, duration) = (Instant::now(), arguments.get_duration().unwrap_or(Duration::MAX));
     let mut refresh_time = REFRESH_INTERVAL;
     let mut is_finished = false;
     while !is_finished {
@@ -100,9 +154,13 @@ fn run_market(
         }
         let elapsed = start.elapsed();
         if elapsed >= refresh_time {
-            cluster.get_node_ids().try_for_each(|node| cluster.check_running(node))?;
+            controls.check_nodes()?;
             display.print_interval(elapsed)?;
-            refresh_time += REFRESH_INTERVAL;
+            refresh_time += if elapsed < LATE_REFRESH_INTERVAL {
+                REFRESH_INTERVAL
+            } else {
+                LATE_REFRESH_INTERVAL
+            };
         }
         is_finished = elapsed >= duration || interrupt.check().is_err();
     }

@@ -1,7 +1,7 @@
 //! A simulated member, which quotes around a drifting price, cancels, replaces and takes.
 
 use anyhow::Result;
-use lotus_client::{Client, Outcome, SessionEvent, SessionOptions};
+use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_types::{
     Action, Instrument, OrderId, OrderOptions, Price, Quantity, ReportKind, Side, Symbol,
     TimeInForce,
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 const MEAN_PAUSE: Duration = Duration::from_millis(8);
 const MAX_QUOTE_COUNT: usize = 40;
 
-/// The time until a request's acknowledgement, or `None` if it was refused.
+/// The time until a request's acknowledgement, or `None` if it was refused or timed out.
 pub type Latency = Option<Duration>;
 
 struct Quote {
@@ -75,8 +75,12 @@ impl Trader {
         }
         let (symbol, action) = self.choose_action();
         let start = Instant::now();
-        let outcome = self.client.submit(symbol, action, self.timeout)?;
-        Ok(matches!(outcome, Outcome::Report(_)).then(|| start.elapsed()))
+        match self.client.submit(symbol, action, self.timeout) {
+            Ok(outcome) => Ok(matches!(outcome, Outcome::Report(_)).then(|| start.elapsed())),
+            // The console can stop a majority of the nodes for any length of time.
+            Err(ClientError::Timeout { .. } | ClientError::InDoubt { cause: None, .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn choose_action(&mut self) -> (Symbol, Action) {

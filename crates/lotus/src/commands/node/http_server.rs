@@ -1,7 +1,7 @@
 //! The connections of the admin API: TLS, timeouts and a limit on their number.
 
 use axum::Router;
-use axum::http::{HeaderMap, Request, header};
+use axum::http::{HeaderMap, Request};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -28,11 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Returns whether `headers` have `secret` as their bearer token. Secrets compare in constant time.
 pub(super) fn has_bearer_token(headers: &HeaderMap, secret: Secret) -> bool {
-    let token = headers.get(header::AUTHORIZATION).and_then(|value| {
-        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
-        token.trim().parse().ok().filter(|_| scheme.eq_ignore_ascii_case("Bearer"))
-    });
-    token == Some(secret)
+    lotus_console::parse_bearer_token(headers) == Some(secret)
 }
 
 struct Server {
@@ -44,7 +40,7 @@ struct Server {
 
 /// Serves `router` without end. A connection that has not presented `secret` can be closed to admit
 /// another. The router must check the secret of each request itself.
-pub(super) async fn serve_http(
+pub async fn serve_http(
     listener: TcpListener,
     router: Router,
     tls: Option<TlsServer>,

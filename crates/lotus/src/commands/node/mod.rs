@@ -6,6 +6,8 @@ mod logging;
 mod options;
 mod restart;
 
+pub(super) use http_server::serve_http;
+
 use anyhow::{Context, Result, bail};
 use lotus_bench::Interrupt;
 use lotus_config::ClusterConfig;

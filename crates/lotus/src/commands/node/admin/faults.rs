@@ -74,6 +74,6 @@ impl RunningNode {
     }
 }
 
-fn parse_symbol(text: &str) -> Result<Symbol, ApiError> {
+pub(super) fn parse_symbol(text: &str) -> Result<Symbol, ApiError> {
     text.parse().map_err(|error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}")))
 }

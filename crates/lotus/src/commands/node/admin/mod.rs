@@ -4,6 +4,7 @@
 mod backup;
 mod faults;
 mod health;
+mod inspection;
 mod market;
 mod metrics;
 mod nodes;
@@ -90,6 +91,7 @@ pub(super) fn start_server(
     let router = Router::new()
         .merge(backup::create_routes())
         .merge(faults::create_routes())
+        .merge(inspection::create_routes(config.partition_count))
         .merge(market::create_routes())
         .merge(metrics::create_routes())
         .merge(protection::create_routes())
@@ -102,6 +104,8 @@ pub(super) fn start_server(
         .with_state(api);
 
     let address = config.nodes[usize::from(node_id)].admin_address;
+    let router =
+        lotus_console::Console::new(config.clone(), address, None).create_router().merge(router);
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = executor.block_on(TcpListener::bind(address));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;

@@ -1,0 +1,86 @@
+// An operator uses the console of a node. The caller has entered orders and crashed a process.
+
+/** @import { Page } from "playwright-core" */
+import assert from "node:assert/strict";
+import { clickButton, runInBrowser, selectNodeRow, waitForText } from "./browser.js";
+
+const SECRET = process.env.LOTUS_ADMIN_SECRET ?? "";
+const MARKUP = '<img src="x" onerror="alert(1)">';
+
+/** @param {Page} page */
+async function checkLogin(page) {
+  await page.getByLabel("Admin secret").fill("0".repeat(64));
+  await clickButton(page, "Log in");
+  await waitForText(page, "#login-error", "not this cluster's admin secret");
+  await page.getByLabel("Admin secret").fill(SECRET);
+  await clickButton(page, "Log in");
+  await waitForText(page, "#summary", "301 instruments");
+  const storage = await page.evaluate(() => JSON.stringify([sessionStorage, localStorage]));
+  assert.ok(!storage.includes(SECRET), "the browser stores the admin secret");
+  assert.equal(await page.getByRole("button", { name: /^(Kill|Buy)$/ }).count(), 0);
+}
+
+/** @param {Page} page */
+async function checkInstrument(page) {
+  await page.getByLabel("Symbol").fill("aapl");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#depth", "187.50");
+  const cells = await page.locator("#depth tbody tr:first-child td").allTextContents();
+  assert.deepEqual(cells, ["7", "187.25", "187.50", "1,460"]);
+  for (const [button, phase] of [
+    ["Halt", "Halted"],
+    ["Resume", "Reopening auction"],
+  ]) {
+    await clickButton(page, button);
+    await clickButton(page, "Confirm");
+    await waitForText(page, "#quote", phase);
+    await waitForText(page, "#summary", `AAPL: ${phase}`);
+  }
+  assert.deepEqual((await page.locator("#trades td").allTextContents()).slice(1), ["187.50", "40"]);
+}
+
+/** @param {Page} page */
+async function checkProcesses(page) {
+  await waitForText(page, "#processes tr", /^disk-monitor10$/);
+  await waitForText(page, "#timeline tr", /disk-monitor restarted.*fault injection/);
+  for (const name of ["partitions", "partition-0", "state-0"]) await clickButton(page, name);
+  await waitForText(page, "#processes", "sequencer-0");
+  assert.ok((await page.locator("#processes tr", { hasText: "instrument-" }).count()) <= 50);
+  await clickButton(page, "Next ›");
+  await page.getByText("sequencer-0").waitFor({ state: "detached" });
+  await clickButton(page, "‹ Previous");
+  await waitForText(page, "#processes", "sequencer-0");
+}
+
+/** @param {Page} page */
+async function checkDrain(page) {
+  await clickButton(page, "Drain", selectNodeRow(2));
+  await clickButton(page, "Confirm");
+  await waitForText(page, selectNodeRow(2), "Draining0");
+  await clickButton(page, "Undrain");
+  await waitForText(page, selectNodeRow(2), "Up");
+}
+
+/** @param {Page} page */
+async function checkTextAndOutage(page) {
+  const overview = await (await page.waitForResponse("**/api/overview")).json();
+  overview.events.push({ ...overview.events[0], kind: MARKUP, summary: MARKUP, cause: MARKUP });
+  await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
+  await waitForText(page, "#timeline", MARKUP.repeat(3));
+  assert.equal(await page.locator("main img").count(), 0);
+
+  await page.route("**/api/overview", (route) => route.abort());
+  await waitForText(page, "#connection", "Not live");
+  await page.unrouteAll();
+  await page.locator("#connection").waitFor({ state: "hidden" });
+}
+
+await runInBrowser(process.argv[2], async (page) => {
+  await checkLogin(page);
+  await checkInstrument(page);
+  await checkProcesses(page);
+  await checkDrain(page);
+  await checkTextAndOutage(page);
+  await clickButton(page, "Log out");
+  await page.getByLabel("Admin secret").waitFor();
+});

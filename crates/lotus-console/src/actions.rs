@@ -1,0 +1,84 @@
+//! The requests that change the cluster. Each answers with a sentence for the operator.
+
+use crate::{ApiError, Console, DemoControls, DemoFault, OrderTicket, run_blocking};
+use anyhow::{Context, Result};
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use lotus_cluster::NodeState;
+use lotus_control::{NodeAdministration, execute_market_request};
+use lotus_venue::MarketRequest;
+use serde::Deserialize;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MARKET_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+enum Action {
+    Halt { symbol: String },
+    Resume { symbol: String },
+    Drain { node: u16 },
+    Undrain { node: u16 },
+    SetFault { node: u16, fault: Option<DemoFault> },
+    SubmitOrder { ticket: OrderTicket },
+}
+
+pub(crate) fn create_routes() -> Router<Arc<Console>> {
+    Router::new().route("/action", post(handle_action))
+}
+
+async fn handle_action(
+    State(console): State<Arc<Console>>,
+    Json(action): Json<Action>,
+) -> Result<Json<String>, ApiError> {
+    tracing::info!(?action, "an operator used the console");
+    let permits = console.action_permits.clone();
+    run_blocking(permits, move || console.execute_action(action)).await.map(Json)
+}
+
+impl Console {
+    fn execute_action(&self, action: Action) -> Result<String> {
+        let execute_request =
+            |request| execute_market_request(&self.config, request, MARKET_TIMEOUT);
+        let set_node_state =
+            |node, state| NodeAdministration::new(self.config.clone()).set_node_state(node, state);
+        Ok(match action {
+            Action::Halt { symbol } => {
+                execute_request(MarketRequest::Halt { symbol: symbol.parse()? })?;
+                format!("{symbol} is halted.")
+            }
+            Action::Resume { symbol } => {
+                execute_request(MarketRequest::Resume {
+                    symbol: symbol.parse()?,
+                    auction_ms: None,
+                })?;
+                format!("{symbol} is reopening.")
+            }
+            Action::Drain { node } => {
+                set_node_state(node, NodeState::Draining)?;
+                format!("Node {node} is draining.")
+            }
+            Action::Undrain { node } => {
+                set_node_state(node, NodeState::Active)?;
+                format!("Node {node} is active.")
+            }
+            Action::SetFault { node, fault } => {
+                self.get_demo()?.set_fault(node, fault)?;
+                let state = match fault {
+                    Some(DemoFault::Kill) => "was killed",
+                    Some(DemoFault::Pause) => "is paused",
+                    Some(DemoFault::Cut) => "is cut off from its peers",
+                    None => "is rejoining",
+                };
+                format!("Node {node} {state}.")
+            }
+            Action::SubmitOrder { ticket } => self.get_demo()?.submit_order(ticket)?,
+        })
+    }
+
+    fn get_demo(&self) -> Result<&dyn DemoControls> {
+        self.demo.as_deref().context("only the console of `lotus demo` has this action")
+    }
+}

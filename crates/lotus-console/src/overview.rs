@@ -1,0 +1,47 @@
+//! The document that every browser polls. `web/api.js` has its types.
+
+use crate::Console;
+use crate::history::History;
+use lotus_cluster::{ClusterId, NodeState};
+use lotus_control::{ClusterStatus, NodeReport};
+use lotus_venue::NodeStatus;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
+
+pub(crate) fn create_overview(
+    console: &Console,
+    cluster: &ClusterStatus,
+    statuses: &BTreeMap<u16, NodeStatus>,
+    history: &History,
+    symbols: &BTreeMap<u16, Vec<String>>,
+) -> Value {
+    let describe_node = |node: &NodeReport| {
+        let status = statuses.get(&node.id);
+        json!({
+            "id": node.id,
+            "zone": node.zone,
+            "address": node.admin_address,
+            "error": node.error,
+            "is_draining": node.state == NodeState::Draining,
+            "is_isolated": status.is_some_and(|status| status.membership.is_isolated),
+            "session_count": status.and_then(|status| Some(status.gateway?.session_count)),
+            "request_rate": history.request_rates.get(&node.id),
+            "rss_bytes": node.rss_bytes,
+            "disk": status.map(|status| status.disk),
+        })
+    };
+    let members = cluster.nodes.iter().filter(|node| node.state != NodeState::Removed);
+    json!({
+        "time_ms": UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        "cluster_id": ClusterId(console.config.cluster_id).to_string(),
+        "nodes": members.map(describe_node).collect::<Value>(),
+        "partitions": cluster.partitions,
+        "control": cluster.control,
+        "markets": history.markets,
+        "symbol_count": symbols.values().map(Vec::len).sum::<usize>(),
+        "points": history.points,
+        "events": history.events,
+        "demo": console.demo.as_ref().map(|demo| demo.poll_status()),
+    })
+}

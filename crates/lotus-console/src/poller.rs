@@ -1,0 +1,133 @@
+//! One thread that reads every node once a second, for as long as any browser asks.
+
+use crate::history::History;
+use crate::overview::create_overview;
+use crate::{Console, lock_mutex};
+use axum::body::Bytes;
+use lotus_control::{AdminClient, ClusterStatus, NodeSample};
+use lotus_venue::NodeStatus;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use tokio::sync::watch;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Below the interval, so that a paused node does not slow the display of the others.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Polling stops this long after the last request of a browser.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(2);
+
+/// Symbols by partition.
+type Symbols = BTreeMap<u16, Vec<String>>;
+
+/// The result of one round.
+pub(crate) struct Snapshot {
+    /// JSON, serialized once for all browsers.
+    pub overview: Bytes,
+    pub symbols: Arc<Symbols>,
+    /// The nodes that answered.
+    pub node_clients: BTreeMap<u16, AdminClient>,
+    /// The node that leads each partition.
+    pub leaders: BTreeMap<u16, u16>,
+}
+
+#[derive(Default)]
+pub(crate) struct Poller {
+    /// `None` while no thread polls.
+    last_request_time: Mutex<Option<Instant>>,
+    snapshot: watch::Sender<Option<Arc<Snapshot>>>,
+}
+
+impl Console {
+    pub(crate) fn request_polling(self: &Arc<Self>) {
+        if lock_mutex(&self.poller.last_request_time).replace(Instant::now()).is_none() {
+            let (console, thread) = (self.clone(), std::thread::Builder::new());
+            let spawned = thread.name("console".into()).spawn(move || console.poll_until_idle());
+            if let Err(error) = spawned {
+                tracing::error!(%error, "cannot start the console's thread");
+                *lock_mutex(&self.poller.last_request_time) = None;
+            }
+        }
+    }
+
+    pub(crate) async fn wait_for_snapshot(self: &Arc<Self>) -> Arc<Snapshot> {
+        self.request_polling();
+        let mut receiver = self.poller.snapshot.subscribe();
+        let snapshot = receiver.wait_for(Option::is_some).await.ok().and_then(|slot| slot.clone());
+        snapshot.expect("the console owns the sender")
+    }
+
+    fn poll_until_idle(&self) {
+        let (mut history, mut symbols) = (History::default(), Arc::default());
+        loop {
+            let start = Instant::now();
+            let snapshot = self.poll_cluster(&mut history, &mut symbols);
+            self.poller.snapshot.send_replace(Some(Arc::new(snapshot)));
+            std::thread::sleep(POLL_INTERVAL.saturating_sub(start.elapsed()));
+            let mut last_request_time = lock_mutex(&self.poller.last_request_time);
+            let is_idle = |time: &mut Instant| self.demo.is_none() && time.elapsed() > IDLE_TIMEOUT;
+            if last_request_time.take_if(is_idle).is_some() {
+                self.poller.snapshot.send_replace(None);
+                return;
+            }
+        }
+    }
+
+    fn poll_cluster(&self, history: &mut History, symbols: &mut Arc<Symbols>) -> Snapshot {
+        let cluster = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+        let (mut statuses, mut node_clients) = (BTreeMap::new(), BTreeMap::new());
+        for node in &cluster.nodes {
+            let Ok(status) = NodeStatus::deserialize(&node.status) else { continue };
+            let client = AdminClient::for_cluster(&self.config, node.admin_address);
+            statuses.insert(node.id, status);
+            node_clients.insert(node.id, client.with_timeout(QUERY_TIMEOUT));
+        }
+        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        history.add_samples(time_ms, fetch_samples(&node_clients, history));
+        let leaders: BTreeMap<_, _> = (cluster.partitions.iter())
+            .filter_map(|partition| Some((partition.id.0, partition.leader?)))
+            .collect();
+        for (node, status) in &statuses {
+            let is_led = |partition| leaders.get(&partition) == Some(node);
+            // After a failure, the next round tries again.
+            let _ = refresh_symbols(symbols, &node_clients[node], status, is_led);
+        }
+        let overview = create_overview(self, &cluster, &statuses, history, symbols);
+        let overview = overview.to_string().into();
+        Snapshot { overview, symbols: symbols.clone(), node_clients, leaders }
+    }
+}
+
+fn fetch_samples(
+    clients: &BTreeMap<u16, AdminClient>,
+    history: &History,
+) -> Vec<(u16, NodeSample)> {
+    std::thread::scope(|scope| {
+        let spawn_fetch = |(&node, client): (&u16, &AdminClient)| {
+            let client = client.clone().with_timeout(STATUS_TIMEOUT);
+            let cursor = history.get_cursor(node);
+            scope.spawn(move || Some((node, client.post_json("/sample", &cursor).ok()?)))
+        };
+        let threads: Vec<_> = clients.iter().map(spawn_fetch).collect();
+        threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
+    })
+}
+
+/// Fetches the symbols of each partition that the node leads and whose count has changed.
+fn refresh_symbols(
+    symbols: &mut Arc<Symbols>,
+    client: &AdminClient,
+    status: &NodeStatus,
+    is_led: impl Fn(u16) -> bool,
+) -> anyhow::Result<()> {
+    for replica in &status.partitions {
+        let id = replica.partition.0;
+        if is_led(id) && symbols.get(&id).map_or(0, Vec::len) != replica.instrument_count {
+            let listed = client.get_json(&format!("/partitions/{id}/symbols"))?;
+            Arc::make_mut(symbols).insert(id, listed);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+// The summary line, and the tables of nodes and partitions.
+
+/** @import { ClusterNode, Overview, Partition, Replica } from "./api.js" */
+import { createActionButton, createElement, createTable, renderChildren } from "./dom.js";
+import { formatBytes, formatCount, formatName } from "./format.js";
+
+const FAULT_STATES = { kill: "Killed", pause: "Paused", cut: "Cut off" };
+const MAX_LISTED_INTERRUPTIONS = 4;
+
+/** @param {Replica} replica */
+function isHealthy({ state }) {
+  return state === "leader" || state === "standby";
+}
+
+/**
+ * @param {Overview} overview
+ * @returns {[string, string]} A tone and a label.
+ */
+function describeCluster({ nodes, partitions, control }) {
+  const stoppedCount = partitions.filter((partition) => partition.leader === null).length;
+  if (stoppedCount > 0)
+    return ["bad", `${stoppedCount} of ${partitions.length} partitions not trading`];
+  const isReplicated = [...partitions, control].every(({ replicas }) => replicas.every(isHealthy));
+  const isComplete = nodes.every((node) => !node.error && !node.is_isolated);
+  if (!isReplicated || !isComplete) return ["warning", "Reduced redundancy"];
+  return nodes.every((node) => node.disk?.level === "normal")
+    ? ["good", "Healthy"]
+    : ["warning", "Low disk space"];
+}
+
+/** @param {Overview} overview */
+function renderSummary(overview) {
+  const [tone, label] = describeCluster(overview);
+  const markets = Object.values(overview.markets);
+  const phases = new Set(
+    markets.map((market) => `Day ${market.day_number} · ${formatName(market.phase)}`),
+  );
+  const interruptions = markets.flatMap((market) => market.interruptions);
+  const unlistedCount = interruptions.splice(MAX_LISTED_INTERRUPTIONS).length;
+  const name = overview.demo ? "Demo cluster" : `Cluster ${overview.cluster_id.slice(0, 8)}`;
+  document.title = `${label} · Lotus Exchange`;
+  renderChildren("summary", [
+    createElement(`span.badge.dot.${tone}`, label),
+    ...[name, `${formatCount(overview.symbol_count)} instruments`, ...phases].map((text) =>
+      createElement("span.muted", text),
+    ),
+    ...interruptions.map(({ symbol, phase }) =>
+      createElement("button.warning", `${symbol}: ${formatName(phase)}`, { "data-symbol": symbol }),
+    ),
+    createElement("span.warning", unlistedCount ? `and ${unlistedCount} more` : ""),
+  ]);
+}
+
+/**
+ * @param {ClusterNode} node
+ * @param {Overview} overview
+ * @returns {[string, string]} A tone and a label.
+ */
+function describeNode(node, { demo, partitions }) {
+  const fault = demo?.faults[node.id];
+  const replicas = partitions.flatMap(({ replicas }) =>
+    replicas.filter((replica) => replica.node === node.id),
+  );
+  if (fault) return ["bad", FAULT_STATES[fault]];
+  if (node.error) return ["bad", "Unreachable"];
+  if (node.is_isolated) return ["bad", "Isolated"];
+  if (node.is_draining) return ["info", "Draining"];
+  return replicas.every(isHealthy) ? ["good", "Up"] : ["warning", "Recovering"];
+}
+
+/**
+ * @param {ClusterNode} node
+ * @param {Overview} overview
+ */
+function createNodeButtons({ id: node, is_draining }, { demo }) {
+  if (demo?.faults[node])
+    return [createActionButton("Restore", { type: "set_fault", node, fault: null })];
+  const question = `Drain node ${node}? Its leaderships, replicas and sessions move to other nodes.`;
+  return [
+    ...Object.keys(demo ? FAULT_STATES : {}).map((fault) =>
+      createActionButton(formatName(fault), { type: "set_fault", node, fault }),
+    ),
+    is_draining
+      ? createActionButton("Undrain", { type: "undrain", node })
+      : createActionButton("Drain", { type: "drain", node }, question),
+  ];
+}
+
+/** @param {Overview} overview */
+function renderNodes(overview) {
+  const nodes = overview.nodes.toSorted((left, right) => left.zone - right.zone);
+  const rows = nodes.map((node) => {
+    const [tone, label] = describeNode(node, overview);
+    const diskTone = node.disk && node.disk.level !== "normal" ? "bad" : "";
+    return [
+      createElement("b", `Node ${node.id}`, { title: node.address }),
+      String(node.zone),
+      createElement(`span.dot.${tone}`, label, { title: node.error ?? "" }),
+      formatCount(overview.partitions.filter(({ leader }) => leader === node.id).length),
+      formatCount(node.session_count),
+      formatCount(node.request_rate),
+      formatBytes(node.rss_bytes),
+      createElement(`span.${diskTone}`, formatBytes(node.disk?.available_bytes)),
+      createNodeButtons(node, overview),
+    ];
+  });
+  const numbers = [">Leads", ">Sessions", ">Req/s", ">Memory", ">Free disk"];
+  renderChildren("nodes", [createTable(["Node", "Zone", "State", ...numbers, ">"], rows)]);
+}
+
+/** @param {Replica} replica */
+function createReplicaBadge(replica) {
+  const { node, state, waiting_for } = replica;
+  const wait = waiting_for.length ? `, waiting for nodes ${waiting_for.join(", ")}` : "";
+  const tone = { leader: "leader", standby: "muted", unreachable: "bad" }[state] ?? "warning";
+  const name = state === "unreachable" ? "down" : formatName(state).toLowerCase();
+  const label = isHealthy(replica) ? String(node) : `${node} ${name}`;
+  return createElement(`span.badge.replica.${tone}`, label, {
+    title: `Node ${node}: ${name}${wait}`,
+  });
+}
+
+/**
+ * @param {string} name
+ * @param {Partition} partition
+ */
+function createPartitionRow(name, { leader, replicas, term, commit_index }) {
+  const lags = replicas.flatMap((replica) => replica.lag ?? []);
+  const numbers = [term, commit_index, Math.max(...lags)];
+  return [
+    createElement(leader === null ? "b.bad" : "b", name),
+    replicas.map(createReplicaBadge),
+    ...numbers.map((number) => formatCount(lags.length ? number : null)),
+  ];
+}
+
+/** @param {Overview} overview */
+export function renderCluster(overview) {
+  renderSummary(overview);
+  renderNodes(overview);
+  const rows = overview.partitions.map((partition) =>
+    createPartitionRow(String(partition.id), partition),
+  );
+  rows.push(createPartitionRow("Control", overview.control));
+  const headings = ["Partition", "Replicas on nodes", ">Term", ">Commit", ">Lag"];
+  renderChildren("partitions", [createTable(headings, rows)]);
+}

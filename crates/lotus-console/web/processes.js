@@ -1,0 +1,110 @@
+// The supervision tree of one node. Only the visible page of each expanded supervisor is fetched.
+
+/** @import { Overview } from "./api.js" */
+/** @import { Content } from "./dom.js" */
+import { callApi, describeError } from "./api.js";
+import { createElement, createTable, getField, handleClicks, renderChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+
+/**
+ * @typedef {object} Child
+ * @property {number} key
+ * @property {string} name
+ * @property {boolean} is_running
+ * @property {string} restart
+ * @property {number} restart_count
+ * @property {number} mailbox_depth
+ * @property {string | null} strategy
+ * @property {number} child_count
+ */
+
+/**
+ * For each expanded supervisor, the `after_key` of every page up to the visible one.
+ * @type {Map<string, number[]>}
+ */
+const pageKeys = new Map();
+let refreshCount = 0;
+
+/** @param {number} depth */
+function createIndentation(depth) {
+  return Array.from({ length: depth }, () => createElement("span.indent"));
+}
+
+/**
+ * @param {Child} child
+ * @param {string} id
+ * @param {number} depth
+ */
+function createChildRow(child, id, depth) {
+  const { name, strategy, restart, restart_count, mailbox_depth } = child;
+  const attributes = { "data-supervisor": id, "aria-expanded": String(pageKeys.has(id)) };
+  const label = strategy ? createElement("button", name, attributes) : name;
+  let detail = restart === "permanent" ? "" : restart;
+  if (strategy) detail = `${strategy} · ${formatCount(child.child_count)}`;
+  return [
+    [
+      ...createIndentation(strategy ? depth : depth + 1),
+      label,
+      child.is_running
+        ? createElement("small.muted", detail)
+        : createElement("small.bad", "stopped"),
+    ],
+    createElement(restart_count ? "b.warning" : "span.muted", formatCount(restart_count)),
+    createElement(mailbox_depth ? "b" : "span.muted", formatCount(mailbox_depth)),
+  ];
+}
+
+/**
+ * @param {number} node
+ * @param {number[]} path
+ * @returns {Promise<(Content | Content[])[][]>}
+ */
+async function fetchRows(node, path) {
+  const id = [node, ...path].join("/");
+  const after_key = pageKeys.get(id)?.at(-1) ?? 0;
+  /** @type {{children: Child[], has_more: boolean}} */
+  const { children, has_more } = await callApi("children", { node, query: { path, after_key } });
+  const subtrees = children.map(async (child) => {
+    const childId = `${id}/${child.key}`;
+    const descendants = pageKeys.has(childId) ? await fetchRows(node, [...path, child.key]) : [];
+    return [createChildRow(child, childId, path.length), ...descendants];
+  });
+  const rows = (await Promise.all(subtrees)).flat();
+  const buttons = [];
+  if (after_key) buttons.push(createElement("button.info", "‹ Previous", { "data-previous": id }));
+  if (has_more) {
+    const attributes = { "data-next": id, "data-key": children[children.length - 1].key };
+    buttons.push(createElement("button.info", "Next ›", attributes));
+  }
+  if (buttons.length) rows.push([[...createIndentation(path.length + 1), ...buttons], "", ""]);
+  return rows;
+}
+
+export async function refreshProcesses() {
+  const refreshNumber = ++refreshCount;
+  const content = await fetchRows(Number(getField("process-node").value), []).then(
+    (rows) => createTable(["Process", ">Restarts", ">Mailbox"], rows),
+    (error) => createElement("p.empty", describeError(error)),
+  );
+  if (refreshNumber === refreshCount) renderChildren("processes", [content]);
+}
+
+/** @param {Overview} overview */
+export function renderNodeOptions({ nodes }) {
+  const options = nodes.map(({ id }) => createElement("option", `Node ${id}`, { value: id }));
+  renderChildren("process-node", options);
+}
+
+getField("process-node").addEventListener("change", refreshProcesses);
+handleClicks("data-supervisor", (id) => {
+  if (!pageKeys.delete(id)) pageKeys.set(id, []);
+  refreshProcesses();
+});
+handleClicks("data-next", (id, button) => {
+  pageKeys.set(id, [...(pageKeys.get(id) ?? []), Number(button.getAttribute("data-key"))]);
+  refreshProcesses();
+});
+handleClicks("data-previous", (id) => {
+  pageKeys.get(id)?.pop();
+  refreshProcesses();
+});

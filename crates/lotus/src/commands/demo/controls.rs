@@ -1,0 +1,132 @@
+//! The console's fault buttons and order ticket.
+
+use crate::commands::report::describe_report;
+use anyhow::{Context, Result, bail, ensure};
+use lotus_client::{Client, Outcome, SessionEvent};
+use lotus_console::{DemoControls, DemoFault, DemoStatus, OrderTicket};
+use lotus_control::{LocalCluster, NodeFault};
+use lotus_types::{
+    Action, OrderId, OrderOptions, Price, Quantity, Report, ReportKind, TimeInForce,
+};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REPORT_COUNT: usize = 20;
+
+pub struct Controls {
+    cluster: Arc<LocalCluster>,
+    /// Held while a fault starts or ends.
+    fault_lock: Mutex<()>,
+    /// The ticket's session and its last order id.
+    ticket: Mutex<(Client, OrderId)>,
+    status: Mutex<DemoStatus>,
+}
+
+impl Controls {
+    pub fn new(cluster: Arc<LocalCluster>, client: Client) -> Self {
+        let ticket = Mutex::new((client, OrderId(0)));
+        Self { cluster, fault_lock: Mutex::default(), ticket, status: Mutex::default() }
+    }
+
+    /// Fails if a node has exited that nobody killed.
+    pub fn check_nodes(&self) -> Result<()> {
+        let Ok(_guard) = self.fault_lock.try_lock() else { return Ok(()) };
+        let faults = self.lock_status().faults.clone();
+        let mut nodes = self.cluster.get_node_ids().filter(|node| !faults.contains_key(node));
+        nodes.try_for_each(|node| self.cluster.check_running(node))
+    }
+
+    fn lock_status(&self) -> MutexGuard<'_, DemoStatus> {
+        self.status.lock().expect("no holder of the status panics")
+    }
+
+    fn start_fault(&self, node: u16, fault: DemoFault) -> Result<()> {
+        match fault {
+            DemoFault::Kill => self.cluster.kill_nodes(&[node]),
+            DemoFault::Pause => self.cluster.pause_nodes(&[node]),
+            DemoFault::Cut => {
+                let peers: Vec<_> = self.cluster.get_node_ids().filter(|&id| id != node).collect();
+                let cut = NodeFault::SetBlockedPeers { inbound: peers.clone(), outbound: peers };
+                self.cluster.get_admin_client(node).inject_fault(&cut)
+            }
+        }
+    }
+
+    fn end_fault(&self, node: u16, fault: DemoFault) -> Result<()> {
+        match fault {
+            DemoFault::Kill => self.cluster.start_node(node),
+            DemoFault::Pause => self.cluster.resume_nodes(&[node]),
+            DemoFault::Cut => self.cluster.get_admin_client(node).inject_fault(&NodeFault::Clear),
+        }
+    }
+
+    fn record_report(&self, report: &Report) -> String {
+        let (text, reports) = (describe_report(report).0, &mut self.lock_status().reports);
+        reports.insert(0, format!("{} {text}", report.symbol));
+        reports.truncate(MAX_REPORT_COUNT);
+        reports[0].clone()
+    }
+
+    fn receive_reports(&self, client: &mut Client) {
+        while let Ok(Some(event)) = client.receive(Duration::ZERO) {
+            if let SessionEvent::Report { report, .. } = event {
+                self.record_report(&report);
+            }
+        }
+    }
+}
+
+impl DemoControls for Controls {
+    fn set_fault(&self, node: u16, fault: Option<DemoFault>) -> Result<()> {
+        ensure!(self.cluster.get_node_ids().contains(&node), "there is no node {node}");
+        let _guard = self.fault_lock.lock();
+        let old_fault = self.lock_status().faults.get(&node).copied();
+        if let Some(old_fault) = old_fault {
+            self.end_fault(node, old_fault)?;
+            self.lock_status().faults.remove(&node);
+        }
+        if let Some(fault) = fault {
+            self.start_fault(node, fault)?;
+            self.lock_status().faults.insert(node, fault);
+        }
+        Ok(())
+    }
+
+    fn submit_order(
+        &self,
+        OrderTicket { symbol, side, quantity, price }: OrderTicket,
+    ) -> Result<String> {
+        let quantity =
+            quantity.trim().parse().ok().context("the quantity must be a whole number")?;
+        let price = Some(price.trim()).filter(|price| !price.is_empty());
+        let (client, last_order_id) = &mut *self.ticket.lock().expect("the client does not panic");
+        last_order_id.0 += 1;
+        let action = Action::New {
+            order_id: *last_order_id,
+            side,
+            price: price.map(Price::parse_decimal).transpose()?,
+            quantity: Quantity(quantity),
+            time_in_force: TimeInForce::Day,
+            options: OrderOptions::NONE,
+        };
+        self.receive_reports(client);
+        match client.submit(symbol.parse()?, action, ORDER_TIMEOUT)? {
+            Outcome::Report(report) => {
+                let text = self.record_report(&report);
+                ensure!(!matches!(report.kind, ReportKind::Rejected { .. }), "{text}");
+                Ok(text)
+            }
+            Outcome::Invalid(reason) => bail!("rejected: {reason}"),
+            Outcome::Refused { reason, .. } => bail!("refused: {reason}"),
+            Outcome::Voided => bail!("the connection ended and the order had no effect"),
+        }
+    }
+
+    fn poll_status(&self) -> DemoStatus {
+        if let Ok(mut ticket) = self.ticket.try_lock() {
+            self.receive_reports(&mut ticket.0);
+        }
+        self.lock_status().clone()
+    }
+}

@@ -1,0 +1,123 @@
+//! What the web console reads from each node.
+
+use super::status::EVENT_PAGE_LENGTH;
+use super::{Api, ApiError, RunningNode};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use lotus_control::{InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, TradeView};
+use lotus_control::{NodeSample, SampleCursor};
+use lotus_runtime::{ChildPage, ChildQuery};
+use lotus_types::{PartitionId, Price};
+use lotus_venue::RecentTrade;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
+    let start_id = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    Router::new()
+        .route("/sample", post(move |api, cursor| take_sample(api, cursor, start_id)))
+        .route("/processes/children", post(list_children))
+        .route("/partitions/{partition}/symbols", get(list_symbols))
+        .route("/instrument", post(move |api, query| read_instrument(api, query, partition_count)))
+}
+
+fn create_not_found(subject: &str) -> ApiError {
+    (StatusCode::NOT_FOUND, format!("this node has no such {subject}"))
+}
+
+async fn take_sample(
+    State(api): State<Api>,
+    Json(cursor): Json<SampleCursor>,
+    start_id: u64,
+) -> Result<Json<NodeSample>, ApiError> {
+    let after_number = if cursor.start_id == start_id { cursor.event_number } else { 0 };
+    let copy_values = move |running: &mut RunningNode| {
+        let system = running.get_system();
+        let events = system.list_events(after_number, EVENT_PAGE_LENGTH);
+        (system.get_time(), system.get_metrics().take_snapshot(), events)
+    };
+    let (time, metrics, events) = api.execute(copy_values).await?;
+    let mut counters = BTreeMap::<String, BTreeMap<_, _>>::new();
+    for (family, label_value, count) in metrics.counters {
+        counters.entry(family.name.into()).or_default().insert(label_value.into(), count);
+    }
+    let event_number = events.last().map_or(after_number, |event| event.number);
+    Ok(Json(NodeSample {
+        cursor: SampleCursor { start_id, event_number },
+        time,
+        counters,
+        stages: metrics.stages.into_iter().map(|(name, stage)| (name.into(), stage)).collect(),
+        events: events.into_iter().map(Arc::unwrap_or_clone).collect(),
+        markets: api.execute(|running| running.node.get_market_status()).await?,
+    }))
+}
+
+async fn list_children(
+    State(api): State<Api>,
+    Json(query): Json<ChildQuery>,
+) -> Result<Json<ChildPage>, ApiError> {
+    let read_page = move |running: &mut RunningNode| {
+        running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
+    };
+    api.execute(read_page).await?.map(Json).ok_or_else(|| create_not_found("supervisor"))
+}
+
+async fn list_symbols(
+    State(api): State<Api>,
+    Path(id): Path<u16>,
+) -> Result<Json<Vec<String>>, ApiError> {
+    let mut symbols = Vec::new();
+    loop {
+        let offset = symbols.len();
+        let page = api.execute(move |running| running.node.list_symbols(PartitionId(id), offset));
+        let page = page.await?.ok_or_else(|| create_not_found("replica"))?;
+        if page.is_empty() {
+            return Ok(Json(symbols));
+        }
+        symbols.extend(page.iter().map(ToString::to_string));
+    }
+}
+
+async fn read_instrument(
+    State(api): State<Api>,
+    Json(InstrumentQuery { symbol, after_feed_number }): Json<InstrumentQuery>,
+    partition_count: u16,
+) -> Result<Json<InstrumentView>, ApiError> {
+    let symbol = super::faults::parse_symbol(&symbol)?;
+    let id = symbol.get_partition(partition_count);
+    let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
+    let depth = depth.ok_or_else(|| create_not_found("book"))?;
+    let (mut trades, mut next_number) = (Vec::new(), Some(depth.feed_number));
+    while let Some(number) = next_number.filter(|_| trades.len() < MAX_RECENT_TRADE_COUNT) {
+        let scan = move |running: &mut RunningNode| {
+            running.node.scan_trades(id, symbol, after_feed_number, number)
+        };
+        let found_trades;
+        (found_trades, next_number) = api.execute(scan).await?;
+        trades.extend(found_trades);
+    }
+    let format_level =
+        |(price, quantity): (Price, u128)| (price.format_decimal(), quantity.to_string());
+    let [bids, offers] = depth.levels.map(|levels| levels.into_iter().map(format_level).collect());
+    Ok(Json(InstrumentView {
+        feed_number: depth.feed_number,
+        phase: depth.phase,
+        last_price: depth.last_price.map(Price::format_decimal),
+        order_count: depth.order_count,
+        bids,
+        offers,
+        trades: trades.into_iter().take(MAX_RECENT_TRADE_COUNT).map(format_trade).collect(),
+    }))
+}
+
+fn format_trade(RecentTrade { feed_number, time_ms, price, quantity }: RecentTrade) -> TradeView {
+    TradeView {
+        feed_number,
+        time_ms,
+        price: price.format_decimal(),
+        quantity: quantity.to_string(),
+    }
+}

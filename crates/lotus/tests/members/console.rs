@@ -1,0 +1,87 @@
+//! The web console. `lotus-console/browser-tests` has the scripts that drive Chromium.
+
+use crate::venue::*;
+use lotus_control::{CrashTarget, NodeFault};
+use lotus_testing::{get_repository_path, run_tool};
+use lotus_types::{Side, Symbol};
+use std::process::Command;
+use std::time::Instant;
+
+fn create_browser_command(script: &str) -> Command {
+    let mut command = Command::new("node");
+    command.arg(get_repository_path("crates/lotus-console/browser-tests").join(script));
+    command
+}
+
+/// Returns the token of a new session on node 0.
+fn log_in(venue: &Venue) -> String {
+    let response = venue.send_http(0, "POST /console/api/login", &[&venue.format_admin_header()]);
+    serde_json::from_str(&response.body).unwrap()
+}
+
+#[test]
+fn browser_trades_and_fails_every_node_of_the_demo() {
+    run_tool(
+        create_browser_command("demo.js").env("LOTUS_EXECUTABLE", env!("CARGO_BIN_EXE_lotus")),
+    );
+}
+
+#[test]
+fn browser_logs_in_to_a_node_and_operates_the_cluster() {
+    let symbols = (0..300).map(|index| format!("A/{index}").parse().unwrap());
+    let symbols: Vec<Symbol> = symbols.chain([SYMBOL]).collect();
+    let venue = Venue::start_with(&symbols, |settings| {
+        (settings.force_tls, settings.fault_injection) = (true, true);
+    });
+    let mut clients = [0, 1].map(|session| venue.connect_client(session, 0));
+    submit_action(&mut clients[0], create_order(1, Side::Sell, 1500, "187.50"));
+    submit_action(&mut clients[1], create_order(1, Side::Buy, 40, "187.50"));
+    submit_action(&mut clients[1], create_order(2, Side::Buy, 7, "187.25"));
+    let crash = NodeFault::CrashProcess { target: CrashTarget::Name("disk-monitor".into()) };
+    venue.cluster.get_admin_client(0).inject_fault(&crash).unwrap();
+    let config = venue.cluster.get_config();
+    let secret = config.admin_secret.expose_hex();
+
+    let mut command = create_browser_command("operator.js");
+    command.arg(format!("https://{}", config.nodes[1].admin_address));
+    run_tool(command.env("LOTUS_ADMIN_SECRET", &secret));
+
+    let log = std::fs::read_to_string(venue.cluster.get_log_file(1)).unwrap();
+    assert!(log.contains("an operator used the console") && !log.contains(&secret), "{log}");
+}
+
+#[test]
+fn console_accepts_only_its_own_sessions_and_origin() {
+    let venue = Venue::start();
+    let header = &format!("Authorization: Bearer {}", log_in(&venue));
+    let get_status = |request: &str, headers: &[&str]| venue.send_http(0, request, headers).status;
+    let overview = "POST /console/api/overview";
+
+    assert_eq!(get_status(overview, &[header]), 200);
+    for name in ["overview", "symbols", "instrument", "children", "action", "login", "logout"] {
+        assert_eq!(get_status(&format!("POST /console/api/{name}"), &[]), 401, "{name}");
+    }
+    assert_eq!(get_status("GET /status", &[header]), 401);
+    assert_eq!(get_status("POST /console/api/login", &[header]), 401);
+    assert_eq!(get_status(overview, &[header, "Sec-Fetch-Site: cross-site"]), 403);
+    assert_eq!(get_status(overview, &[header, "Host: rebound.example"]), 403);
+    assert!(venue.send_http(0, "GET /console/", &[]).head.contains("default-src 'none'"));
+    assert_eq!(get_status("POST /console/api/logout", &[header]), 200);
+    assert_eq!(get_status(overview, &[header]), 401);
+}
+
+#[test]
+fn work_of_the_scheduler_depends_on_time_and_not_on_the_number_of_browser_requests() {
+    let venue = Venue::start();
+    let header = format!("Authorization: Bearer {}", log_in(&venue));
+    let series = r#"lotus_stage_duration_seconds_count{stage="admin_request"}"#;
+    let (start, initial_count) =
+        (Instant::now(), crate::monitoring::sum_series(&venue, &[0], series));
+
+    for _ in 0..500 {
+        assert_eq!(venue.send_http(0, "POST /console/api/overview", &[&header]).status, 200);
+    }
+
+    let count = crate::monitoring::sum_series(&venue, &[0], series) - initial_count;
+    assert!(count <= 12 * (start.elapsed().as_secs() + 1), "{count} in {:?}", start.elapsed());
+}
