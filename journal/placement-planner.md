@@ -17,6 +17,9 @@ for ties only, healed unevenly: up to 16 replicas were copied for a node that he
 A lost zone is not healed into the other two. That would add half to their load during an outage, and a
 second zone failure could then lose acknowledged orders instead of only stopping.
 
+Joins made zones uneven enough for one to hold most nodes. The simulator then found that such a zone, cut
+off, did not consider itself isolated and kept its sessions. The rule now also counts zones.
+
 ## When load moves a leader
 
 `steady` gives the busiest instrument 8,000 of 120,000 requests per second, so its node leads about twice

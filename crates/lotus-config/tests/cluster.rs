@@ -95,19 +95,19 @@ fn names_the_line_and_cause_of_each_cluster_file_error() {
         ("[settings]", "[settings]\norder_deadline = 5", "10: 5 is not a duration"),
         ("[settings]", "[settings]\nfailure_timeout = \"1us\"", "9: failure_timeout 1µs must be"),
         ("[settings]", "[settings]\njournal_segment_size = \"16MB\"", "9: journal_segment_size"),
-        ("zone = 1", "zone = 1\nrack = 2", "25: unknown field `rack`"),
+        ("zone = 1", "zone = 1\nrack = 2", "26: unknown field `rack`"),
         ("zone = 2", "zone = 1", "11: matching nodes must span 3 zones, but span 2"),
         ("\"matching\", ", "", "11: matching nodes must span 3 zones"),
-        ("id = 1", "id = 0", "22: node 0: the id is used twice"),
-        ("id = 2", "id = 3", "33: node 3: ids must count from 0 without gaps"),
+        ("id = 1", "id = 0", "23: node 0: the id is used twice"),
+        ("id = 2", "id = 3", "35: node 3: ids must count from 0 without gaps"),
         (
             ":7011",
             ":7002",
-            "22: node 1: order_address 127.0.0.1:7002 is also node 0's feed_address",
+            "23: node 1: order_address 127.0.0.1:7002 is also node 0's feed_address",
         ),
-        (":7011", ":7010", "22: node 1: order_address 127.0.0.1:7010 is also its peer_address"),
-        ("127.0.0.1:7011", "0.0.0.0:7011", "22: node 1: order_address 0.0.0.0:7011 must be"),
-        ("node-1/data", "node-0/data", "22: node 1: data_directory is also that of node 0"),
+        (":7011", ":7010", "23: node 1: order_address 127.0.0.1:7010 is also its peer_address"),
+        ("127.0.0.1:7011", "0.0.0.0:7011", "23: node 1: order_address 0.0.0.0:7011 must be"),
+        ("node-1/data", "node-0/data", "23: node 1: data_directory is also that of node 0"),
     ] {
         let (actual, expected) =
             (load_with_edit("cluster.toml", old, new), format!("cluster.toml:{expected}"));

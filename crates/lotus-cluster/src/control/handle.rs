@@ -10,7 +10,9 @@ use super::storage::Storage;
 use super::submission::Submitter;
 use super::{Change, Layout, Record, Submission};
 use crate::handshake::{SUPPORTED_VERSIONS, VersionRange};
-use crate::{CONTROL_GROUP, Group, GroupStatus, NodeId, Peers, Placement, Replicas, Service};
+use crate::{
+    CONTROL_GROUP, Group, GroupStatus, NodeId, NodeState, Peers, Placement, Replicas, Service,
+};
 use lotus_journal::StoreContents;
 use lotus_runtime::{Address, Class, ExitReason, ProcessOptions, Restart, Supervisor, System};
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ pub struct ControlStatus {
     pub version: u64,
     /// See [`Layout::version`].
     pub layout_version: u64,
+    /// The stage of the node's own membership.
+    pub state: NodeState,
     /// The protocol versions that the node supports.
     pub supported_versions: VersionRange,
     /// The leader of the control group.
@@ -181,6 +185,7 @@ impl Control {
         ControlStatus {
             version: self.get_version(),
             layout_version: self.get_layout().version,
+            state: self.0.peers.get_placement().get_node_state(self.0.peers.get_local_node()),
             supported_versions: self.0.options.versions,
             leader: self.0.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node),
             replica: self.get_group().as_ref().map(Group::get_status),

@@ -206,8 +206,9 @@ impl Peers {
         for &node in &nodes {
             *zones.entry(placement.get_node(node).zone).or_default() |= is_reachable(node);
         }
-        !(is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values()))
-            && !is_majority(placement.iterate_groups().map(has_quorum))
+        let has_majority =
+            is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values());
+        !has_majority && !is_majority(placement.iterate_groups().map(has_quorum))
     }
 
     /// Returns the nodes that have working direct links to both the local node and `target`.

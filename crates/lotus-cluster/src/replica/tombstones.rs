@@ -44,6 +44,12 @@ impl TombstoneProcess {
             Some(Ok(Ok(has_more))) => has_more,
             Some(failure) => {
                 tracing::error!(%group, ?failure, "cannot discard the archive of a removed replica");
+                if let Ok(Err(error)) = failure
+                    && !error.is_disk_full()
+                    && !error.is_damage()
+                {
+                    self.services.system.stop_node(lotus_runtime::ExitReason::from_error(error));
+                }
                 false
             }
         };

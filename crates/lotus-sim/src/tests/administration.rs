@@ -275,3 +275,17 @@ fn separates_two_busy_partitions_of_one_node_but_not_for_a_burst() {
         },
     );
 }
+
+#[test]
+fn isolates_a_zone_that_is_cut_off_although_it_has_most_nodes() {
+    let enlarge_zone = |plan: &mut Plan| plan.nodes[4].zone = 0;
+    run_cluster((5, 2), enlarge_zone, |simulation| {
+        let cut = Fault::Cut { links: crate::fault::list_two_way_links(&[0, 3, 4], &[1, 2]) };
+        simulation.check_failover(&cut)?;
+        let is_isolated =
+            |node: usize| simulation.nodes[node].get_status().unwrap().membership.is_isolated;
+        assert_eq!([0, 1].map(is_isolated), [true, false]);
+        simulation.end_fault(&cut);
+        Ok(())
+    });
+}

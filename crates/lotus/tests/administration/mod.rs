@@ -114,6 +114,10 @@ fn replaces_a_node_and_restarts_without_it() {
 
     cluster.run_under_load(&format_load(4), || {
         assert!(cluster.run_command("admin drain --dir cluster 2").contains("keeps its replicas"));
+        let client = cluster.open_processes().get_admin_client(2);
+        let error = format!("{:#}", client.get_json::<()>("/ready").unwrap_err());
+        assert!(error.contains("the node is draining"), "{error}");
+        cluster.wait_until(|status| status.nodes[2].status["gateway"]["session_count"] == 0);
         cluster.run_command("admin undrain --dir cluster 2");
         assert!(cluster.run_command("admin replace --dir cluster 1").contains("3 in zone 1"));
     });

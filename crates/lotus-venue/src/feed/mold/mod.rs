@@ -10,7 +10,6 @@ use super::FeedServer;
 use super::cursor::Encoding;
 use ipnet::IpNet;
 use line::{LineSender, select_senders};
-use lotus_cluster::GroupId;
 use lotus_runtime::{Context, DatagramSocket, Outcome, Process, Time, Waker};
 use lotus_types::PartitionId;
 use rerequest::RerequestServer;
@@ -89,11 +88,10 @@ impl MoldServer {
     /// Follows the hosted partitions, their voters and the failure detector.
     fn assign_lines(&mut self) {
         let (peers, mut previous_senders) = (&self.server.peers, std::mem::take(&mut self.senders));
-        let placement = peers.get_placement();
-        for GroupId(id) in placement.iterate_hosted_groups(peers.get_local_node()) {
-            let Some(partition) = self.server.find_partition(PartitionId(id)) else { continue };
-            let voters = placement.get_voters(GroupId(id));
-            let line_nodes = select_senders(voters, |node| peers.is_suspected(node));
+        for partition in self.server.partitions.list_partitions() {
+            // Not the target voters: a replica that is still being built has nothing to send.
+            let (PartitionId(id), voters) = (partition.id, partition.group.get_voters());
+            let line_nodes = select_senders(&voters, |node| peers.is_suspected(node));
             for (encoding, lines) in self.options.iterate_encodings() {
                 let mut sender = (previous_senders.remove(&(partition.id, encoding)))
                     .filter(|sender| Rc::ptr_eq(sender.get_partition(), &partition))

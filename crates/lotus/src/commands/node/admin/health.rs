@@ -62,9 +62,15 @@ pub(super) fn check_readiness(status: &NodeStatus) -> Result<(), &'static str> {
             && replica.recovery.is_none()
             && replica.catch_up_source.is_none()
     };
-    if status.membership.is_isolated {
+    // A replica that is being built serves nobody yet, so healing takes no gateway out of service.
+    let is_learner = |PartitionStatus { replica, .. }: &PartitionStatus| {
+        replica.leader.is_some() && !replica.voters.contains(&status.node)
+    };
+    if status.control.state != lotus_cluster::NodeState::Active {
+        Err("the node is draining")
+    } else if status.membership.is_isolated {
         Err("the node is isolated")
-    } else if !status.partitions.iter().all(is_current) {
+    } else if !status.partitions.iter().all(|it| is_current(it) || is_learner(it)) {
         Err("a replica is recovering")
     } else if status.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
         // The outage of one partition must not take every gateway out of service.
