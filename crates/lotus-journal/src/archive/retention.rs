@@ -55,7 +55,9 @@ impl Archive {
         let mut gap_file = lock(&self.0.gap_file);
         *gap_file = None;
         let contents = lock(&self.0.contents);
-        let snapshot = contents.snapshots.union(&contents.damaged_snapshots).next().copied();
+        // A peer that has not expired as much may lack the snapshot at which this history starts.
+        let mut snapshots = contents.snapshots.union(&contents.damaged_snapshots).copied();
+        let snapshot = snapshots.find(|&index| index != contents.expired_index + 1);
         let file_count = contents.files.len();
         drop(contents);
         if let Some(index) = snapshot {

@@ -38,10 +38,10 @@ impl ArchiveModel {
         self.entries.values().next_back().map(ArchiveEnd::from).unwrap_or_default()
     }
 
-    /// Keeps only the last entry, as a tombstone does.
+    /// Keeps only the last entry and the snapshot at the first index, as a tombstone does.
     pub fn discard_history(&mut self) {
         self.entries = self.entries.pop_last().into_iter().collect();
-        self.snapshots.clear();
+        self.snapshots.retain(|&index| index == self.expired_index + 1);
     }
 
     pub fn get_coverage(&self) -> Coverage {

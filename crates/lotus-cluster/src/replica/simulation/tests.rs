@@ -51,7 +51,7 @@ fn keeps_promises_on_first_seeds() {
 
 #[test]
 fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
-    for seed in [214_604, 251_551] {
+    for seed in [214_604, 251_551, 973_658] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }

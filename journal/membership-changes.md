@@ -1,0 +1,81 @@
+# Changing the voters of a group
+
+## Problem
+
+Recovery is safe because a starting replica hears from every other voter. With changing voters, a
+replica with an old or empty disk does not know who they are, a new replica must start while the
+voter that it replaces is down, and replaced nodes return believing that they still vote.
+
+## Where the configuration is stored
+
+Every entry carries it, as two bit sets and an index: 3 bytes in a small cluster, at most 12 with 64
+nodes. The configuration is then a function of the last entry, which truncation, catch-up from a
+snapshot, retention and damage all leave in place.
+
+The usual design has special entries plus a copy in the hard state and in each snapshot. It was
+rejected because the archive and the write-ahead log are synced separately, so a crash during a
+catch-up would pair a new log with an old configuration. Joint consensus was rejected because single
+steps reuse Raft's ordinary quorum, and would have needed the nonvoting steps below as well.
+
+## Safety argument
+
+A step changes at most one voter, and follows the commit of the previous step and of an entry of the
+leader's term. That is enough for replicas that never forget. For those that do:
+
+1. **The members of a configuration include the voters of its predecessor and of every successor.**
+   A node is a nonvoting member for one committed step before it votes, and for one after.
+2. **A round finds the current configuration.** Let C belong to the most up-to-date log among the
+   answers. If a successor of C had committed, a quorum of it would hold that entry. By 1 they are
+   members of C and have answered, and not all of them have lost data. So there is none.
+3. **The answers bound every forgotten promise.** A leader or candidate that can still succeed is a
+   voter of C, of its predecessor or of an uncommitted successor, so it has answered.
+4. **A nonmember needs only a majority of voters that have reached their floors.** That majority
+   intersects every quorum of a successor, which gives 2. The replica's last demotion has therefore
+   committed and no promotion exists yet, so nothing that it promised can still be counted.
+5. **Old configurations stay dead** only while one of their members remembers the successor. A removed
+   replica therefore keeps its last entry, and its silence is never taken for an empty answer.
+
+Counterexamples that shaped these rules, found by reasoning:
+
+| Without | What happens |
+|---|---|
+| The joining step | Leader R sends the promotion of X only to X, votes for X and is wiped. A and B know nothing of X or that term, so R votes for A in it, and B's vote elects X as well |
+| The leaving step | The same, with a voter X whose uncommitted removal only the best answer holds |
+| Committed entries only for nonvoters | X alone receives its demotion and the leader dies. X refuses the others' shorter logs and cannot campaign |
+| The tombstone | A is replaced while down, B is removed and joins again empty, and R is rolled back. The three form the founding group again, after one loss of data |
+| A founding configuration on disk | An empty replica takes its target for the voters. Seed 131 then had two leaders in a term |
+
+## What the simulation found
+
+No seed lost an entry or elected two leaders once the first defect below was fixed.
+
+| Defect | Frequency | Fix |
+|---|---|---|
+| Raft sends a leader's first entry before the log has given it a configuration, so an empty replica stored none | 1 seed in 14 | The sender adds it |
+| Five voters lose two disks while shrinking to four, and wait for an operator | 1 in 50,000 | Two losses of four stop a group only while the fourth voter's promotion is uncommitted |
+| Two backfilling replicas ask each other forever for a snapshot that both lack | 1 in 150,000 | They prefer a complete source |
+| A backfill cannot adopt an expiry beyond the end of its own archive | 1 in 300,000 | It archives first |
+| Of several equal logs, a copy always chooses the one whose archive has a gap | 1 in 300,000 | It prefers the readiest holder |
+
+**Wrong guess:** that a nonvoting member in the configuration is enough to tell shrinking from growing.
+The stall returned one step later, at the same rate. Answers now say whether a promotion is committed.
+
+Two early failures were faults of the model. A new voter copies the whole history, which took longer
+than the progress timeout, so the timeout now repeats while the remainder shrinks. Some seeds drew a
+window that copied barely faster than the load; seeds with spare nodes now copy at twice its rate.
+
+Seeds 0 to 999,999 then ran 5.1 billion events, 48 million faults, 5.1 million losses of data and 2.9
+million changes of voters. None broke a safety promise. Two made no progress:
+
+- **973,658**, since fixed. A tombstone had discarded the snapshot at which its history starts, and no
+  peer had that snapshot. It now keeps it; 20,000 seeds were run after that change.
+- **554,025**, open. Repeated damage around replacements left an entry in no archive, and a learner
+  that holds it unarchived never skips it.
+
+## Planted bugs
+
+Each of the 18 has a test. Within 6,000 seeds, random faults exposed 8: `OverlapChanges` (lost entry),
+`TrustTargetVoters` (two leaders), `KeepConfigurationAfterCatchUp` (changed entry), `CampaignAsNonvoter`
+(panic), and `SkipJoiningStep`, `PromoteLaggingLearner`, `ProbeOwnConfiguration` and `KeepFirstAnswers`
+(no progress). The other 10 are caught only by scripts, which show that the rule is enforced but not
+that the seeds would notice its absence.
