@@ -31,6 +31,8 @@ impl LowerBound {
 pub(crate) struct RemoteClock {
     bound: Option<LowerBound>,
     pending_echo: Option<Echo>,
+    /// The remote wall time in the latest heartbeat, and when that was read.
+    wall_sample: Option<(u64, Time)>,
 }
 
 impl RemoteClock {
@@ -42,6 +44,7 @@ impl RemoteClock {
     /// Records a heartbeat that was read at `now`, and returns the round trip that it completes.
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Time) -> Option<Duration> {
         self.pending_echo = Some(Echo { send_time: heartbeat.send_time, receive_time: now.0 });
+        self.wall_sample = Some((heartbeat.wall_time, now));
         let echo = heartbeat.echo?;
         let upper_offset = i128::from(now.0) - i128::from(heartbeat.send_time);
         let sample = LowerBound {
@@ -56,6 +59,12 @@ impl RemoteClock {
             self.bound = Some(sample);
         }
         Some(Duration::from_nanos(clamp_to_u64(upper_offset - sample.offset)))
+    }
+
+    /// Returns the remote wall time at `now`, early by the delay of the latest heartbeat.
+    pub fn estimate_wall_time(&self, now: Time) -> Option<u64> {
+        let (wall_time, read_time) = self.wall_sample?;
+        Some(wall_time.saturating_add(now.0.saturating_sub(read_time.0)))
     }
 
     /// Returns whether a round trip has been measured.

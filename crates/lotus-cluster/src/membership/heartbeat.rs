@@ -50,6 +50,7 @@ impl Peers {
     ) -> Heartbeat {
         Heartbeat {
             send_time: self.get_time().0,
+            wall_time: self.state.system.get_wall_time(),
             echo: clock.take_echo(),
             is_receiver_silent,
             direct_peers: self.state.view.borrow().direct_peers,

@@ -9,6 +9,7 @@ mod detector;
 mod heartbeat;
 mod status;
 mod view;
+mod wall_time;
 
 pub(crate) use clock::RemoteClock;
 pub use detector::DetectorOptions;

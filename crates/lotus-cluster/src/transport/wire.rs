@@ -137,6 +137,8 @@ pub type Claims = SmallVec<[(u16, u64); 16]>;
 pub struct Heartbeat {
     /// Nanoseconds of the sender's monotonic clock.
     pub send_time: u64,
+    /// Nanoseconds since the Unix epoch on the sender's wall clock.
+    pub wall_time: u64,
     /// Absent if the sender has received no heartbeat since it last sent one.
     pub echo: Option<Echo>,
     /// Whether the receiver has been silent for the sender's timeout. This reveals one-way cuts.

@@ -1,6 +1,7 @@
 //! Auctions, halts and the end of the day, across failures of the leader.
 
 use super::scenarios::*;
+use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::Fault;
 use crate::market::{OVERNIGHT, create_calendar};
 use crate::plan::Plan;
@@ -156,6 +157,27 @@ fn ends_the_day_once_and_abandons_the_close_after_an_outage_of_two_nights() {
         assert_eq!(describe_days(simulation), "closing-auction halted closed end continuous");
         assert_eq!(list_expired_orders(simulation), [1, 2]);
         assert_eq!(simulation.get_market_status(PARTITION).unwrap().day_number, 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_the_day_and_the_log_time_when_the_leaders_clock_is_a_day_ahead() {
+    let schedule_one_night = |plan: &mut Plan| {
+        let times = (8..).map(|second| second * SECOND);
+        plan.market.calendar = Some(create_calendar(times.zip(OVERNIGHT)));
+    };
+    assert_correct(0, schedule_one_night, |simulation, Roles { leader, .. }| {
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        simulation.start_fault(&Fault::StepClock { node: leader, offset: 86_400 * SECOND as i64 });
+        run_until(simulation, 5 * SECOND)?;
+        send_action(simulation, create_order(2, Side::Buy, 10))?;
+
+        assert_eq!(describe_days(simulation), "");
+        let log_time = list_feed(simulation).last().unwrap().timestamp.0 - WALL_TIME_ORIGIN;
+        assert!((5 * SECOND..=simulation.now + SECOND).contains(&log_time), "{log_time}");
+        run_until(simulation, 14 * SECOND)?;
+        assert_eq!(list_expired_orders(simulation), [1, 2]);
         Ok(())
     });
 }

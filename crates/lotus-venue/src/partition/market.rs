@@ -11,6 +11,7 @@ use crate::ledger::{
     TradingDay,
 };
 use crate::market::{Interruption, MarketError, MarketRequest, MarketStatus};
+use lotus_cluster::GroupId;
 use lotus_runtime::Time;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use std::rc::Rc;
@@ -46,10 +47,15 @@ pub(super) struct MarketController {
 
 /// Log time never decreases, so the next entry has this timestamp or a later one.
 fn get_log_time(ledger: &Ledger, partition: &Partition) -> Timestamp {
-    Timestamp(partition.system.get_wall_time()).max(ledger.get_log_time())
+    partition.get_wall_time().max(ledger.get_log_time())
 }
 
 impl Partition {
+    /// Returns the time that stamps entries and drives the schedule. Neither can be taken back.
+    pub(super) fn get_wall_time(&self) -> Timestamp {
+        Timestamp(self.peers.get_bounded_wall_time(GroupId(self.id.0)))
+    }
+
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
         let mut status = None;
@@ -124,8 +130,7 @@ impl MarketController {
         } else if now < self.next_batch_time {
             return self.next_batch_time;
         }
-        let (wall_time, log_time) =
-            (partition.system.get_wall_time(), get_log_time(ledger, partition));
+        let (wall_time, log_time) = (partition.get_wall_time().0, get_log_time(ledger, partition));
         let mut batch = Vec::new();
         batch
             .extend((day.rules != options.rules).then_some(MarketCommand::SetRules(options.rules)));

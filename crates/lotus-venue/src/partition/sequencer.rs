@@ -13,7 +13,7 @@ use crate::ledger::{Command, EntryHeader};
 use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use bytes::Bytes;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
-use lotus_types::{Action, ProtectionAction, RefuseReason, Timestamp};
+use lotus_types::{Action, ProtectionAction, RefuseReason};
 use rustc_hash::FxHashSet;
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -196,7 +196,7 @@ impl Sequencer {
         }
         if self.batch.is_empty() {
             // Taken at the first command, so it precedes the deadline of every command.
-            let timestamp = Timestamp(self.partition.system.get_wall_time());
+            let timestamp = self.partition.get_wall_time();
             append_encoded(&mut self.batch, &EntryHeader::Commands { timestamp });
             self.partition.sequencer.wake();
         }
