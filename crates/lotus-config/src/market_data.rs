@@ -28,7 +28,7 @@ impl Settings {
 impl ClusterConfig {
     /// Returns the SoupBinTCP addresses of the nodes with the matching role.
     pub fn list_itch_addresses(&self) -> Vec<SocketAddr> {
-        let nodes = self.nodes.iter().filter(|node| node.has_role(Role::Matching));
+        let nodes = self.iterate_members().filter(|node| node.has_role(Role::Matching));
         nodes.filter_map(|node| node.itch_address).collect()
     }
 }
