@@ -25,3 +25,11 @@ row was listed as an instrument named `Total`. All scientific notation was refus
 exact for a tick size; it is now refused only from 10^11, where spreadsheets drop digits.
 
 `lotus check` takes 0.09 s with 60,000 logins, in a development build.
+
+A second pass, of 261 variants, added scripts, the cluster file and a secret file. Its only silent
+difference was a script with both `ACME` and `acme`, which made two books. Case matters in real symbols, so
+that is a warning and not a refusal.
+
+Escaping the start of an exported value is not enough. Where the list separator is `;`, a spreadsheet splits a
+comma-separated row at each semicolon, so the ClOrdID `a;=1+1` would start a cell with a formula. The
+escape now applies after every semicolon too. This follows from the CSV rules; no spreadsheet was run.

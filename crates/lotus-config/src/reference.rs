@@ -73,8 +73,7 @@ pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
         if text.is_empty() || text.contains(char::is_control) {
             return Err(row.create_error(format!("name {text:?} must be one non-empty line")));
         }
-        let unescaped = text.strip_prefix('\'').filter(|name| name.starts_with(FORMULA_PREFIXES));
-        Ok((id, Firm { id, name: unescaped.unwrap_or(text).to_owned() }))
+        Ok((id, Firm { id, name: unescape_cell(text) }))
     })
 }
 
@@ -144,10 +143,24 @@ impl ReferenceData {
     }
 }
 
-/// Returns `text` as a CSV value that a spreadsheet does not evaluate.
+/// Returns `text` as a CSV value that a spreadsheet does not evaluate. Where the list separator is
+/// `;`, a spreadsheet starts a new cell at each one, even inside the quotes of a later column.
 pub fn escape_cell(text: &str) -> String {
-    let escape = if text.trim_start().starts_with(FORMULA_PREFIXES) { "'" } else { "" };
-    format!("{escape}{text}")
+    let escape = |part| [if is_formula(part) { "'" } else { "" }, part];
+    text.split_inclusive(';').flat_map(escape).collect()
+}
+
+fn unescape_cell(text: &str) -> String {
+    let parts = text.split_inclusive(';');
+    parts
+        .map(|part| part.strip_prefix('\'').filter(|rest| is_formula(rest)).unwrap_or(part))
+        .collect()
+}
+
+/// A spreadsheet can strip spaces and quotes. Skipping `'` too makes the escape reversible.
+fn is_formula(text: &str) -> bool {
+    let is_padding = |character: char| character.is_whitespace() || "\"'".contains(character);
+    text.trim_start_matches(is_padding).starts_with(FORMULA_PREFIXES)
 }
 
 fn format_table<Value, const COLUMN_COUNT: usize>(
@@ -160,4 +173,22 @@ fn format_table<Value, const COLUMN_COUNT: usize>(
         writer.write_record(row).expect("writing to a Vec cannot fail");
     }
     writer.into_inner().expect("writing to a Vec cannot fail")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_a_formula_at_the_start_and_after_each_semicolon_reversibly() {
+        for (text, expected) in [
+            ("A-1; B", "A-1; B"),
+            ("'t Hooft", "'t Hooft"),
+            ("=1+1", "'=1+1"),
+            ("'=1", "''=1"),
+            ("#a;=1; @b;\"-c", "#a;'=1;' @b;'\"-c"),
+        ] {
+            assert_eq!([escape_cell(text), unescape_cell(expected)], [expected, text]);
+        }
+    }
 }

@@ -74,9 +74,6 @@ impl TryFrom<ScheduleTable> for Schedule {
         if trading_days.is_empty() {
             return Err("trading_days must name at least one day".to_owned());
         }
-        let parse_date = |Text(text): &Text| {
-            text.parse().map_err(|_| format!("holiday {text:?} is not a date, such as 2027-12-25"))
-        };
         let holidays = table.holidays.iter().flatten().map(parse_date).collect::<Result<_, _>>()?;
         Ok(Self {
             transitions: list_transitions(&table)?,
@@ -96,10 +93,24 @@ fn parse_weekday(text: &str) -> Result<Weekday, String> {
     weekday.ok_or_else(|| format!("trading day {text:?} is not a day of the week, such as \"mon\""))
 }
 
+/// A numeric date must start with the year, because `01/02/2027` depends on the locale.
+fn parse_date(Text(text): &Text) -> Result<Date, String> {
+    let words = text.split([' ', '-', '/', '.', ',']).filter(|word| !word.is_empty());
+    let normalized = words.collect::<Vec<_>>().join(" ");
+    let formats = ["%Y %m %d", "%d %B %Y", "%d %b %Y", "%B %d %Y", "%b %d %Y"];
+    let mut dates =
+        formats.into_iter().filter_map(|format| Date::strptime(format, &normalized).ok());
+    dates.find(|date| date.year() >= 1970).ok_or_else(|| {
+        format!(
+            "holiday {text:?} is not an unambiguous date; write year-month-day, such as 2027-12-25"
+        )
+    })
+}
+
 fn parse_time(key: &str, Text(text): &Text) -> Result<Time, String> {
-    let formats = ["%H:%M", "%H:%M:%S%.f"];
-    let time = formats.into_iter().find_map(|format| Time::strptime(format, text).ok());
-    time.ok_or_else(|| format!("{key} {text:?} is not a 24-hour time, such as \"09:30\""))
+    let formats = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p", "%I %p"];
+    let time = formats.into_iter().find_map(|format| Time::strptime(format, text.trim()).ok());
+    time.ok_or_else(|| format!("{key} {text:?} is not a time of day, such as \"16:00\""))
 }
 
 fn list_transitions(table: &ScheduleTable) -> Result<Vec<(Time, Transition)>, String> {
@@ -215,10 +226,27 @@ mod tests {
     }
 
     #[test]
+    fn parses_unambiguous_spellings_of_dates_and_times() {
+        let parse = |text: &str| parse_date(&Text(text.to_owned())).ok();
+        for text in
+            ["2027-02-01", "20270201", "2027/2/1", "1 February 2027", "01-FEB-2027", "Feb. 1, 2027"]
+        {
+            assert_eq!(parse(text), Some(jiff::civil::date(2027, 2, 1)), "{text}");
+        }
+        for text in ["01/02/2027", "1.2.27", "01-Feb-27", "2027-02-30"] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+        for text in ["16:00", " 16:00:00", "4:00 PM", "4:00:00 pm", "4pm"] {
+            let actual = parse_time("close", &Text(text.to_owned()));
+            assert_eq!(actual, Ok(jiff::civil::time(16, 0, 0, 0)), "{text}");
+        }
+    }
+
+    #[test]
     fn names_the_key_and_value_of_each_error() {
         for (text, expected) in [
             (NEW_YORK.replace("America/", ""), "time_zone \"New_York\""),
-            (NEW_YORK.replace("9:30", "9:30 pm"), "open \"9:30 pm\""),
+            (NEW_YORK.replace("9:30", "9.30"), "open \"9.30\""),
             (
                 NEW_YORK.replace("9:30", "17:00"),
                 "closing_auction 15:55:00 must be after open 17:00:00",

@@ -71,7 +71,8 @@ fn parse_choice<T: Copy>(
 }
 
 fn parse_side(row: &Row) -> Result<Side, ConfigError> {
-    parse_choice(row, SIDE, &[("B", Side::Buy), ("S", Side::Sell)])
+    let choices = [("B", Side::Buy), ("S", Side::Sell), ("buy", Side::Buy), ("sell", Side::Sell)];
+    parse_choice(row, SIDE, &choices)
 }
 
 fn parse_new(row: &Row) -> Result<Action, ConfigError> {
@@ -174,6 +175,15 @@ impl Script {
     }
 }
 
+/// Returns two symbols that differ only in case or a final point, which suggests a typing error.
+fn find_similar_symbols(symbols: &[Symbol]) -> Option<[Symbol; 2]> {
+    let mut spellings = HashMap::new();
+    symbols.iter().find_map(|&symbol| {
+        let key = symbol.to_string().trim_end_matches('.').to_ascii_uppercase();
+        Some([spellings.insert(key, symbol)?, symbol])
+    })
+}
+
 pub(super) fn plan_script(
     path: &Path,
     options: &BenchOptions,
@@ -181,6 +191,9 @@ pub(super) fn plan_script(
 ) -> Result<Load> {
     let Script { steps, symbols, sessions, .. } = Script::read(path)?;
     ensure!(!steps.is_empty(), "{}: the script has no rows", path.display());
+    if let Some([first, second]) = find_similar_symbols(&symbols) {
+        eprintln!("warning: {}: {first} and {second} are separate instruments", path.display());
+    }
     roster.list_symbols(&symbols, Price(1))?;
     let fault_starts = options.faults.iter().map(|fault| fault.start);
     let last_time =
@@ -251,7 +264,7 @@ mod tests {
              0,9,2,connect,,,,,,,\n\
              10,4,1,replace,1,2,ACME,b,1100,7,\n\
              20,4,1,Cancel,2,,ACME,B,,,\n\
-             30,9,2,new,1,,BOLT,S,,3,FOK\n\
+             30,9,2,new,1,,BOLT,Sell,,3,FOK\n\
              40,9,2,disconnect,,,,,,,\n",
         )
         .unwrap();
@@ -278,6 +291,14 @@ mod tests {
         assert_eq!(script.steps.iter().map(|step| step.operation).collect::<Vec<_>>(), expected);
         assert!(script.sessions[&SessionId(4)].is_connected_at_start);
         assert!(!script.sessions[&SessionId(9)].is_connected_at_start);
+    }
+
+    #[test]
+    fn finds_symbols_that_differ_only_in_spelling() {
+        let symbols = ["ACME", "ACME.A", "acme."].map(|text| text.parse().unwrap());
+
+        assert_eq!(find_similar_symbols(&symbols[..2]), None);
+        assert_eq!(find_similar_symbols(&symbols), Some([symbols[0], symbols[2]]));
     }
 
     #[test]

@@ -85,6 +85,9 @@ fn format_row(
         (format_side(side), quantity, price.format_decimal()),
         format!("{liquidity:?}").to_lowercase(),
         (firm, directory.firms.get(&firm).map(|record| escape_cell(&record.name)), session),
-        (format!("#{order_id}"), label.map(|label| format!("#{}", label.client_order_id))),
+        (
+            format!("#{order_id}"),
+            label.map(|label| escape_cell(&format!("#{}", label.client_order_id))),
+        ),
     ))
 }
