@@ -7,6 +7,7 @@
 
 #include <quickfix/Application.h>
 #include <quickfix/FileStore.h>
+#include <quickfix/SSLSocketInitiator.h>
 #include <quickfix/Session.h>
 #include <quickfix/SessionSettings.h>
 #include <quickfix/SocketInitiator.h>
@@ -14,6 +15,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <iostream>
+#include <memory>
 #include <sstream>
 #include <string>
 #include <utility>
@@ -70,13 +72,21 @@ FIX::Message parseRequest(const std::string& line) {
     return message;
 }
 
+std::unique_ptr<FIX::Initiator> createInitiator(Member& member, FIX::MessageStoreFactory& store,
+                                                const FIX::SessionSettings& settings) {
+    if (settings.get().has("CertificationAuthoritiesFile")) {
+        return std::make_unique<FIX::SSLSocketInitiator>(member, store, settings);
+    }
+    return std::make_unique<FIX::SocketInitiator>(member, store, settings);
+}
+
 void runSession(const std::string& settingsPath, const std::string& secret) {
     const FIX::SessionSettings settings(settingsPath);
     Member member(secret);
     FIX::FileStoreFactory store(settings);
-    FIX::SocketInitiator initiator(member, store, settings);
+    const auto initiator = createInitiator(member, store, settings);
     FIX::Session& session = *FIX::Session::lookupSession(*settings.getSessions().begin());
-    initiator.start();
+    initiator->start();
     for (std::string line; std::getline(std::cin, line);) {
         try {
             if (line == "logon") {
@@ -91,7 +101,7 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
             std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon or logout: " << line << "\n";
         }
     }
-    initiator.stop();
+    initiator->stop();
 }
 
 }  // namespace

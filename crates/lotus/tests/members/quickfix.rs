@@ -20,14 +20,25 @@ struct QuickFix(Tool);
 
 impl QuickFix {
     fn log_on(venue: &Venue) -> Self {
+        let mut client = Self::start(venue);
+        while client.0.read_line() != "logon" {}
+        client
+    }
+
+    fn start(venue: &Venue) -> Self {
         static BUILD: Once = Once::new();
         let script = get_repository_path("scripts/build-quickfix-client");
         BUILD.call_once(|| _ = run_tool(&mut Command::new(script)));
         let [store, path] = ["store", "client.cfg"].map(|name| venue.directory.path().join(name));
         let example = std::fs::read_to_string(get_repository_path("examples/quickfix/client.cfg"));
-        let mut settings =
-            example.unwrap().replace("target/quickfix/store", store.to_str().unwrap());
-        for (node, address) in venue.cluster.get_config().list_fix_addresses().iter().enumerate() {
+        let mut settings = (example.unwrap().replace("SenderCompID=1", "SenderCompID=0"))
+            .replace("target/quickfix/store", store.to_str().unwrap());
+        let config = venue.cluster.get_config();
+        if config.settings.force_tls {
+            settings = (settings.replace("#Certification", "Certification"))
+                .replace("cluster/tls/ca.pem", config.get_ca_file().to_str().unwrap());
+        }
+        for (node, address) in config.list_fix_addresses().iter().enumerate() {
             settings =
                 settings.replace(&format!("=7{node}04\n"), &format!("={}\n", address.port()));
         }
@@ -35,9 +46,7 @@ impl QuickFix {
         let mut command = Command::new(get_repository_path("target/quickfix/client"));
         command.arg(path).current_dir(get_repository_path(""));
         let secret = venue.get_credentials(0).secret.expose_hex();
-        let mut client = Self(Tool::start(command.env("LOTUS_SECRET", secret)));
-        while client.0.read_line() != "logon" {}
-        client
+        Self(Tool::start(command.env("LOTUS_SECRET", secret)))
     }
 
     /// Returns the next application message or `Reject`.
@@ -144,6 +153,62 @@ fn sends_confirmed_reports_again_to_a_member_that_lost_them() {
     std::fs::write(path, format!("{}: 0000000001", numbers.split(':').next().unwrap())).unwrap();
 
     QuickFix::log_on(&venue).expect_message(&format!("150=0|11=a|97=Y|17={}", report[&17]));
+}
+
+#[test]
+fn trades_and_changes_gateway_over_tls() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 2));
+    fix.exchange_messages("35=D|11=a|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
+
+    venue.cluster.kill_nodes(&[0]).unwrap();
+    submit_action(&mut seller, create_order(1, Side::Sell, 9, "100"));
+
+    let mut account = Account::default();
+    account.receive_until(&mut fix, 1);
+    assert!(account.filled_ids.contains("a"));
+}
+
+#[test]
+fn logs_out_a_revoked_login_cancels_its_orders_and_refuses_its_next_logon() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages("35=D|11=a|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
+
+    venue.run_command("admin revoke-login 0", 0);
+
+    for expected in ["|58=Revoked", "|58=BadCredentials"] {
+        let mut lines = std::iter::repeat_with(|| fix.0.read_line());
+        let actual = lines.find(|line| line.contains("|35=5|") || line == "logon").unwrap();
+        assert!(actual.contains(expected), "expected {expected}, got {actual}");
+    }
+    venue.assert_output("admin mass-cancel --symbol AAPL", 0, "Canceled 0 orders");
+}
+
+#[test]
+fn resumes_from_a_position_that_is_older_than_the_retained_history() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
+    });
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages("35=D|11=resting|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
+    fix.0.wait_for_success();
+    submit_action(&mut venue.connect_client(1, 1), create_order(1, Side::Sell, 3, "100"));
+    venue.end_and_remove_day();
+    // A restart empties the memory of recent reports.
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.run_command("admin phase continuous", 0);
+    submit_action(&mut venue.connect_client(2, 1), create_order(1, Side::Sell, 4, "100"));
+
+    let mut fix = QuickFix::log_on(&venue);
+
+    fix.expect_message("35=B|148=Reports expired");
+    fix.expect_message("150=F|97=Y|11=resting|32=4|14=7|151=2");
+    fix.exchange_messages("35=F|41=resting|11=c|55=AAPL|54=1", "150=4|41=resting|14=7");
+    fix.0.wait_for_success();
+    // The notice is not repeated.
+    QuickFix::log_on(&venue).exchange_messages("35=H|11=resting|55=AAPL|54=1", "150=I|39=8");
 }
 
 /// What a trading application knows once it has dropped the duplicates.

@@ -74,6 +74,10 @@ fn every_listener_requires_tls_and_clients_verify_its_certificate() {
     }
     assert!(venue.run_command("order new sell AAPL 100 101.25", 0).contains("accepted"));
     assert!(venue.run_command("feed AAPL --from 1 --count 1", 0).contains("101.25"));
+    for start in ["--from 1", "--snapshot"] {
+        let text = venue.run_command(&format!("feed AAPL --itch {start} --count 6"), 0);
+        assert!(text.contains("price=1012500"), "{text}");
+    }
 
     let other_authority = lotus_tls::Authority::generate("other").unwrap();
     fs::write(config.get_ca_file(), other_authority.certificate).unwrap();

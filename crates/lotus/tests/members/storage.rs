@@ -25,6 +25,18 @@ fn list_trade_quantities(directory: &Path) -> Vec<u64> {
     text.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse().unwrap()).collect()
 }
 
+impl Venue {
+    /// Ends the first day, and waits until every replica has removed it.
+    pub fn end_and_remove_day(&self) {
+        self.run_operator_command("admin end-day", 0);
+        self.wait_for_status(|status| {
+            let mut replicas =
+                status.nodes.iter().flat_map(|node| node.status["partitions"].as_array().unwrap());
+            replicas.all(|replica| replica["replica"]["history"]["first_index"] != 1)
+        });
+    }
+}
+
 #[test]
 fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
@@ -32,12 +44,7 @@ fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
     });
     venue.run_command("order new sell AAPL 100 99 --order-id 1 --time-in-force gtc", 0);
     venue.run_command("order new buy AAPL 3 99 --session 1", 0);
-    venue.run_operator_command("admin end-day", 0);
-    venue.wait_for_status(|status| {
-        let mut replicas =
-            status.nodes.iter().flat_map(|node| node.status["partitions"].as_array().unwrap());
-        replicas.all(|replica| replica["replica"]["history"]["first_index"] != 1)
-    });
+    venue.end_and_remove_day();
 
     // A restart empties the memory of recent messages, and a wiped node has only the retained days.
     venue.cluster.stop().unwrap();
