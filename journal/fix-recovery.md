@@ -62,5 +62,5 @@ but it cannot tell a truncated message from a garbled one, so the framing is our
   shorter timeout reconnected forever. The venue now asks again at once.
 - A gap fill over an overwritten refusal would have left its request unanswered. Refusals now have their own
   list, and losing an unconfirmed one ends the connection.
-- The store of sent messages was one 16 MiB allocation, whose pages the [heap](heap.md) does not populate in
+- The store of sent messages was one 16 MiB allocation, whose pages the [heap](../crates/lotus-driver/src/heap.rs) does not populate in
   advance. It is now allocated in small blocks.
