@@ -52,6 +52,14 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
             ensure!(is_new, "node {id} has not restarted");
             check_readiness(status, id)
         })?;
+        // Otherwise leaderships accumulate on a few nodes. Going on without them is safe.
+        let return_seconds = 2 * cluster.config.settings.leader_return_delay.as_secs() + 1;
+        let _ = wait_until(&mut cluster, return_seconds.min(timeout_seconds), |status| {
+            let is_displaced =
+                |it: &PartitionSummary| it.replicas[0].node == id && it.leader != Some(id);
+            ensure!(!status.partitions.iter().any(is_displaced), "node {id} does not lead yet");
+            Ok(())
+        });
         writeln!(io::stdout(), "Restarted node {id}.")?;
     }
     Ok(())
