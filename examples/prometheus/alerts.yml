@@ -11,7 +11,7 @@ groups:
         expr: lotus_ready == 0
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} is isolated or recovering" }
+        annotations: { summary: "{{ $labels.instance }} is isolated, recovering or draining" }
       - alert: LotusPartitionNotTrading
         # The range keeps the alert firing when no replica of the partition is scraped any more.
         expr: >

@@ -17,6 +17,11 @@ async function checkTicket(page) {
   await clickButton(page, "Buy");
   await waitForText(page, "#reports", /AAPL.*accepted/);
   await waitForText(page, "#reports", /AAPL.*executed/);
+  await page.getByLabel("Limit price").fill("95");
+  await clickButton(page, "Buy");
+  await waitForText(page, "#reports", /accepted.*95.00/);
+  await clickButton(page, "Cancel all");
+  await waitForText(page, "#reports", /AAPL sequence \d+ canceled/);
 }
 
 /** @param {Page} page */
@@ -36,6 +41,10 @@ async function checkFaults(page) {
   }
   await waitForText(page, "#timeline", /leads partition \dlost node 0/);
   await waitForText(page, "#summary", "Healthy");
+  for (const node of faults.keys()) await clickButton(page, "Kill", selectNodeRow(node));
+  await waitForText(page, "#summary", "3 of 3 partitions not trading");
+  for (const node of faults.keys()) await clickButton(page, "Restore", selectNodeRow(node));
+  await waitForText(page, "#figures", /Nodes up3 \/ 3Partitions trading3 \/ 3Sessions9/);
   // The demo must also end cleanly while a node is stopped.
   await clickButton(page, "Pause", selectNodeRow(0));
   await waitForText(page, selectNodeRow(0), "Paused");

@@ -23,6 +23,7 @@ enum Action {
     Undrain { node: u16 },
     SetFault { node: u16, fault: Option<DemoFault> },
     SubmitOrder { ticket: OrderTicket },
+    CancelOrders { symbol: String },
 }
 
 pub(crate) fn create_routes() -> Router<Arc<Console>> {
@@ -75,6 +76,7 @@ impl Console {
                 format!("Node {node} {state}.")
             }
             Action::SubmitOrder { ticket } => self.get_demo()?.submit_order(ticket)?,
+            Action::CancelOrders { symbol } => self.get_demo()?.cancel_orders(symbol.parse()?)?,
         })
     }
 

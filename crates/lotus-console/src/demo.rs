@@ -1,7 +1,7 @@
 //! The controls that only `lotus demo` offers.
 
 use anyhow::Result;
-use lotus_types::Side;
+use lotus_types::{Side, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -12,6 +12,9 @@ pub trait DemoControls: Send + Sync {
 
     /// Enters an order and describes its outcome.
     fn submit_order(&self, ticket: OrderTicket) -> Result<String>;
+
+    /// Cancels the orders that `submit_order` has entered in `symbol`, and describes the outcome.
+    fn cancel_orders(&self, symbol: Symbol) -> Result<String>;
 
     /// Is called once a second, and must not wait for the other methods.
     fn poll_status(&self) -> DemoStatus;

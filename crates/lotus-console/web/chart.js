@@ -1,4 +1,4 @@
-// A line chart of the last two minutes, with a marker at each change of leader.
+// A line chart of the last one or two minutes, with a marker at each change of leader.
 
 /** @import { Overview, Point } from "./api.js" */
 /** @import { Formatter } from "./format.js" */
@@ -7,7 +7,7 @@ import { getEventTone } from "./timeline.js";
 
 /** @typedef {{label: string, tone: string, getValue: (point: Point) => number | undefined}} Series */
 
-const SPAN_MS = 120_000;
+const MINUTE_MS = 60_000;
 /** Points that are further apart are not connected. */
 const MAX_GAP_MS = 4000;
 const MARGIN = { left: 54, right: 14, top: 14, bottom: 22 };
@@ -59,12 +59,14 @@ function splitSegments(points, { getValue }) {
 export function renderChart(id, overview, seriesList, formatValue) {
   const { clientWidth, clientHeight } = getElement(id);
   const [right, bottom] = [clientWidth - MARGIN.right, clientHeight - MARGIN.bottom];
-  const startTime = overview.time_ms - SPAN_MS;
+  const historyMs = overview.time_ms - (overview.points.at(0)?.time_ms ?? overview.time_ms);
+  const spanMs = historyMs > MINUTE_MS ? 2 * MINUTE_MS : MINUTE_MS;
+  const startTime = overview.time_ms - spanMs;
   const points = overview.points.filter((point) => point.time_ms >= startTime);
   const values = seriesList.flatMap(({ getValue }) => points.map((point) => getValue(point) ?? 0));
   const ticks = computeTicks(Math.max(4, ...values));
   /** @param {number} time */
-  const scaleX = (time) => MARGIN.left + ((time - startTime) / SPAN_MS) * (right - MARGIN.left);
+  const scaleX = (time) => MARGIN.left + ((time - startTime) / spanMs) * (right - MARGIN.left);
   /** @param {number} value */
   const scaleY = (value) => bottom - (value / Math.max(...ticks)) * (bottom - MARGIN.top);
 
@@ -76,7 +78,7 @@ export function renderChart(id, overview, seriesList, formatValue) {
       createElement("text", tick === 0 ? "0" : formatValue(tick), position),
     ];
   });
-  for (const age of [120, 90, 60, 30, 0]) {
+  for (const age of [4, 3, 2, 1, 0].map((quarterCount) => (quarterCount * spanMs) / 4000)) {
     const x = scaleX(overview.time_ms - age * 1000);
     const position = { x, y: bottom + 15, "text-anchor": age ? "middle" : "end" };
     shapes.push(createElement("text", age ? `−${age} s` : "now", position));

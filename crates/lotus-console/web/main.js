@@ -43,6 +43,8 @@ function showConnectionError(cause) {
 function renderOverview(overview) {
   getElement("clock").textContent = `${formatTime(overview.time_ms).slice(0, 8)} UTC`;
   for (const id of ["ticket", "demo-hint"]) getElement(id).hidden = !overview.demo;
+  // Without the admin secret, a visitor of the demo could not log in again.
+  getElement("logout").hidden = Boolean(overview.demo) || !getToken();
   const reports = overview.demo?.reports.map((text) => createElement("li", text)) ?? [];
   const hint = createElement("li", "Trade with the simulated members. Your reports appear here.");
   renderChildren("reports", reports.length ? reports : [hint]);
@@ -137,6 +139,9 @@ for (const side of ["Buy", "Sell"]) {
     button.toggleAttribute("disabled", false);
   });
 }
+getElement("cancel").addEventListener("click", () =>
+  executeAction({ type: "cancel_orders", symbol: getSelectedSymbol() }),
+);
 getElement("login").addEventListener("submit", async (event) => {
   event.preventDefault();
   const secret = getField("secret").value.trim();

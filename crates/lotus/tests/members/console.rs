@@ -1,8 +1,8 @@
 //! The web console. `lotus-console/browser-tests` has the scripts that drive Chromium.
 
 use crate::venue::*;
-use lotus_control::{CrashTarget, NodeFault};
-use lotus_testing::{get_repository_path, run_tool};
+use lotus_control::{AdminClient, CrashTarget, NodeFault};
+use lotus_testing::{Tool, get_repository_path, run_tool};
 use lotus_types::{Side, Symbol};
 use std::process::Command;
 use std::time::Instant;
@@ -48,6 +48,24 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
 
     let log = std::fs::read_to_string(venue.cluster.get_log_file(1)).unwrap();
     assert!(log.contains("an operator used the console") && !log.contains(&secret), "{log}");
+}
+
+#[test]
+fn console_command_prints_a_link_that_outlives_a_node() {
+    let venue = Venue::start();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+    let mut console = Tool::start(command.args(["console", "--dir"]).arg(venue.directory.path()));
+    let line = console.read_line();
+    let link = line.strip_prefix("Console: http://").unwrap();
+    let (address, token) = link.split_once("/console/#token=").unwrap();
+    let client =
+        AdminClient::new(address.parse().unwrap(), token.parse().unwrap(), Default::default());
+
+    venue.cluster.kill_nodes(&[0]).unwrap();
+
+    let overview: serde_json::Value =
+        client.with_timeout(TIMEOUT).post_json("/console/api/overview", &()).unwrap();
+    assert!(overview["nodes"][0]["error"].as_str().unwrap().contains("refused"), "{overview}");
 }
 
 #[test]

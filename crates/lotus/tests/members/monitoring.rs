@@ -2,7 +2,8 @@
 
 use crate::venue::*;
 use lotus_client::Outcome;
-use lotus_control::{ClusterStatus, CrashTarget, NodeFault};
+use lotus_cluster::NodeState;
+use lotus_control::{ClusterStatus, CrashTarget, NodeAdministration, NodeFault};
 use lotus_runtime::TimelineEvent;
 use lotus_testing::{get_repository_path, run_tool};
 use lotus_types::Side;
@@ -121,12 +122,17 @@ fn timeline_explains_a_restart_a_handover_and_a_failover() {
 }
 
 #[test]
-fn isolated_node_is_healthy_but_not_ready() {
+fn draining_or_isolated_node_is_healthy_but_not_ready() {
     let venue = Venue::start();
     let wait_for_readiness = |status| {
         wait_for(|| (venue.send_http(0, "GET /ready", &[]).status == status).then_some(()))
     };
     wait_for_readiness(200);
+    let mut administration = NodeAdministration::new(venue.cluster.get_config().clone());
+    for (state, status) in [(NodeState::Draining, 503), (NodeState::Active, 200)] {
+        administration.set_node_state(0, state).unwrap();
+        wait_for_readiness(status);
+    }
 
     venue.cluster.kill_nodes(&[1, 2]).unwrap();
 

@@ -6,7 +6,8 @@ use lotus_client::{Client, Outcome, SessionEvent};
 use lotus_console::{DemoControls, DemoFault, DemoStatus, OrderTicket};
 use lotus_control::{LocalCluster, NodeFault};
 use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, Report, ReportKind, TimeInForce,
+    Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report,
+    ReportKind, Symbol, TimeInForce,
 };
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -41,6 +42,10 @@ impl Controls {
         self.status.lock().expect("no holder of the status panics")
     }
 
+    fn lock_ticket(&self) -> MutexGuard<'_, (Client, OrderId)> {
+        self.ticket.lock().expect("the client does not panic")
+    }
+
     fn start_fault(&self, node: u16, fault: DemoFault) -> Result<()> {
         match fault {
             DemoFault::Kill => self.cluster.kill_nodes(&[node]),
@@ -66,6 +71,20 @@ impl Controls {
         reports.insert(0, format!("{} {text}", report.symbol));
         reports.truncate(MAX_REPORT_COUNT);
         reports[0].clone()
+    }
+
+    fn submit_action(&self, client: &mut Client, symbol: Symbol, action: Action) -> Result<String> {
+        self.receive_reports(client);
+        match client.submit(symbol, action, ORDER_TIMEOUT)? {
+            Outcome::Report(report) => {
+                let text = self.record_report(&report);
+                ensure!(!matches!(report.kind, ReportKind::Rejected { .. }), "{text}");
+                Ok(text)
+            }
+            Outcome::Invalid(reason) => bail!("rejected: {reason}"),
+            Outcome::Refused { reason, .. } => bail!("refused: {reason}"),
+            Outcome::Voided => bail!("the connection ended and the order had no effect"),
+        }
     }
 
     fn receive_reports(&self, client: &mut Client) {
@@ -100,7 +119,7 @@ impl DemoControls for Controls {
         let quantity =
             quantity.trim().parse().ok().context("the quantity must be a whole number")?;
         let price = Some(price.trim()).filter(|price| !price.is_empty());
-        let (client, last_order_id) = &mut *self.ticket.lock().expect("the client does not panic");
+        let (client, last_order_id) = &mut *self.lock_ticket();
         last_order_id.0 += 1;
         let action = Action::New {
             order_id: *last_order_id,
@@ -110,17 +129,12 @@ impl DemoControls for Controls {
             time_in_force: TimeInForce::Day,
             options: OrderOptions::NONE,
         };
-        self.receive_reports(client);
-        match client.submit(symbol.parse()?, action, ORDER_TIMEOUT)? {
-            Outcome::Report(report) => {
-                let text = self.record_report(&report);
-                ensure!(!matches!(report.kind, ReportKind::Rejected { .. }), "{text}");
-                Ok(text)
-            }
-            Outcome::Invalid(reason) => bail!("rejected: {reason}"),
-            Outcome::Refused { reason, .. } => bail!("refused: {reason}"),
-            Outcome::Voided => bail!("the connection ended and the order had no effect"),
-        }
+        self.submit_action(client, symbol.parse()?, action)
+    }
+
+    fn cancel_orders(&self, symbol: Symbol) -> Result<String> {
+        let cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
+        self.submit_action(&mut self.lock_ticket().0, symbol, Action::Protection(cancel))
     }
 
     fn poll_status(&self) -> DemoStatus {
