@@ -9,6 +9,7 @@ mod auction;
 pub mod fault;
 mod feed;
 mod history;
+mod html;
 mod load;
 mod monitor;
 mod options;

@@ -9,6 +9,7 @@ use crate::{
     worker::{Instruction, LastSequences, Notice, WorkerProcess, wait_for_notices},
 };
 use anyhow::{Result, bail};
+use indicatif::ProgressBar;
 use lotus_control::LocalCluster;
 use lotus_types::PartitionId;
 use std::{
@@ -125,6 +126,8 @@ struct Coordinator<'a> {
     faults: Vec<StartedFault>,
     /// The first exit of each node without a fault; `None` if the node was removed.
     exits: BTreeMap<u16, Option<String>>,
+    /// Seconds of load so far. It is drawn only on a terminal.
+    progress: ProgressBar,
 }
 
 impl Coordinator<'_> {
@@ -133,7 +136,7 @@ impl Coordinator<'_> {
         match event {
             FaultEvent::Started { spec, time, nodes, partitions } => {
                 send_all(&mut self.workers.auxiliaries, &Instruction::ProbeFault).ok();
-                eprintln!("Fault {spec} started on nodes {nodes:?}");
+                self.progress.suspend(|| eprintln!("Fault {spec} started on nodes {nodes:?}"));
                 self.faults.push(StartedFault { spec, time: time - self.start, nodes, partitions });
             }
             FaultEvent::Restarted(node) => {
@@ -166,7 +169,9 @@ impl Coordinator<'_> {
             self.record_exits(schedule);
             let elapsed = self.start.elapsed().min(duration);
             schedule.advance(elapsed, &mut |event| self.observe_fault(event))?;
+            self.progress.set_position(elapsed.as_secs());
             if elapsed == duration {
+                self.progress.finish_and_clear();
                 return Ok(());
             }
             let next_time = schedule.get_next_time().map_or(duration, |time| time.min(duration));

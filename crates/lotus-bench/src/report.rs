@@ -38,7 +38,7 @@ pub(crate) struct FaultReport {
     pub outage_ms: Option<f64>,
 }
 
-fn format_number(value: Option<f64>) -> String {
+pub(crate) fn format_number(value: Option<f64>) -> String {
     value.map_or("-".to_owned(), |value| format!("{value:.3}"))
 }
 
