@@ -118,7 +118,8 @@ impl AdminClient {
             .header("Content-Type", "application/json")
             .body(body)?;
         let exchange = || {
-            let (head, body) = config.build().new_agent().run(request)?.into_parts();
+            let response = config.build().new_agent().run(request);
+            let (head, body) = response.map_err(ureq::Error::into_io)?.into_parts();
             let body = body.into_with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
             let status = head.status;
             ensure!(

@@ -7,6 +7,7 @@
 
 use crate::history::{HistoryError, LogView, Replay};
 use crate::ledger::{OutputSink, RoutedReport};
+use lotus_book::Book;
 use lotus_journal::{GroupId, LogPosition, StoreContents};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, JournalRecord, PartitionId,
@@ -134,6 +135,21 @@ impl ClusterJournals {
         self.get_replicas(partition).map_or(0, find_start_index)
     }
 
+    /// Returns the book of `symbol` at the start of the retained history, if it was listed by then.
+    pub fn load_initial_book(
+        &self,
+        partition: PartitionId,
+        symbol: Symbol,
+    ) -> Result<Option<Book>, AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        let replay = load_initial_state(replicas).map_err(|source| AuditError::Replay {
+            partition,
+            node: replicas[0].node,
+            source,
+        })?;
+        Ok(replay.books.books.into_iter().find(|book| book.get_instrument().symbol == symbol))
+    }
+
     /// Replays every replica's retained history. Each one's books, sessions and counters must
     /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
     pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
@@ -206,6 +222,15 @@ fn find_start_index(replicas: &[ReplicaLog]) -> u64 {
     first_indexes.max().filter(|index| *index > 1).unwrap_or(0)
 }
 
+fn load_initial_state(replicas: &[ReplicaLog]) -> Result<Replay, HistoryError> {
+    let index = find_start_index(replicas);
+    let load = |replica: &ReplicaLog| Replay::load_snapshot(&replica.log.archive, index, HASH_SEED);
+    match index {
+        0 => Ok(Replay::new(HASH_SEED)),
+        _ => replicas.iter().find_map(load).ok_or(HistoryError::MissingEntry(index)),
+    }
+}
+
 /// Replays the retained history of `replica`, with the skips that the first of `replicas` has
 /// committed. `should_continue` also sees the state at the start.
 fn replay_replica(
@@ -217,12 +242,7 @@ fn replay_replica(
 ) -> Result<Replay, AuditError> {
     let mut run = || {
         let index = find_start_index(replicas);
-        let load =
-            |replica: &ReplicaLog| Replay::load_snapshot(&replica.log.archive, index, HASH_SEED);
-        let mut replay = match index {
-            0 => Replay::new(HASH_SEED),
-            _ => replicas.iter().find_map(load).ok_or(HistoryError::MissingEntry(index))?,
-        };
+        let mut replay = load_initial_state(replicas)?;
         replay.ledger.set_skips(&replicas[0].log.find_skips(index + 1)?)?;
         replay.ledger.get_instruments().iter().for_each(|listed| sink.handle_listing(*listed));
         if should_continue(&replay) {

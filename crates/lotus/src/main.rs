@@ -1,10 +1,11 @@
 //! The `lotus` command.
 //!
-//! Exit status: 0 on success, 1 on a failure, 2 on a usage error.
+//! `lotus --help` lists the subcommands and the exit statuses.
 
 mod commands;
+mod help;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
@@ -34,6 +35,7 @@ macro_rules! define_commands {
 
 define_commands! {
     Demo => demo,
+    Doctor => doctor,
     Up => up,
     Down => down,
     Status => status,
@@ -55,10 +57,18 @@ define_commands! {
     Backup => backup,
     Restore => restore,
     Admin => admin,
+    Completions => completions,
+}
+
+fn create_parser() -> clap::Command {
+    help::extend_parser(Command::command())
 }
 
 fn main() -> ExitCode {
-    run_command(Command::parse()).unwrap_or_else(|error| {
+    let matches = create_parser().get_matches();
+    commands::output::set_json(help::has_json_flag(&matches));
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    run_command(command).unwrap_or_else(|error| {
         // The reader of standard output has what it needs, as in `lotus feed | head`. A socket
         // error has context attached, so it is not the outermost error.
         let io_error = error.chain().next().and_then(|cause| cause.downcast_ref::<io::Error>());
@@ -67,6 +77,23 @@ fn main() -> ExitCode {
         }
         eprintln!("error: {error}");
         error.chain().skip(1).for_each(|cause| eprintln!("  caused by: {cause}"));
+        if let Some(hint) = find_hint(&error) {
+            eprintln!("hint: {hint}");
+        }
         if error.is::<commands::UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
+    })
+}
+
+/// Returns what to do next about a cause that many commands share.
+fn find_hint(error: &anyhow::Error) -> Option<&'static str> {
+    Some(match error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?.kind() {
+        ErrorKind::ConnectionRefused | ErrorKind::HostUnreachable | ErrorKind::TimedOut => {
+            "`lotus status --dir DIR` shows the nodes, and `lotus up --dir DIR` starts local ones"
+        }
+        ErrorKind::AddrInUse => "stop the process that has the port, or change it in cluster.toml",
+        ErrorKind::AddrNotAvailable => "run this on the machine that has the address",
+        ErrorKind::PermissionDenied => "run this as the owner of the files, or use another path",
+        ErrorKind::StorageFull => "free disk space, and run this again",
+        _ => return None,
     })
 }

@@ -93,6 +93,19 @@ fn run_faults(faults: &[&str]) -> Value {
 }
 
 #[test]
+fn writes_an_html_report_with_plots_and_escaped_text() {
+    let run = Run::new();
+    let report = run.run_bench(&format!("--scenario steady {SMALL_LOAD} --html <script>.html"));
+    let page = fs::read_to_string(run.directory.path().join("<script>.html")).unwrap();
+    assert!(page.contains(&format!("<td>All</td><td>{}</td>", report["offered"])));
+    assert_eq!(page.matches("<svg").count(), 3);
+    assert!(page.contains("&lt;script&gt;.html"));
+    for text in ["<script", "src=", "href=", "NaN"] {
+        assert!(!page.contains(text), "the page contains {text}");
+    }
+}
+
+#[test]
 fn steady_load_is_answered_and_leaves_no_files() {
     let run = Run::new();
 

@@ -5,6 +5,7 @@ use lotus_control::{AdminClient, CrashTarget, LocalCluster, LocalClusterOptions,
 use lotus_runtime::ProcessTree;
 use lotus_types::{Instrument, Price, Quantity};
 use serde_json::Value;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -185,4 +186,17 @@ fn restarts_a_crashed_instrument_and_names_an_unknown_target() {
         client.inject_fault(&NodeFault::PoisonInstrument { symbol: String::new() }),
         "422",
     );
+}
+
+#[test]
+fn logs_one_json_object_per_line() {
+    let mut node = TestNode::create(false);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+    command.args(["node", "--log-format", "json", "--log-level", "info", "--config"]);
+    command.arg(get_node_file(node.directory.path(), 0)).stderr(Stdio::piped());
+    let log = node.child.insert(command.spawn().unwrap()).stderr.take().unwrap();
+    let mut records =
+        BufReader::new(log).lines().map(|line| line.unwrap().parse::<Value>().unwrap());
+    let record = records.find(|record| record["fields"]["pid"].is_u64()).unwrap();
+    assert_eq!(record["level"], "INFO");
 }

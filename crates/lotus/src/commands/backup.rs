@@ -1,8 +1,9 @@
 //! `lotus backup`.
 
+use super::output::{print_result, run_with_progress};
 use anyhow::Result;
 use lotus_control::{LocalCluster, back_up_cluster};
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 
 /// Copy a running cluster's journals, reference data and settings into a new directory
@@ -17,10 +18,11 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { directory, backup_directory }: Arguments) -> Result<()> {
-    back_up_cluster(LocalCluster::open(&directory)?.get_config(), &backup_directory)?;
+    let cluster = LocalCluster::open(&directory)?;
+    run_with_progress("Copying the journals", || {
+        back_up_cluster(cluster.get_config(), &backup_directory)
+    })?;
     let path = backup_directory.display();
-    Ok(writeln!(
-        io::stdout(),
-        "The backup is complete. To check it:\n  lotus journal verify --dir {path}"
-    )?)
+    let text = format!("The backup is complete. To check it:\n  lotus journal verify --dir {path}");
+    print_result(text, json!({ "directory": path.to_string() }))
 }

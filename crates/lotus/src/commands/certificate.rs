@@ -1,10 +1,11 @@
 //! `lotus certificate`.
 
 use super::UsageError;
+use super::output::print_result;
 use anyhow::Result;
 use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use serde_json::json;
 use std::collections::BTreeSet;
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 /// Issue or renew a node's TLS certificate with the cluster's private authority
@@ -41,11 +42,13 @@ pub fn run(Arguments { directory, node, hosts }: Arguments) -> Result<()> {
     config.issue_certificate(node, &ips, &dns_names)?;
     let file = config.get_certificate_file(node);
     let (certificate_file, key_file) = (file.display(), file.with_extension("key"));
-    Ok(writeln!(
-        io::stdout(),
-        "Wrote {certificate_file} and {}. Node {node} reads them when it starts.",
-        key_file.display()
-    )?)
+    let key_file = key_file.display().to_string();
+    let text =
+        format!("Wrote {certificate_file} and {key_file}. Node {node} reads them when it starts.");
+    print_result(
+        text,
+        json!({ "certificate_file": certificate_file.to_string(), "key_file": key_file }),
+    )
 }
 
 fn is_dns_name(text: &str) -> bool {

@@ -1,7 +1,8 @@
 //! `lotus check`.
 
+use super::output::print_result;
 use lotus_config::{ClusterConfig, ReferenceData};
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -22,8 +23,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         certificate_count +=
             usize::from(config.load_tls_server(node, SystemTime::now())?.is_some());
     }
-    Ok(writeln!(
-        io::stdout(),
+    let text = format!(
         "{} is valid: {} nodes, {} partitions, {} instruments, {} firms, {} logins, \
          {certificate_count} certificates",
         arguments.config.display(),
@@ -31,6 +31,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         config.partition_count,
         instruments.len(),
         firms.len(),
-        logins.len(),
-    )?)
+        logins.len()
+    );
+    let value = json!({
+        "node_count": config.nodes.len(), "partition_count": config.partition_count,
+        "instrument_count": instruments.len(), "firm_count": firms.len(),
+        "login_count": logins.len(), "certificate_count": certificate_count,
+    });
+    print_result(text, value)
 }

@@ -1,7 +1,8 @@
 //! `lotus down`.
 
+use super::output::{print_result, run_with_progress};
 use lotus_control::LocalCluster;
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 
 /// Stop a local cluster and keep its files
@@ -15,11 +16,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&arguments.directory)?;
     let running_count = cluster.list_running_nodes()?.len();
-    cluster.stop()?;
+    run_with_progress("Stopping the nodes", || cluster.stop())?;
     let node_count = cluster.iterate_member_ids().count();
-    match running_count {
-        0 => writeln!(io::stdout(), "No node was running.")?,
-        _ => writeln!(io::stdout(), "Stopped {running_count} of {node_count} nodes.")?,
-    }
-    Ok(())
+    let text = match running_count {
+        0 => "No node was running.".to_owned(),
+        _ => format!("Stopped {running_count} of {node_count} nodes."),
+    };
+    print_result(text, json!({ "stopped_count": running_count, "node_count": node_count }))
 }

@@ -2,9 +2,11 @@
 
 use super::UsageError;
 use super::creation::CreationArguments;
+use super::output::{open_text_output, print_json};
 use anyhow::{Context, Result};
 use lotus_config::{NODE_PORT_COUNT, NodeAddresses, get_node_file};
-use std::io::{self, Write};
+use serde_json::json;
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -41,7 +43,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
     }
 
-    let mut output = io::stdout().lock();
+    print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
+    let mut output = open_text_output();
     let directory = arguments.directory.display();
     writeln!(
         output,

@@ -1,8 +1,10 @@
 //! `lotus restore`.
 
+use super::output::{open_text_output, print_json, run_with_progress};
 use anyhow::Result;
 use lotus_control::{BACKUP_RECORDS_FILE, restore_cluster};
-use std::io::{self, Write};
+use serde_json::json;
+use std::io::Write;
 use std::path::PathBuf;
 
 /// Create a cluster that continues from a backup
@@ -17,10 +19,11 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { backup_directory, directory }: Arguments) -> Result<()> {
-    restore_cluster(&backup_directory, &directory)?;
+    run_with_progress("Restoring the journals", || restore_cluster(&backup_directory, &directory))?;
     let (directory, records_file) =
         (directory.display(), backup_directory.join(BACKUP_RECORDS_FILE));
-    let mut output = io::stdout().lock();
+    print_json(json!({ "reference_file": records_file.display().to_string() }))?;
+    let mut output = open_text_output();
     writeln!(
         output,
         "The journals are restored. Start the cluster and import its reference data:"

@@ -1,16 +1,16 @@
 //! `lotus sim`.
 
 use super::UsageError;
+use super::output::{print_result, start_progress};
 use lotus_cluster::replica::simulation::{SimulationOptions, run_seed};
-use std::io::{self, Write};
+use serde_json::json;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::ControlFlow;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// A defect that fails this many seeds needs no more examples.
 const MAX_FAILURE_COUNT: u64 = 50;
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Run deterministic simulations with faults; exit with status 1 on a violation
 #[derive(clap::Args)]
@@ -77,7 +77,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
 
     let start_time = Instant::now();
-    let mut progress_time = start_time;
+    let progress = match verbose {
+        true => indicatif::ProgressBar::hidden(),
+        false => start_progress("Simulating seeds", Some(count.get())),
+    };
     let (mut seed_count, mut failure_count, mut committed_count) = (0, 0, 0);
     let mut output_result = Ok(());
     let handle_result = |seed, result: Result<u64, Vec<String>>| {
@@ -86,18 +89,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             Ok(count) => committed_count += count,
             Err(violations) => {
                 failure_count += 1;
-                output_result = writeln!(
-                    io::stdout(),
+                let text = format!(
                     "seed {seed} failed; replay it with: lotus sim --mode {mode_name} --seed {seed} \
                      --verbose\n  {}",
                     violations.join("\n  ")
                 );
+                let value = json!({ "seed": seed, "violations": violations });
+                output_result = progress.suspend(|| print_result(text, value));
             }
         }
-        if progress_time.elapsed() >= PROGRESS_INTERVAL {
-            progress_time = Instant::now();
-            eprintln!("{seed_count} of {count} seeds done, {failure_count} failed");
-        }
+        progress.inc(1);
         match failure_count < MAX_FAILURE_COUNT && output_result.is_ok() {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),
@@ -110,12 +111,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         simulate,
         handle_result,
     );
+    drop(progress);
     output_result?;
-    writeln!(
-        io::stdout(),
-        "{seed_count} of {count} seeds run in {:.1} s, {failure_count} failed, \
-         {committed_count} committed {unit} checked",
-        start_time.elapsed().as_secs_f64()
-    )?;
+    let seconds = start_time.elapsed().as_secs_f64();
+    let text = format!(
+        "{seed_count} of {count} seeds run in {seconds:.1} s, {failure_count} failed, \
+         {committed_count} committed {unit} checked"
+    );
+    let value = json!({
+        "seed_count": seed_count, "failure_count": failure_count,
+        "committed_count": committed_count, "seconds": seconds,
+    });
+    print_result(text, value)?;
     Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

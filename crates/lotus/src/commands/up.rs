@@ -2,9 +2,11 @@
 
 use super::UsageError;
 use super::creation::{CreationArguments, START_TIMEOUT};
+use super::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_bench::Interrupt;
 use lotus_control::LocalCluster;
+use serde_json::json;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -38,7 +40,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         LocalCluster::create(&arguments.directory, &options)?
     };
     cluster.start()?;
-    cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())?;
+    run_with_progress("Starting the cluster", || {
+        cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())
+    })?;
     if arguments.detach {
         cluster.detach()?;
         return print_usage(&cluster, &arguments);
@@ -47,7 +51,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     monitor_nodes(&cluster, &interrupt)?;
     // Nodes may have been added meanwhile.
     LocalCluster::open(&arguments.directory).as_ref().unwrap_or(&cluster).stop()?;
-    Ok(writeln!(io::stdout(), "The cluster has stopped.")?)
+    Ok(writeln!(open_text_output(), "The cluster has stopped.")?)
 }
 
 /// Opens the existing cluster, refuses arguments that contradict it, and stores changed settings.
@@ -91,7 +95,8 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
 fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
     let (config, directory) = (cluster.get_config(), arguments.directory.display());
     let instruments = lotus_config::read_instruments(&config.instruments_file)?;
-    let mut output = io::stdout().lock();
+    print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
+    let mut output = open_text_output();
     writeln!(
         output,
         "The cluster in {directory} is trading: {} nodes, {} partitions, {} instruments.",

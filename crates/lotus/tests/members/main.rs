@@ -5,6 +5,7 @@ mod console;
 mod feed;
 mod fix;
 mod http;
+mod inspection;
 mod itch;
 mod monitoring;
 mod operations;

@@ -11,7 +11,7 @@ use std::process::Command;
 const RETRIES: &str = "--retries 1000";
 
 /// Returns the standard output and then the standard error.
-fn run_lotus(arguments: &str, directory: &Path, expected_status: i32) -> String {
+pub fn run_lotus(arguments: &str, directory: &Path, expected_status: i32) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
     let output = command.args(arguments.split(' ')).arg("--dir").arg(directory).output().unwrap();
     assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {output:?}");
@@ -64,6 +64,11 @@ fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
     assert_eq!(fs::read_dir(&day).unwrap().count(), 3 * usize::from(PARTITION_COUNT));
     assert_eq!(list_trade_quantities(&day), [3]);
     assert_eq!(list_trade_quantities(venue.directory.path()), [4]);
+    // The order entered the book before the retained history.
+    let text = run_lotus("journal book AAPL --json", venue.directory.path(), 0);
+    assert!(text.contains(r#""offers":[{"price":"99.00","quantity":93,"#), "{text}");
+    let text = run_lotus("journal book AAPL --sequence 1", venue.directory.path(), 1);
+    assert!(text.contains("earlier archived day"), "{text}");
 }
 
 #[test]

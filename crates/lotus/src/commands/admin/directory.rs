@@ -1,13 +1,14 @@
 //! The instruments, firms and logins that are in effect, and the subcommands that list them.
 
 use super::Target;
+use crate::commands::output::print_result;
 use anyhow::{Context, Result};
 use lotus_config::{ClusterConfig, escape_cell};
 use lotus_control::{fetch_firm_risks, fetch_reference_records};
-use lotus_types::{FirmId, Instrument, Price, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
 use lotus_venue::{FirmLimits, FirmRecord, FirmRisk, ReferenceRecord};
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 
 pub struct Directory {
     pub instruments: BTreeMap<Symbol, Instrument>,
@@ -50,7 +51,9 @@ impl Directory {
     }
 
     pub fn find_firm(&self, firm: FirmId) -> Result<&FirmRecord> {
-        self.firms.get(&firm).with_context(|| format!("firm {firm} does not exist"))
+        self.firms
+            .get(&firm)
+            .with_context(|| format!("firm {firm} does not exist; see `lotus admin firms`"))
     }
 }
 
@@ -69,41 +72,77 @@ pub fn run(command: Command) -> Result<()> {
         &command;
     let config = target.load_config()?;
     let directory = Directory::fetch(&config)?;
-    let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    let mut rows = Vec::new();
     let format_state = |is_revoked| if is_revoked { "revoked" } else { "active" };
-    match command {
+    let columns = match command {
         Command::Instruments(_) => {
-            table.write_record(["symbol", "tick_size", "lot_size"])?;
             for Instrument { symbol, tick_size, lot_size } in directory.instruments.into_values() {
-                table.serialize((symbol.to_string(), tick_size.format_decimal(), lot_size))?;
+                let (symbol, tick_size) = (symbol.to_string(), tick_size.format_decimal());
+                rows.push(
+                    json!({ "symbol": symbol, "tick_size": tick_size, "lot_size": lot_size }),
+                );
             }
+            "symbol tick_size lot_size"
         }
         Command::Logins(_) => {
-            table.write_record(["session", "firm", "state"])?;
             for (session, &(firm, is_revoked)) in &directory.logins {
                 let is_revoked = is_revoked || directory.find_firm(firm)?.is_revoked;
-                table.serialize((session, firm, format_state(is_revoked)))?;
+                let state = format_state(is_revoked);
+                rows.push(json!({ "session": session, "firm": firm, "state": state }));
             }
+            "session firm state"
         }
         Command::Firms(ref target) => {
             let partitions = fetch_firm_risks(&config, target.timeout)?;
-            table.write_record(FIRM_COLUMNS.split(' '))?;
             for (firm, FirmRecord { name, is_revoked, limits }) in &directory.firms {
                 let get_risk =
                     |firms: &BTreeMap<_, _>| firms.get(firm).copied().unwrap_or_default();
                 let risks: Vec<FirmRisk> = partitions.values().map(get_risk).collect();
                 let traded = risks.iter().map(|risk| risk.traded_notional).max().unwrap_or(0);
-                table.serialize((
-                    (firm, escape_cell(name), format_state(*is_revoked)),
-                    format_switch(&risks, |risk| risk.is_killed_by_firm),
-                    format_switch(&risks, |risk| risk.is_killed_by_operator),
-                    limits.unwrap_or(directory.default_limits),
-                    traded / u128::from(Price::SCALE),
-                ))?;
+                let FirmLimits { risk, rates } = limits.unwrap_or(directory.default_limits);
+                rows.push(serde_json::to_value(FirmRow {
+                    firm: *firm,
+                    name,
+                    state: format_state(*is_revoked),
+                    firm_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_firm),
+                    operator_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_operator),
+                    risk,
+                    rates,
+                    highest_traded_notional: (traded / u128::from(Price::SCALE)).to_string(),
+                })?);
             }
+            FIRM_COLUMNS
         }
+    };
+    print_result(format_csv(columns, &rows)?.trim_end(), &rows)
+}
+
+#[derive(serde::Serialize)]
+struct FirmRow<'a> {
+    firm: FirmId,
+    name: &'a str,
+    state: &'a str,
+    firm_kill_switch: &'a str,
+    operator_kill_switch: &'a str,
+    #[serde(flatten)]
+    risk: RiskLimits,
+    #[serde(flatten)]
+    rates: RateLimits,
+    /// Text, because it can exceed 64 bits.
+    highest_traded_notional: String,
+}
+
+/// Formats the keys of `rows` that `columns` lists, separated by spaces.
+fn format_csv(columns: &str, rows: &[Value]) -> Result<String> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(columns.split(' '))?;
+    for row in rows {
+        table.write_record(columns.split(' ').map(|column| match &row[column] {
+            Value::String(text) => escape_cell(text).to_string(),
+            number => number.to_string(),
+        }))?;
     }
-    Ok(io::stdout().write_all(&table.into_inner()?)?)
+    Ok(String::from_utf8(table.into_inner()?)?)
 }
 
 const FIRM_COLUMNS: &str = "firm name state firm_kill_switch operator_kill_switch \

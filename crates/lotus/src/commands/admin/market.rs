@@ -2,12 +2,12 @@
 
 use super::Target;
 use crate::commands::member::parse_seconds;
+use crate::commands::output::{print_result, run_with_progress};
 use anyhow::{Context, Result, ensure};
 use lotus_control::{LocalCluster, execute_market_request, fetch_market_status};
 use lotus_types::{Symbol, TradingPhase};
 use lotus_venue::{Interruption, MarketRequest, MarketStatus};
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,9 +18,6 @@ pub enum Command {
         /// Directory of the cluster
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
-        /// Print a JSON array with one object per partition
-        #[arg(long)]
-        json: bool,
     },
     /// Set the market phase, until the schedule's next transition
     Phase {
@@ -71,14 +68,11 @@ pub enum PhaseArgument {
 }
 
 pub fn run(command: Command) -> Result<()> {
-    let text = match command {
-        Command::Market { directory, json } => {
+    let (text, statuses) = match command {
+        Command::Market { directory } => {
             let cluster = LocalCluster::open(&directory)?;
             let statuses = fetch_market_status(cluster.get_config())?;
-            match json {
-                true => serde_json::to_string(&statuses)?,
-                false => format_market(&statuses, cluster.get_config().partition_count),
-            }
+            (format_market(&statuses, cluster.get_config().partition_count), statuses)
         }
         Command::Phase { phase, target } => {
             let phase = match phase {
@@ -88,42 +82,46 @@ pub fn run(command: Command) -> Result<()> {
                 PhaseArgument::ClosingAuction => TradingPhase::ClosingAuction,
                 PhaseArgument::Closed => TradingPhase::Closed,
             };
-            target.execute_request(MarketRequest::SetPhase { phase })?;
-            format!("The market phase is {phase}.")
+            let statuses = target.execute_request(MarketRequest::SetPhase { phase })?;
+            (format!("The market phase is {phase}."), statuses)
         }
         Command::Halt { symbol, target } => {
-            format_instrument(symbol, &target.execute_request(MarketRequest::Halt { symbol })?[0])
+            let statuses = target.execute_request(MarketRequest::Halt { symbol })?;
+            (format_instrument(symbol, &statuses[0]), statuses)
         }
         Command::Resume { symbol, auction_length, target } => {
             let auction_ms = auction_length.map(|length| length.as_millis().try_into()).transpose();
             let auction_ms = auction_ms.context("--auction exceeds 49 days")?;
             let statuses = target.execute_request(MarketRequest::Resume { symbol, auction_ms })?;
-            format_instrument(symbol, &statuses[0])
+            (format_instrument(symbol, &statuses[0]), statuses)
         }
         Command::EndDay { target } => end_day(&target)?,
     };
-    Ok(writeln!(io::stdout(), "{text}")?)
+    print_result(text, statuses)
 }
 
 impl Target {
     fn execute_request(&self, request: MarketRequest) -> Result<Vec<MarketStatus>> {
         let cluster = LocalCluster::open(&self.directory)?;
-        execute_market_request(cluster.get_config(), request, self.timeout)
+        run_with_progress("Waiting for the partitions", || {
+            execute_market_request(cluster.get_config(), request, self.timeout)
+        })
     }
 }
 
 /// Ends the earliest day that any partition is in, which completes an interrupted end of day.
-fn end_day(target: &Target) -> Result<String> {
+fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     let cluster = LocalCluster::open(&target.directory)?;
     let statuses = fetch_market_status(cluster.get_config())?;
     let missing = list_missing_partitions(&statuses, cluster.get_config().partition_count);
     ensure!(missing.is_empty(), "partitions {missing:?} have no leader; nothing was changed");
     let day_number = statuses.iter().map(|status| status.day_number).min().unwrap_or_default();
-    target.execute_request(MarketRequest::EndDay { day_number })?;
-    Ok(format!(
+    let statuses = target.execute_request(MarketRequest::EndDay { day_number })?;
+    let text = format!(
         "Trading day {day_number} has ended. The market is closed until the schedule or \
          `lotus admin phase` opens it."
-    ))
+    );
+    Ok((text, statuses))
 }
 
 fn list_missing_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {

@@ -2,10 +2,12 @@
 
 use crate::commands::UsageError;
 use crate::commands::init::{create_addresses, resolve_host};
+use crate::commands::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::{NodeId, NodeState};
 use lotus_config::{NodeConfig, Role, get_node_file};
 use lotus_control::{ClusterStatus, LocalCluster, NodeAdministration};
+use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -84,7 +86,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?.0, &arguments),
         Command::Undrain(arguments) => {
             open_node(&arguments)?.0.set_node_state(arguments.node, NodeState::Active)?;
-            Ok(writeln!(io::stdout(), "Node {} is active.", arguments.node)?)
+            print_state(arguments.node, "active", ".")
         }
         Command::Remove(arguments) => remove_node(&mut open_node(&arguments)?.0, &arguments),
         Command::Replace { old, machine } => {
@@ -122,7 +124,8 @@ pub fn add_node(
         None => lotus_control::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
     };
     let node = cluster.add_node(addresses, *zone, roles)?;
-    let (id, mut output) = (node.id, io::stdout());
+    let (id, mut output) = (node.id, open_text_output());
+    print_json(json!({ "node": id, "state": "added", "config": node }))?;
     writeln!(output, "Added node {id} in zone {}.", node.zone)?;
     cluster.config.issue_missing_certificate(&node).with_context(|| {
         let host = node.peer_address.ip();
@@ -172,7 +175,7 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
         true => "",
         false => " It keeps its replicas, because no other active node is in a suitable zone.",
     };
-    Ok(writeln!(io::stdout(), "Node {node} is drained.{remark}")?)
+    print_state(node.0, "drained", &format!(".{remark}"))
 }
 
 fn remove_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
@@ -184,7 +187,11 @@ fn remove_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> R
     );
     drain_node(cluster, arguments)?;
     cluster.set_node_state(node.0, NodeState::Removed)?;
-    Ok(writeln!(io::stdout(), "Node {node} is removed, and stops if it is running.")?)
+    print_state(node.0, "removed", ", and stops if it is running.")
+}
+
+fn print_state(node: u16, state: &str, suffix: &str) -> Result<()> {
+    print_result(format!("Node {node} is {state}{suffix}"), json!({ "node": node, "state": state }))
 }
 
 /// Polls until `check` succeeds. Prints each new cause of its failure to standard error.

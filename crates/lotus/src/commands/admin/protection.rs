@@ -3,10 +3,11 @@
 use super::Target;
 use super::directory::Directory;
 use crate::commands::mass_cancel::SwitchOperation;
+use crate::commands::output::print_result;
 use anyhow::{Result, ensure};
 use lotus_control::execute_operator_action;
 use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
-use std::io::{self, Write};
+use serde_json::json;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,7 +65,7 @@ pub fn run(command: Command) -> Result<()> {
     (Directory::read_files(&config).and_then(|directory| check_names(&directory, action)))
         .or_else(|_| check_names(&Directory::fetch(&config)?, action))?;
     let count = execute_operator_action(&config, action, target.timeout)?;
-    Ok(writeln!(io::stdout(), "{prefix}Canceled {count} orders.")?)
+    print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
 
 /// A mistyped id would otherwise look like a success.
@@ -74,10 +75,16 @@ fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
         OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
     };
     if let Some(session) = session {
-        ensure!(directory.logins.contains_key(&session), "session {session} does not exist");
+        ensure!(
+            directory.logins.contains_key(&session),
+            "session {session} does not exist; see `lotus admin logins`"
+        );
     }
     if let Some(symbol) = symbol {
-        ensure!(directory.instruments.contains_key(&symbol), "the symbol {symbol} is not listed");
+        ensure!(
+            directory.instruments.contains_key(&symbol),
+            "the symbol {symbol} is not listed; see `lotus admin instruments`"
+        );
     }
     firm.map_or(Ok(()), |firm| directory.find_firm(firm).map(drop))
 }

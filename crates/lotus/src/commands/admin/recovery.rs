@@ -4,13 +4,15 @@ mod survivors;
 
 use self::survivors::{Survivor, find_survivors, list_replicas};
 use crate::commands::UsageError;
+use crate::commands::output::{open_text_output, print_json};
 use crate::commands::status::write_waits;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::CONTROL_GROUP;
 use lotus_control::{AdminClient, ClusterStatus, LocalCluster, PartitionSummary};
 use lotus_types::PartitionId;
+use serde_json::json;
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -67,7 +69,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         Err(_) if !control_replicas.is_empty() => Vec::new(),
         waiting => waiting?,
     };
-    let mut output = io::stdout().lock();
+    let mut output = open_text_output();
     write_waits(&mut output, waiting.iter())?;
     for (_, node, _) in &control_replicas {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
@@ -87,6 +89,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         let mut partitions = ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT).partitions;
         partitions.retain(|partition| ids.contains(&partition.id.0) && partition.leader.is_none());
         let Some(first) = partitions.first() else {
+            print_json(json!({ "recovered_groups": ids }))?;
             return Ok(writeln!(output, "Partitions {ids:?} are trading.")?);
         };
         for PartitionSummary { id, replicas, .. } in &partitions {
@@ -136,10 +139,11 @@ fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -
         !survivors.is_empty(),
         "no selected partition has a running replica that holds data and cannot reach a majority"
     );
-    let mut output = io::stdout().lock();
+    let mut output = open_text_output();
     survivors.iter().try_for_each(|survivor| writeln!(output, "{survivor}"))?;
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
+    let ids: Vec<_> = survivors.iter().map(|survivor| survivor.group.0).collect();
     for Survivor { group, node, .. } in &survivors {
         ensure!(
             create_client(cluster, *node)?.force_sole_voter(PartitionId(group.0))?,
@@ -158,6 +162,7 @@ fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -
             survivors.retain(|survivor| survivor.group != group || !replica.is_serving);
         }
     }
+    print_json(json!({ "recovered_groups": ids }))?;
     writeln!(output, "The survivors lead. Start empty nodes to restore the other copies.")?;
     Ok(writeln!(output, "A gateway accepts logins only while it reaches a majority of the nodes.")?)
 }

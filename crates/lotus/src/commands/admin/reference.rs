@@ -2,11 +2,13 @@
 
 use super::Target;
 use super::directory::Directory;
+use crate::commands::output::print_result;
 use anyhow::{Context, Result, ensure};
 use lotus_config::{generate_secret, read_secret, write_secret};
 use lotus_control::{apply_reference_changes, fetch_reference_records};
 use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId, Symbol};
 use lotus_venue::{FirmLimits, ReferenceChange, ReferenceRecord, SecretHashes};
+use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -193,7 +195,7 @@ fn apply_changes(target: &Target, changes: &[ReferenceChange]) -> Result<()> {
             "warning: nodes {nodes:?} did not answer; they learn the change from their peers"
         );
     }
-    Ok(writeln!(io::stdout(), "The change is in effect.")?)
+    print_result("The change is in effect.", json!({ "unanswered_nodes": nodes }))
 }
 
 /// Stores the secret before the cluster learns its hashes, so that a failed command loses nothing.

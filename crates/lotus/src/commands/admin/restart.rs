@@ -1,11 +1,12 @@
 //! `lotus admin rolling-restart`.
 
 use super::nodes::{find_member, open_cluster, wait_until};
+use crate::commands::output::print_result;
 use anyhow::{Context, Result, ensure};
 use lotus_cluster::REPLICATION_FACTOR;
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_control::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -60,7 +61,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
             ensure!(!status.partitions.iter().any(is_displaced), "node {id} does not lead yet");
             Ok(())
         });
-        writeln!(io::stdout(), "Restarted node {id}.")?;
+        print_result(format!("Restarted node {id}."), json!({ "node": id, "state": "restarted" }))?;
     }
     Ok(())
 }

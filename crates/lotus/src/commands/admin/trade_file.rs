@@ -3,13 +3,14 @@
 use super::Target;
 use super::directory::Directory;
 use crate::commands::member::format_side;
+use crate::commands::output::{print_result, start_progress};
 use anyhow::{Context, Result, ensure};
 use lotus_config::escape_cell;
 use lotus_control::{fetch_market_status, visit_trades};
 use lotus_types::{FirmId, PartitionId, ReportKind};
 use lotus_venue::{TradeQuery, TradeSide};
 use serde::Serialize;
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -48,7 +49,8 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(file);
     table.write_record(COLUMNS.split(' '))?;
     let (mut row_count, mut has_day_ended) = (0_u64, true);
-    for partition in (0..config.partition_count).map(PartitionId) {
+    let progress = start_progress("Reading partitions", Some(config.partition_count.into()));
+    for partition in progress.wrap_iter((0..config.partition_count).map(PartitionId)) {
         let query = TradeQuery { day_number, firm, after_index: 0 };
         has_day_ended &= visit_trades(&config, partition, query, target.timeout, |side| {
             row_count += 1;
@@ -61,7 +63,11 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     if !has_day_ended {
         eprintln!("warning: day {day_number} has not ended, so more trades may follow");
     }
-    Ok(writeln!(io::stdout(), "Wrote {row_count} rows of day {day_number} to {}.", path.display())?)
+    let text = format!("Wrote {row_count} rows of day {day_number} to {}.", path.display());
+    print_result(
+        text,
+        json!({ "day_number": day_number, "row_count": row_count, "has_day_ended": has_day_ended }),
+    )
 }
 
 /// A spreadsheet rounds numbers to 15 digits, so ids have a `#` that makes them text.

@@ -1,17 +1,21 @@
 //! `lotus journal`: offline verification and export of a cluster's journals.
 
+mod book;
 mod export;
+mod trace;
 
+use super::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};
 use lotus_bench::{Interrupt, check_recording_files};
 use lotus_config::ClusterConfig;
 use lotus_control::{LocalCluster, OpenedJournals, open_journal_copies, open_journals};
 use lotus_types::PartitionId;
-use std::io::{self, Write};
+use lotus_venue::audit::VerifySummary;
+use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// Verifies, checks or exports the journals of a stopped cluster.
+/// Verify, export or query the journals of a stopped cluster
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -47,10 +51,14 @@ enum Operation {
         #[arg(long)]
         kind: export::Kind,
     },
+    Trace(trace::Arguments),
+    Book(book::Arguments),
 }
 
 pub fn run(Arguments { operation }: Arguments) -> Result<()> {
     match operation {
+        Operation::Trace(arguments) => trace::run(arguments),
+        Operation::Book(arguments) => book::run(arguments),
         Operation::Verify { directory } => verify_partitions(&open_with_warnings(&directory)?),
         Operation::Check { directory, recording_files, clock_tolerance_ms } => {
             let clock_tolerance = Duration::from_millis(clock_tolerance_ms);
@@ -62,7 +70,16 @@ pub fn run(Arguments { operation }: Arguments) -> Result<()> {
         }
         Operation::Export { directory, kind } => {
             let opened = open_with_warnings(&directory)?;
-            export::write_rows(&opened.journals, (0..opened.partition_count).map(PartitionId), kind)
+            let export = || {
+                export::write_rows(
+                    &opened.journals,
+                    (0..opened.partition_count).map(PartitionId),
+                    kind,
+                )
+            };
+            // Rows that reach the terminal, also through a pager, would mix with the progress.
+            let is_file = std::fs::metadata("/dev/stdout").is_ok_and(|output| output.is_file());
+            if is_file { run_with_progress("Exporting", export) } else { export() }
         }
     }
 }
@@ -79,7 +96,8 @@ fn open_with_warnings(directory: &Path) -> Result<OpenedJournals> {
     if !LocalCluster::exists(directory) {
         return open_journal_copies(directory);
     }
-    let opened = open_journals(open_cluster(directory)?.get_config())?;
+    let cluster = open_cluster(directory)?;
+    let opened = run_with_progress("Reading the journals", || open_journals(cluster.get_config()))?;
     opened.errors.iter().for_each(|error| eprintln!("warning: {error}"));
     opened.empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
     Ok(opened)
@@ -90,35 +108,57 @@ fn check_recordings(
     paths: &[PathBuf],
     clock_tolerance: Duration,
 ) -> Result<()> {
-    let result = check_recording_files(config, paths, clock_tolerance, &Interrupt::install()?)?;
+    let interrupt = Interrupt::install()?;
+    let result = run_with_progress("Checking the history", || {
+        check_recording_files(config, paths, clock_tolerance, &interrupt)
+    })?;
     let (request_count, violation_count) = (result.request_count, result.violations.len());
-    let mut output = io::stdout().lock();
-    writeln!(output, "History: {request_count} journaled requests, {violation_count} violations")?;
-    result.violations.iter().try_for_each(|violation| writeln!(output, "  {violation}"))?;
+    let mut text =
+        format!("History: {request_count} journaled requests, {violation_count} violations");
+    text.extend(result.violations.iter().map(|violation| format!("\n  {violation}")));
+    print_result(
+        text,
+        json!({ "journaled_requests": request_count, "violations": result.violations }),
+    )?;
     ensure!(violation_count == 0, "the history has violations");
     Ok(())
 }
 
 fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
-    let (mut output, mut problem_count) = (io::stdout().lock(), opened.errors.len());
-    writeln!(output, "partition  replicas  common index  last index  snapshots  resting orders")?;
-    for partition in (0..opened.partition_count).map(PartitionId) {
+    let mut text =
+        "partition  replicas  common index  last index  snapshots  resting orders".to_owned();
+    let mut errors: Vec<_> = opened.errors.iter().map(ToString::to_string).collect();
+    let mut partitions = Vec::new();
+    let progress = start_progress("Verifying partitions", Some(opened.partition_count.into()));
+    for partition in progress.wrap_iter((0..opened.partition_count).map(PartitionId)) {
         match opened.journals.verify_partition(partition) {
-            Ok(summary) => writeln!(
-                output,
-                "{partition:>9}  {:>8}  {:>12}  {:>10}  {:>9}  {:>14}",
-                summary.replica_count,
-                summary.common_index,
-                summary.last_index,
-                summary.snapshot_count,
-                summary.order_count
-            )?,
-            Err(error) => {
-                eprintln!("{error}");
-                problem_count += 1;
+            Ok(VerifySummary {
+                replica_count,
+                common_index,
+                last_index,
+                snapshot_count,
+                order_count,
+            }) => {
+                text += &format!(
+                    "\n{partition:>9}  {replica_count:>8}  {common_index:>12}  {last_index:>10}  \
+                     {snapshot_count:>9}  {order_count:>14}"
+                );
+                partitions.push(json!({
+                    "id": partition, "replica_count": replica_count, "common_index": common_index,
+                    "last_index": last_index, "snapshot_count": snapshot_count,
+                    "order_count": order_count,
+                }));
             }
+            Err(error) => errors.push(error.to_string()),
         }
     }
-    ensure!(problem_count == 0, "{problem_count} nodes or partitions failed verification");
-    Ok(writeln!(output, "All replicas agree.")?)
+    text.extend(errors.is_empty().then_some("\nAll replicas agree."));
+    print_result(text, json!({ "partitions": partitions, "errors": errors }))?;
+    ensure!(
+        errors.is_empty(),
+        "{} nodes or partitions failed verification:\n  {}",
+        errors.len(),
+        errors.join("\n  ")
+    );
+    Ok(())
 }

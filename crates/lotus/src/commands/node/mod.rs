@@ -37,6 +37,9 @@ pub struct Arguments {
     /// The least severe level logged to standard error: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "LOTUS_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
+    /// The format of log lines
+    #[arg(long, value_name = "FORMAT", env = "LOTUS_LOG_FORMAT", default_value = "text")]
+    log_format: logging::LogFormat,
 }
 
 /// Everything that the scheduler thread owns.
@@ -59,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
     config.settings.busy_poll |= arguments.cpu.is_some();
-    let log_guard = logging::start_logging(arguments.log_level);
+    let log_guard = logging::start_logging(arguments.log_level, arguments.log_format);
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
     let mut running = start_node(&config, node_id, driver_options)?;

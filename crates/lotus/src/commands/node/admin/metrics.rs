@@ -104,6 +104,11 @@ impl Scrape {
                     .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
             }
         }
+        let help = "Log lines that were dropped because standard error was blocked";
+        let line_count = crate::commands::node::logging::count_dropped_lines();
+        encoder
+            .encode_descriptor("dropped_log_lines", help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&line_count, None)?;
         let help = "Times that a reachable peer became suspected";
         let mut metric =
             encoder.encode_descriptor("suspicions", help, None, MetricType::Counter)?;

@@ -1,0 +1,57 @@
+//! Results on standard output, as text or JSON, and progress on standard error.
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
+
+static IS_JSON: AtomicBool = AtomicBool::new(false);
+
+/// Records whether the command line has `--json`.
+pub fn set_json(is_json: bool) {
+    IS_JSON.store(is_json, Ordering::Relaxed);
+}
+
+/// Prints `text`, or with `--json` prints `value` as one line.
+pub fn print_result(text: impl Display, value: impl Serialize) -> Result<()> {
+    match IS_JSON.load(Ordering::Relaxed) {
+        true => Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&value)?)?),
+        false => Ok(writeln!(io::stdout(), "{text}")?),
+    }
+}
+
+/// Prints `value` as one line, only with `--json`. The text form goes to [`open_text_output`].
+pub fn print_json(value: impl Serialize) -> Result<()> {
+    if IS_JSON.load(Ordering::Relaxed) { print_result("", value) } else { Ok(()) }
+}
+
+/// Returns the stream for instructions to the user, which `--json` moves to standard error.
+pub fn open_text_output() -> Box<dyn Write> {
+    if IS_JSON.load(Ordering::Relaxed) { Box::new(io::stderr()) } else { Box::new(io::stdout()) }
+}
+
+/// Shows `message` until the result is dropped, if standard error is a terminal. With a
+/// `step_count` it also shows a bar, which `inc` advances.
+pub fn start_progress(message: &'static str, step_count: Option<u64>) -> ProgressBar {
+    let (progress, template) = match step_count {
+        Some(count) => (ProgressBar::new(count), "{msg} {bar:30} {pos}/{len} ({elapsed})"),
+        None => (ProgressBar::new_spinner(), "{spinner} {msg} ({elapsed})"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the templates are valid");
+    let progress = progress.with_style(style).with_message(message);
+    if !progress.is_hidden() {
+        progress.enable_steady_tick(REDRAW_INTERVAL);
+    }
+    progress.with_finish(ProgressFinish::AndClear)
+}
+
+/// Shows `message` on a terminal while `operation` runs.
+pub fn run_with_progress<T>(message: &'static str, operation: impl FnOnce() -> T) -> T {
+    let _progress = start_progress(message, None);
+    operation()
+}
