@@ -223,8 +223,17 @@ pub(crate) fn apply_load(
         let (monitor, events) = mpsc::channel();
         let thread = scope.spawn(move || monitor_cluster(cluster, status, start, &events));
         let (faults, exits) = Default::default();
-        let mut coordinator =
-            Coordinator { cluster, options, workers, interrupt, start, monitor, faults, exits };
+        let mut coordinator = Coordinator {
+            cluster,
+            options,
+            workers,
+            interrupt,
+            start,
+            monitor,
+            faults,
+            exits,
+            progress: ProgressBar::new(duration.as_secs()),
+        };
         run_with_open(cluster.get_config(), options, (start, duration), || {
             coordinator.run_load(&mut schedule, duration)
         })?;
