@@ -64,7 +64,10 @@ def format_notices(packages: list[Package]) -> str:
     lines = ["Lotus Exchange is built with the Rust standard library (MIT OR Apache-2.0) and:", ""]
     sources_by_text = defaultdict(list)
     for package in packages:
-        name, root = f"{package['name']} {package['version']}", Path(package["manifest_path"]).parent
+        name, root = (
+            f"{package['name']} {package['version']}",
+            Path(package["manifest_path"]).parent,
+        )
         lines.append(f"{name}: {package['license']} {package['repository'] or ''}".rstrip())
         paths = [
             path for path in root.rglob("*") if NOTICE_FILE_NAME.match(path.name) and path.is_file()

@@ -59,7 +59,9 @@ impl Chart {
             let format_label = |value: &f64| ((value * 1e3).round() / 1e3).to_string();
             chart
                 .configure_mesh()
-                .max_light_lines(0)
+                .x_max_light_lines(0)
+                .y_max_light_lines(if self.is_logarithmic { 10 } else { 0 })
+                .light_line_style(GRID_COLOR.mix(0.6))
                 .bold_line_style(GRID_COLOR)
                 .axis_style(AXIS_COLOR)
                 .label_style(font.clone())
