@@ -86,9 +86,14 @@ fn main() -> ExitCode {
 
 /// Returns what to do next about a cause that many commands share.
 fn find_hint(error: &anyhow::Error) -> Option<&'static str> {
+    const NODE_HINT: &str =
+        "`lotus status --dir DIR` shows the nodes, and `lotus up --dir DIR` starts local ones";
+    if let Some(lotus_client::ClientError::Timeout { .. }) = error.downcast_ref() {
+        return Some(NODE_HINT);
+    }
     Some(match error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?.kind() {
         ErrorKind::ConnectionRefused | ErrorKind::HostUnreachable | ErrorKind::TimedOut => {
-            "`lotus status --dir DIR` shows the nodes, and `lotus up --dir DIR` starts local ones"
+            NODE_HINT
         }
         ErrorKind::AddrInUse => "stop the process that has the port, or change it in cluster.toml",
         ErrorKind::AddrNotAvailable => "run this on the machine that has the address",
