@@ -7,6 +7,7 @@ mod fix;
 mod http;
 mod inspection;
 mod itch;
+mod manual;
 mod monitoring;
 mod operations;
 mod orders;

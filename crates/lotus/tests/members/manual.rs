@@ -1,0 +1,107 @@
+//! Runs the commands and examples of the README and the manual, as they are written there.
+
+use crate::venue::*;
+use lotus_config::Settings;
+use lotus_control::LocalCluster;
+use lotus_testing::{Tool, create_python_command, get_repository_path};
+use std::fs;
+use std::process::Command;
+use tempfile::TempDir;
+
+fn read_page(path: &str) -> String {
+    fs::read_to_string(get_repository_path(path)).unwrap()
+}
+
+fn list_code_blocks(path: &str, language: &str) -> Vec<String> {
+    let (text, prefix) = (read_page(path), format!("{language}\n"));
+    text.split("```").filter_map(|block| block.strip_prefix(&prefix)).map(String::from).collect()
+}
+
+/// A reader's working directory. Dropping it stops the cluster that the commands started.
+struct WorkingDirectory(TempDir);
+
+impl WorkingDirectory {
+    /// Runs every line of the page's shell examples that starts with `lotus`. Returns the output.
+    fn run_page(&self, path: &str) -> String {
+        let run_line = |line: &str| {
+            let arguments = line.strip_prefix("lotus ")?.split('#').next()?.split_whitespace();
+            let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+            let output = command.args(arguments).current_dir(&self.0).output().unwrap();
+            assert!(output.status.success(), "{line}: {output:?}");
+            Some(String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+        };
+        list_code_blocks(path, "sh").concat().lines().filter_map(run_line).collect()
+    }
+}
+
+impl Drop for WorkingDirectory {
+    fn drop(&mut self) {
+        if let Ok(cluster) = LocalCluster::open(&self.0.path().join("cluster")) {
+            cluster.stop().unwrap();
+        }
+    }
+}
+
+fn assert_page_prints(path: &str, expected_parts: &[&str]) {
+    let output = WorkingDirectory(tempfile::tempdir().unwrap()).run_page(path);
+    let actual = output.split_whitespace().collect::<Vec<_>>().join(" ");
+    for expected in expected_parts {
+        assert!(actual.contains(expected), "expected {expected:?} in {output}");
+    }
+}
+
+#[test]
+fn readme_commands_trade_through_a_failover() {
+    let expected = ["40 at 187.50 as taker", "Restarted node", "offer 187.50 60 1"];
+    assert_page_prints("README.md", &expected);
+}
+
+#[test]
+fn tutorial_commands_run_a_trading_day() {
+    let expected = ["bid 20.10 40 1", "Canceled 1 order", "Wrote 2 rows of day 1"];
+    assert_page_prints("docs/first-day.md", &expected);
+}
+
+#[test]
+fn python_example_enters_an_order_over_tls() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
+    let mut source = list_code_blocks("docs/members.md", "python").remove(0);
+    for (host, address) in (1..).zip(venue.cluster.get_config().list_order_addresses()) {
+        source = source.replace(&format!("192.0.2.{host}:7001"), &address.to_string());
+    }
+    assert!(!source.contains("192.0.2."), "an example address remains in {source}");
+    let mut command = create_python_command();
+    command.args(["-c", &source]).current_dir(venue.directory.path().join("tls"));
+    command.env("LOTUS_SECRET", venue.get_credentials(1).secret.expose_hex());
+
+    let actual = Tool::start(&mut command).read_line();
+
+    assert!(actual.starts_with("Accepted("), "{actual}");
+}
+
+#[test]
+fn configuration_examples_are_valid() {
+    let venue = Venue::start();
+    venue.cluster.stop().unwrap();
+    let blocks = list_code_blocks("docs/configuration.md", "toml");
+    let [cluster, node, schedule] = &blocks[..] else { panic!("{blocks:?}") };
+    // The example shows only one node.
+    let cluster = cluster.replace("[settings]\n", "[settings]\ndevelopment = true\n") + schedule;
+    let node_file = venue.directory.path().join("node-0/node.toml");
+    fs::write(&venue.cluster.get_config().path, cluster).unwrap();
+    fs::write(&node_file, node).unwrap();
+
+    let (config, _) = lotus_config::ClusterConfig::load_node(&node_file, None).unwrap();
+
+    assert!(config.settings.schedule.is_some());
+}
+
+#[test]
+fn configuration_page_lists_every_setting() {
+    let (page, settings) = (read_page("docs/configuration.md"), Settings::default());
+    let settings = serde_json::to_value(settings).unwrap();
+    let mut keys: Vec<_> = settings.as_object().unwrap().keys().collect();
+    keys.retain(|key| *key != "schedule" && !page.contains(&format!("`{key}`")));
+
+    assert!(keys.is_empty(), "docs/configuration.md lacks {keys:?}");
+}
