@@ -223,3 +223,48 @@ fn starts_the_tolerated_fault_only_after_a_slow_failed_write_has_stopped_its_nod
         Ok(())
     });
 }
+
+#[test]
+fn journals_a_request_once_when_its_batch_is_flushed_after_the_link_has_closed() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.venue.order_deadline, plan.network.split_percent) = (Duration::from_secs(2), 0);
+    };
+    let mut accepted_count = 0;
+    for seed in 0..16 {
+        let violations = find_violations(seed, adjust_plan, |simulation, roles| {
+            let Roles { leader, successor, .. } = roles;
+            let cut = Fault::Cut { links: list_links(&[GATEWAY], &[leader]) };
+            let links = list_links(&[successor, roles.third], &[GATEWAY]);
+            let delay = Fault::Delay { links, delay: ROUND_TRIP };
+            simulation.start_fault(&cut);
+            simulation.start_fault(&delay);
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            simulation.start_fault(&create_kill(&[leader]));
+            simulation.end_fault(&cut);
+            while !get_status(simulation, successor).is_serving {
+                simulation.run_for(MILLISECOND)?;
+            }
+            simulation.run_for(ROUND_TRIP * 3 / 2)?;
+
+            // In one turn the gateway reads the answer to its fence, adds the order to a batch,
+            // and reads the end of the successor's connection.
+            let pause = Fault::Pause { nodes: vec![GATEWAY] };
+            simulation.start_fault(&pause);
+            simulation.end_fault(&delay);
+            simulation.run_for(ROUND_TRIP)?;
+            run_fault(simulation, &create_kill(&[successor]), 5 * MILLISECOND)?;
+            assert_eq!(list_reports(simulation), []);
+            simulation.end_fault(&pause);
+            simulation.end_fault(&create_kill(&[leader]));
+            simulation.run_for(2 * SECOND)?;
+
+            // With two nodes down, the gateway may end the connection, which voids the order.
+            let reports = list_reports(simulation);
+            assert!(matches!(reports[..], [] | [ReportKind::Accepted { .. }]), "{reports:?}");
+            accepted_count += reports.len();
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+    assert!(accepted_count > 0, "no seed sent the order again");
+}
