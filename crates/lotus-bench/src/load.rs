@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Result, bail};
 use indicatif::ProgressBar;
 use lotus_control::LocalCluster;
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Timestamp};
 use std::{
     collections::BTreeMap,
     sync::mpsc::{self, Sender},
@@ -111,6 +111,8 @@ pub(crate) struct StartedFault {
 pub(crate) struct LoadOutcome {
     /// Unix nanoseconds.
     pub start_time: u64,
+    /// The workers had time to receive everything that was logged until then.
+    pub delivery_end_time: Timestamp,
     pub faults: Vec<StartedFault>,
     pub observations: Observations,
     pub violations: Vec<String>,
@@ -179,7 +181,8 @@ impl Coordinator<'_> {
         }
     }
 
-    fn run_load(&mut self, schedule: &mut FaultSchedule, duration: Duration) -> Result<()> {
+    /// Returns [`LoadOutcome::delivery_end_time`].
+    fn run_load(&mut self, schedule: &mut FaultSchedule, duration: Duration) -> Result<Timestamp> {
         let result = self.execute_schedule(schedule, duration);
         self.monitor.send(MonitorEvent::LoadEnded).ok();
         // A cluster that was already running must get its nodes back, also after an error.
@@ -199,9 +202,11 @@ impl Coordinator<'_> {
             }
         }
         self.interrupt.check()?;
+        let delivery_end_time = Timestamp(UNIX_EPOCH.elapsed()?.as_nanos() as u64);
         std::thread::sleep(SETTLE_DELAY);
         self.record_exits(schedule);
-        send_all(self.workers.iterate(), &Instruction::Finish { is_settled })
+        send_all(self.workers.iterate(), &Instruction::Finish { is_settled })?;
+        Ok(delivery_end_time)
     }
 }
 
@@ -234,14 +239,16 @@ pub(crate) fn apply_load(
             exits,
             progress: ProgressBar::new(duration.as_secs()),
         };
-        run_with_open(cluster.get_config(), options, (start, duration), || {
-            coordinator.run_load(&mut schedule, duration)
-        })?;
+        let delivery_end_time =
+            run_with_open(cluster.get_config(), options, (start, duration), || {
+                coordinator.run_load(&mut schedule, duration)
+            })?;
         let Coordinator { monitor, faults, exits, .. } = coordinator;
         drop(monitor);
         let observations = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         Ok(LoadOutcome {
             start_time,
+            delivery_end_time,
             faults,
             observations,
             violations: exits.into_values().flatten().collect(),

@@ -148,8 +148,11 @@ impl Benchmark {
             return Ok(report);
         }
         eprintln!("Checking the history");
-        let check_options =
-            CheckOptions { has_unrecorded_history: !is_fresh, ..CheckOptions::default() };
+        let check_options = CheckOptions {
+            has_unrecorded_history: !is_fresh,
+            delivery_end_time: Some(outcome.delivery_end_time),
+            ..CheckOptions::default()
+        };
         // Nodes may have been added or removed during the load.
         let config = &lotus_config::ClusterConfig::load(&config.path)?;
         let history = check_history(config, recordings, check_options, interrupt)?;

@@ -8,6 +8,7 @@ use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
     AppliedRequest, CancelReason, JournalRecord, PartitionId, RejectReason, ReportKind, SessionId,
+    Timestamp,
 };
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -24,6 +25,15 @@ pub struct CheckOptions {
     pub clock_tolerance: Duration,
     /// The least log time from a connection's attach to its cancel on disconnect.
     pub min_grace_period: Duration,
+    /// Clients may have left before the auctions and expiries that are later than this log time.
+    pub delivery_end_time: Option<Timestamp>,
+}
+
+impl CheckOptions {
+    /// Returns whether clients must have received the trading day's output of `timestamp`.
+    pub(crate) fn requires_delivery(&self, timestamp: Timestamp) -> bool {
+        self.delivery_end_time.is_none_or(|end_time| timestamp <= end_time)
+    }
 }
 
 /// The result for one partition.
@@ -80,12 +90,16 @@ impl PartitionChecker {
     /// Checks the next record of the journal, which starts at the beginning of the log.
     pub fn check_record(&mut self, record: &JournalRecord) {
         match record {
-            JournalRecord::Listed(instrument) => self.model.list_instrument(*instrument),
+            JournalRecord::Listed(instrument) => {
+                self.model.list_instrument(*instrument);
+                self.subscribers.record_listing(&self.model);
+            }
             JournalRecord::Request(applied) => self.check_request(applied),
             JournalRecord::Report(session, report) => {
                 if let ReportKind::Canceled { reason: CancelReason::Expired, .. } = report.kind {
                     self.subscribers.check_snapshots(&self.model, &mut self.violations);
-                    self.subscribers.record_cause(Some(report.timestamp), &self.model);
+                    let is_required = self.options.requires_delivery(report.timestamp);
+                    self.subscribers.set_delivery_required(is_required, &self.model);
                     self.model.expire_order(*session, report, &mut self.violations);
                 }
                 self.model.check_report((*session, *report), &mut self.violations);
@@ -100,7 +114,8 @@ impl PartitionChecker {
             }
             JournalRecord::Control { timestamp, symbol, control } => {
                 self.subscribers.check_snapshots(&self.model, &mut self.violations);
-                self.subscribers.record_cause(Some(*timestamp), &self.model);
+                let is_required = self.options.requires_delivery(*timestamp);
+                self.subscribers.set_delivery_required(is_required, &self.model);
                 self.model.check_control(*timestamp, *symbol, *control, &mut self.violations);
             }
             JournalRecord::Skipped(symbol) => {
@@ -115,7 +130,7 @@ impl PartitionChecker {
             &JournalRecord::Protection(timestamp, event) => {
                 let Self { model, subscribers, options, violations, .. } = self;
                 subscribers.check_snapshots(model, violations);
-                subscribers.record_cause(None, model);
+                subscribers.set_delivery_required(true, model);
                 model.check_protection_event(
                     timestamp,
                     event,
@@ -143,7 +158,7 @@ impl PartitionChecker {
         if applied.outcome == Err(RejectReason::InternalError) && !options.has_poisoned_commands {
             add_violation!(violations, "a command was skipped: {applied:?}");
         }
-        subscribers.record_cause(None, model);
+        subscribers.set_delivery_required(true, model);
         model.check_request(applied, violations);
     }
 
@@ -151,7 +166,7 @@ impl PartitionChecker {
     pub fn finish(mut self) -> CheckResult {
         self.model.check_output_complete(&mut self.violations);
         for history in self.sessions.values() {
-            history.check_end(self.model.last_timestamp, &mut self.violations);
+            history.check_end(&mut self.violations);
         }
         self.subscribers.check_end(&self.model, &mut self.violations);
         self.drop_copies.check_end(&mut self.violations);

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     /// Log timestamp of the last request.
-    pub(crate) last_timestamp: Timestamp,
+    last_timestamp: Timestamp,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
     pub(crate) output: ExpectedOutput,

@@ -9,7 +9,7 @@ use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, CancelReason, Liquidity, OrderId, ProtectionAction, RejectReason,
-    Report, ReportKind, Request, RequestId, SessionId, Symbol, Timestamp,
+    Report, ReportKind, Request, RequestId, SessionId, Symbol,
 };
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -51,8 +51,6 @@ pub(crate) struct SessionHistory {
     reports: CompactQueue<Report>,
     received_numbers: Option<(u64, u64)>,
     is_caught_up: bool,
-    /// The first auction fill or expiry that the session has not received.
-    missing_day_report: Option<Report>,
     /// The resolution of the timestamps in `reports`, in nanoseconds.
     timestamp_resolution: u64,
     /// The last order or replace applied in each instrument.
@@ -70,7 +68,6 @@ impl SessionHistory {
             reports: CompactQueue::default(),
             received_numbers: None,
             is_caught_up: false,
-            missing_day_report: None,
             timestamp_resolution: 1,
             last_order_requests: FxHashMap::default(),
             protection_requests: BTreeMap::new(),
@@ -305,22 +302,14 @@ impl SessionHistory {
             ReportKind::Executed { liquidity: Liquidity::Auction, .. }
                 | ReportKind::Canceled { reason: CancelReason::Expired, .. }
         );
-        if is_missing && is_day_report {
-            self.missing_day_report.get_or_insert(*expected);
-        } else if is_missing {
+        if is_missing && (!is_day_report || options.requires_delivery(expected.timestamp)) {
             add_violation!(violations, "session {session} never received {expected:?}");
         }
     }
 
-    /// Checks what remains after the end of the journal. An uncross or an expiry that is later than
-    /// the partition's last request may have happened after the session left.
-    pub(crate) fn check_end(&self, last_request_timestamp: Timestamp, violations: &mut Violations) {
+    /// Checks what remains after the end of the journal.
+    pub(crate) fn check_end(&self, violations: &mut Violations) {
         let session = self.session;
-        if let Some(report) = self.missing_day_report
-            && report.timestamp <= last_request_timestamp
-        {
-            add_violation!(violations, "session {session} never received {report:?}");
-        }
         for TrackedRequest { sent, outcome, state, .. } in &self.requests {
             let is_journaled = matches!(state, JournalState::Succeeded | JournalState::Rejected);
             if *outcome == Some(Outcome::Reported) && !is_journaled {

@@ -6,7 +6,7 @@ use crate::recording::{
 };
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
-use lotus_types::{FeedMessage, Symbol, Timestamp};
+use lotus_types::FeedMessage;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -22,13 +22,13 @@ struct Stream {
 #[derive(Default)]
 pub(crate) struct Subscribers {
     streams: BTreeMap<SubscriberId, Stream>,
-    /// Number of the first message that the trading day has produced since the last request. That
-    /// output continues after the subscribers have left, so they need not have received it.
+    /// Number of the first message after the last one that the subscribers must have received.
     first_trailing_number: Option<u64>,
     /// Unchecked snapshots by `next_number`.
     snapshots: BTreeMap<u64, Vec<(SubscriberId, Snapshot)>>,
-    /// Empty instruments of snapshots. A listing takes no feed number, so theirs may still follow.
-    unlisted_symbols: BTreeSet<Symbol>,
+    /// Empty instruments of snapshots. A listing takes no feed number, so theirs may still follow
+    /// before the next feed message.
+    unlisted_instruments: Vec<InstrumentSnapshot>,
 }
 
 impl Subscribers {
@@ -62,14 +62,27 @@ impl Subscribers {
         }
     }
 
-    /// Notes the cause of the next messages: the trading day at `day_timestamp`, or else a member.
-    pub(crate) fn record_cause(&mut self, day_timestamp: Option<Timestamp>, model: &JournalModel) {
+    /// Sets whether the subscribers must have received the next messages.
+    pub(crate) fn set_delivery_required(&mut self, is_required: bool, model: &JournalModel) {
         let first_number = self.first_trailing_number.unwrap_or(model.get_last_feed_number() + 1);
-        self.first_trailing_number =
-            (day_timestamp > Some(model.last_timestamp)).then_some(first_number);
+        self.first_trailing_number = (!is_required).then_some(first_number);
+    }
+
+    pub(crate) fn record_listing(&mut self, model: &JournalModel) {
+        self.unlisted_instruments.retain(|actual| {
+            let book = model.books.get(&actual.symbol);
+            book.is_none_or(|book| find_difference(actual, book).is_some())
+        });
+    }
+
+    fn check_listings(&mut self, violations: &mut Violations) {
+        for actual in self.unlisted_instruments.drain(..) {
+            add_violation!(violations, "no listing at its snapshot's position matches {actual:?}");
+        }
     }
 
     pub(crate) fn check_message(&mut self, expected: &FeedMessage, violations: &mut Violations) {
+        self.check_listings(violations);
         for (subscriber, Stream { messages, .. }) in &mut self.streams {
             if messages.get_front().is_some_and(|front| front.number <= expected.number) {
                 let actual = messages.pop_front();
@@ -100,7 +113,7 @@ impl Subscribers {
                 let difference = match model.books.get(&symbol) {
                     Some(book) => find_difference(actual, book),
                     None if actual.last_sequence.0 == 0 && actual.orders.is_empty() => {
-                        self.unlisted_symbols.insert(symbol);
+                        self.unlisted_instruments.push(actual.clone());
                         None
                     }
                     None => Some("the symbol is not listed".to_owned()),
@@ -130,9 +143,7 @@ impl Subscribers {
                 "{subscriber:?}: snapshot before number {next_number} is not between two requests"
             );
         }
-        for symbol in self.unlisted_symbols.iter().filter(|id| !model.books.contains_key(id)) {
-            add_violation!(violations, "snapshot of {symbol}: the symbol is not listed");
-        }
+        self.check_listings(violations);
         let last_number =
             self.first_trailing_number.map_or(model.get_last_feed_number(), |number| number - 1);
         for (subscriber, stream) in &self.streams {

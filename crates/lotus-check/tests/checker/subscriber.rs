@@ -59,3 +59,34 @@ fn compares_a_snapshot_with_the_book_at_its_position() {
     create_history_with_snapshot(|snapshot| snapshot.next_number -= 1)
         .assert_violation("is not between two requests");
 }
+
+#[test]
+fn accepts_an_empty_instrument_only_if_it_is_listed_before_the_next_feed_message() {
+    let symbol = Symbol(*b"LATE\0\0\0\0");
+    let listing_index = History::with_trade().journal.len() + 1;
+    let create_listing = || JournalRecord::Listed(Instrument { symbol, ..INSTRUMENT });
+    let create_history = |phase| {
+        let empty =
+            InstrumentSnapshot { symbol, last_sequence: Sequence(0), phase, orders: Vec::new() };
+        let mut history = create_history_with_snapshot(|snapshot| snapshot.instruments.push(empty));
+        // The checker compares the snapshot at this record, which has no feed message.
+        let event = ProtectionEvent::Attached {
+            session: SessionId(3),
+            firm: FirmId(3),
+            cancel_on_disconnect: false,
+        };
+        history.journal.insert(listing_index - 1, JournalRecord::Protection(LOG_TIME, event));
+        history
+    };
+
+    let mut history = create_history(TradingPhase::Continuous);
+    history.assert_violation("no listing");
+    history.journal.push(create_listing());
+    history.assert_violation("no listing");
+    history.journal.insert(listing_index, create_listing());
+    history.assert_correct();
+
+    let mut history = create_history(TradingPhase::Halted);
+    history.journal.insert(listing_index, create_listing());
+    history.assert_violation("no listing");
+}

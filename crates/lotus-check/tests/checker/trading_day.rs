@@ -75,25 +75,19 @@ fn detects_an_instrument_that_does_not_follow_the_market() {
 }
 
 #[test]
-fn requires_the_delivery_of_an_uncross_unless_it_is_later_than_every_request() {
+fn requires_the_delivery_of_an_uncross_unless_it_is_later_than_the_delivery_end_time() {
     let mut history = History::new();
     history.set_market_phase(OpeningAuction);
     history.submit_request(MAKER, create_order(1, Side::Buy, 100, 50));
     history.submit_request(TAKER, create_order(1, Side::Sell, 100, 50));
     let received = (history.session_events.clone(), history.subscriber_events.clone());
-    let first_index = history.journal.len();
     history.set_market_phase(Continuous);
     (history.session_events, history.subscriber_events) = received;
-    history.assert_violation("session 1 never received");
-    history.assert_violation("never received numbers 4 to 7");
-
-    for record in &mut history.journal[first_index..] {
-        if let JournalRecord::Control { timestamp, .. }
-        | JournalRecord::Report(_, Report { timestamp, .. })
-        | JournalRecord::Feed(FeedMessage { timestamp, .. }) = record
-        {
-            timestamp.0 += 1;
-        }
+    for end_time in [None, Some(LOG_TIME)] {
+        history.options.delivery_end_time = end_time;
+        history.assert_violation("session 1 never received");
+        history.assert_violation("never received numbers 4 to 7");
     }
+    history.options.delivery_end_time = Some(Timestamp(LOG_TIME.0 - 1));
     history.assert_correct();
 }

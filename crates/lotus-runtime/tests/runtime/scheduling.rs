@@ -63,7 +63,7 @@ fn wakeups_coalesce() {
 
 #[test]
 fn turn_ends_and_serves_lower_classes_under_endless_work() {
-    for cost in [Duration::ZERO, Duration::from_micros(10)] {
+    for (cost, expected_milliseconds) in [(Duration::ZERO, 0), (Duration::from_micros(10), 3)] {
         let mut fixture = Fixture::new();
         send_endless_work(&fixture.start_temporary("busy"), fixture.clock.clone(), cost);
         fixture.start_with("flush", ProcessOptions::with_class(Class::Flush)).wake();
@@ -72,7 +72,7 @@ fn turn_ends_and_serves_lower_classes_under_endless_work() {
         assert!(fixture.runtime.run_turn());
 
         assert_eq!(fixture.log.take(), ["flush wakeup", "background wakeup"]);
-        assert!(fixture.system.get_time() < get_time_at(4));
+        assert_eq!(fixture.system.get_time(), get_time_at(expected_milliseconds));
     }
 }
 
