@@ -63,7 +63,8 @@ fn wakeups_coalesce() {
 
 #[test]
 fn turn_ends_and_serves_lower_classes_under_endless_work() {
-    for (cost, expected_milliseconds) in [(Duration::ZERO, 0), (Duration::from_micros(10), 3)] {
+    // The last activation, of 16 messages, is the first that starts after the limit of 3 ms.
+    for (cost, expected_microseconds) in [(Duration::ZERO, 0), (Duration::from_micros(10), 3200)] {
         let mut fixture = Fixture::new();
         send_endless_work(&fixture.start_temporary("busy"), fixture.clock.clone(), cost);
         fixture.start_with("flush", ProcessOptions::with_class(Class::Flush)).wake();
@@ -72,7 +73,8 @@ fn turn_ends_and_serves_lower_classes_under_endless_work() {
         assert!(fixture.runtime.run_turn());
 
         assert_eq!(fixture.log.take(), ["flush wakeup", "background wakeup"]);
-        assert_eq!(fixture.system.get_time(), get_time_at(expected_milliseconds));
+        let expected = get_time_at(0) + Duration::from_micros(expected_microseconds);
+        assert_eq!(fixture.system.get_time(), expected);
     }
 }
 
