@@ -11,11 +11,13 @@ use crate::{
 use anyhow::{Context, Result};
 use lotus_control::{ClusterStatus, CrashTarget, LocalCluster, NodeFault, PartitionSummary};
 use lotus_types::{PartitionId, Symbol};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 /// How long a symbolic target waits for its partition to have a leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
+const START_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Something that a [`FaultSchedule`] has just done.
@@ -273,6 +275,16 @@ pub fn clear_faults(cluster: &LocalCluster) -> Result<()> {
     let running_nodes = cluster.list_running_nodes()?;
     cluster.resume_nodes(&running_nodes)?;
     cluster.start()?;
-    (running_nodes.into_iter())
-        .try_for_each(|node| cluster.get_admin_client(node).inject_fault(&NodeFault::Clear))
+    // A node that an earlier fault has just restarted does not listen yet.
+    let deadline = Instant::now() + START_TIMEOUT;
+    for node in running_nodes {
+        let address = cluster.get_config().nodes[usize::from(node)].admin_address;
+        while TcpStream::connect_timeout(&address, ADMIN_TIMEOUT).is_err()
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        cluster.get_admin_client(node).inject_fault(&NodeFault::Clear)?;
+    }
+    Ok(())
 }

@@ -223,3 +223,12 @@ fn halts_only_the_instrument_whose_command_panics_on_every_replica() {
     assert!(text.contains("halted"), "{text}");
     venue.verify_journals();
 }
+
+#[test]
+fn clears_faults_while_a_node_is_starting() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    venue.cluster.kill_nodes(&[0]).unwrap();
+    venue.cluster.start_node(0).unwrap();
+    lotus_bench::fault::clear_faults(&venue.cluster).unwrap();
+    assert_eq!(venue.cluster.list_running_nodes().unwrap(), [0, 1, 2]);
+}
