@@ -166,6 +166,7 @@ impl World {
         let is_allowed = self.may_lose_data(node);
         self.summary.lost_disk_count += u64::from(is_allowed);
         self.nodes[node].has_lost_data |= is_allowed;
+        self.nodes[node].has_lost_history |= is_allowed;
         is_allowed
     }
 

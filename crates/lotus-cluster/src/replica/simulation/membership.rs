@@ -32,11 +32,26 @@ impl World {
 
     /// Returns whether a loss of data on `node` is within the promise.
     pub fn may_lose_data(&self, node: usize) -> bool {
-        let losses = self.select_nodes(|node| node.has_lost_data) | NodeId(node as u16).into();
+        let keeps_history = self.has_other_complete_archive(node);
+        let is_loss = |node: &Node| node.has_lost_data || (node.has_lost_history && !keeps_history);
+        let losses = self.select_nodes(is_loss) | NodeId(node as u16).into();
         let founding = &self.parameters.create_founding_configuration();
         self.checker.configurations.iter().chain([founding]).all(|configuration| {
             (losses & configuration.get_members()).len() < configuration.get_loss_threshold(true)
         })
+    }
+
+    /// Returns whether a permanent voter other than `node` can fill the gaps of all archives.
+    fn has_other_complete_archive(&self, node: usize) -> bool {
+        let gaps = self.nodes.iter().flat_map(|node| node.disk.archive.get_coverage().gaps);
+        let last_missing_index = gaps.map(|gap| *gap.end()).max();
+        let is_complete = |Node { has_lost_history, disk, .. }: &Node| {
+            !has_lost_history
+                && disk.archive.get_coverage().gaps.is_empty()
+                && Some(disk.archive.get_last_position().index) > last_missing_index
+        };
+        self.nodes.len() == self.parameters.voter_count
+            && self.iterate_others(node).any(|other| is_complete(&self.nodes[other]))
     }
 
     /// Mostly replaces one voter, which is `node` if possible, and otherwise draws a new list.

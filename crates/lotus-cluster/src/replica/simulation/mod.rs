@@ -4,7 +4,7 @@
 //! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
 //! and then requires progress. Disks are emptied, damaged or rolled back only within the promise:
 //! never while that would leave a majority of any configuration, past or present, with data loss
-//! that has not been repaired yet.
+//! that Recovery has not repaired yet, or remove the last copy of an archived entry.
 
 mod archive;
 mod checker;

@@ -422,6 +422,21 @@ fn votes_after_installing_a_snapshot_and_backfills_afterwards() {
 }
 
 #[test]
+fn survives_a_second_wipe_while_the_first_replica_backfills() {
+    for second_node in [0, 2] {
+        let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+        scenario.advance(50 * ELECTION_TIMEOUT);
+        scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.advance(ELECTION_TIMEOUT);
+        assert_eq!(scenario.get_status(1).readiness, Readiness::Backfilling);
+
+        scenario.inject(&[Wipe(second_node), Start(second_node)]);
+        assert_eq!(scenario.0.summary.lost_disk_count, 2);
+        scenario.finish();
+    }
+}
+
+#[test]
 fn joins_live_traffic_that_outruns_minimum_retention() {
     let mut scenario = Scenario::start_with(|p| p.options.min_retained_bytes = 1);
     scenario.inject(&[Wipe(1), Start(1), SetNetworkDelay(1, 4 * MILLISECOND)]);

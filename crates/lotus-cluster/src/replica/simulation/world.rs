@@ -51,8 +51,10 @@ pub(super) struct Node {
     pub running: Option<Running>,
     pub disk: Disk,
     pub old_disk: Disk,
-    /// Whether the disk was emptied, damaged or rolled back and has not been refilled since.
+    /// Whether the disk was emptied, damaged or rolled back and Recovery has not ended since.
     pub has_lost_data: bool,
+    /// Like `has_lost_data`, until the backfill has ended too.
+    pub has_lost_history: bool,
     /// Whether the placement gives the node no replica, so that a start does nothing.
     pub is_stopped: bool,
     pub is_paused: bool,
@@ -276,7 +278,7 @@ impl World {
         node: usize,
         function: impl FnOnce(&mut Consensus, Time),
     ) -> Result<(), Failure> {
-        let Node { running, has_lost_data, .. } = &mut self.nodes[node];
+        let Node { running, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
         let Running { consensus, cursor, views, .. } =
             running.as_mut().expect("the node is running");
         let get_state = |c: &Consensus| {
@@ -289,7 +291,8 @@ impl World {
         function(consensus, self.now);
         self.checker.check_replica(node, consensus, cursor)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);
-        *has_lost_data = *has_lost_data
+        *has_lost_data &= consensus.is_recovering();
+        *has_lost_history = *has_lost_history
             && (consensus.is_recovering()
                 || consensus.get_history_status().missing_entry_count > 0);
         self.is_in_transition |= get_state(consensus) != old_state;
