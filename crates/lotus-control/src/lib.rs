@@ -27,7 +27,9 @@ pub use inspection::{
 };
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::LocalCluster;
-pub use market::{MarketResponse, execute_market_request, fetch_market_status};
+pub use market::{
+    MarketResponse, execute_market_request, fetch_market_status, wait_for_market_status,
+};
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
 pub use ports::reserve_addresses;
 pub use protection::{

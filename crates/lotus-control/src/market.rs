@@ -2,7 +2,7 @@
 
 use crate::AdminClient;
 use crate::admin::call_all_nodes;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_types::PartitionId;
 use lotus_venue::{MarketRequest, MarketStatus};
@@ -27,6 +27,21 @@ pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> 
     merge_responses(call_nodes(config, None)?)
 }
 
+/// Like [`fetch_market_status`], but waits up to `timeout` until every partition has a leader.
+pub fn wait_for_market_status(
+    config: &ClusterConfig,
+    timeout: Duration,
+) -> Result<Vec<MarketStatus>> {
+    let (start, mut statuses) = (Instant::now(), fetch_market_status(config)?);
+    while statuses.len() < config.partition_count.into() {
+        let count = usize::from(config.partition_count) - statuses.len();
+        ensure!(start.elapsed() < timeout, "{count} partitions have no leader after {timeout:?}");
+        std::thread::sleep(POLL_INTERVAL);
+        statuses = fetch_market_status(config).unwrap_or_default();
+    }
+    Ok(statuses)
+}
+
 /// Repeats `request` until every partition that it applies to has committed its complete effect,
 /// and returns their states at that point.
 pub fn execute_market_request(
@@ -39,8 +54,9 @@ pub fn execute_market_request(
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
+    let mut responses = call_nodes(config, Some(request))?;
     loop {
-        for status in merge_responses(call_nodes(config, Some(request))?)? {
+        for status in merge_responses(responses)? {
             if pending.contains(&status.partition.0) && request.is_complete(&status) {
                 pending.retain(|&partition| partition != status.partition.0);
                 completed.push(status);
@@ -55,6 +71,8 @@ pub fn execute_market_request(
             );
         }
         std::thread::sleep(POLL_INTERVAL);
+        // The request may be partly applied, so a restart of all nodes must not abort it.
+        responses = call_nodes(config, Some(request)).unwrap_or_default();
     }
 }
 

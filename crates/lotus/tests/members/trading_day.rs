@@ -113,3 +113,20 @@ fn opens_on_schedule() {
     assert!(UNIX_EPOCH.elapsed().unwrap().as_secs() >= now + 6, "the market opened early");
     venue.run_steps(&[("order new buy AAPL 1 10", 0, "accepted")]);
 }
+
+#[test]
+fn waits_for_leaders_before_it_ends_the_day() {
+    let venue = Venue::start();
+    venue.cluster.stop().unwrap();
+    venue.cluster.start_node(0).unwrap();
+    let start = Instant::now();
+    while lotus_control::fetch_market_status(venue.cluster.get_config()).is_err() {
+        assert!(start.elapsed() < TIMEOUT, "node 0 has not started after {TIMEOUT:?}");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    std::thread::scope(|scope| {
+        scope.spawn(|| venue.run_steps(&[("admin end-day", 0, "Trading day 1 has ended.")]));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        venue.cluster.start().unwrap();
+    });
+}

@@ -3,8 +3,10 @@
 use super::Target;
 use crate::commands::member::parse_seconds;
 use crate::commands::output::{print_result, run_with_progress};
-use anyhow::{Context, Result, ensure};
-use lotus_control::{LocalCluster, execute_market_request, fetch_market_status};
+use anyhow::{Context, Result};
+use lotus_control::{
+    LocalCluster, execute_market_request, fetch_market_status, wait_for_market_status,
+};
 use lotus_types::{Symbol, TradingPhase};
 use lotus_venue::{Interruption, MarketRequest, MarketStatus};
 use std::collections::BTreeMap;
@@ -112,9 +114,8 @@ impl Target {
 /// Ends the earliest day that any partition is in, which completes an interrupted end of day.
 fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     let cluster = LocalCluster::open(&target.directory)?;
-    let statuses = fetch_market_status(cluster.get_config())?;
-    let missing = list_missing_partitions(&statuses, cluster.get_config().partition_count);
-    ensure!(missing.is_empty(), "partitions {missing:?} have no leader; nothing was changed");
+    let statuses = wait_for_market_status(cluster.get_config(), target.timeout)
+        .context("cannot read the day number, so nothing was changed")?;
     let day_number = statuses.iter().map(|status| status.day_number).min().unwrap_or_default();
     let statuses = target.execute_request(MarketRequest::EndDay { day_number })?;
     let text = format!(
