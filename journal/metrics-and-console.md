@@ -30,6 +30,11 @@ The deadline cannot stand in for it, because members can shorten it.
   512 messages per step and each message once.
 - The complete supervision tree has one entry per instrument and session. Children are read 50 at a time, by key.
 
+On an idle node with 12 replicas and about 1,000 instruments, one open console and one scrape a second caused 8 steps
+a second. The median took about 65 µs, 96% took under 160 µs, one took 3 ms, and together they were 0.08% of the
+scheduler's time. That is a development build on an oversubscribed machine, and includes waking the admin thread. It
+misses the aim of a few microseconds per step; a release build and the effect on p99 were not measured.
+
 ## Authentication
 
 A cookie would be sent to every port of the host, and would need CSRF tokens. A bearer token in the tab's storage

@@ -134,13 +134,20 @@ function createPartitionRow(name, { leader, replicas, term, commit_index }) {
   ];
 }
 
+/** @param {Partition} partition */
+function getSeverity({ leader, replicas }) {
+  if (leader === null) return 2;
+  return replicas.every(isHealthy) ? 0 : 1;
+}
+
 /** @param {Overview} overview */
 export function renderCluster(overview) {
   renderSummary(overview);
   renderNodes(overview);
-  const rows = overview.partitions.map((partition) =>
-    createPartitionRow(String(partition.id), partition),
+  const partitions = overview.partitions.toSorted(
+    (left, right) => getSeverity(right) - getSeverity(left),
   );
+  const rows = partitions.map((partition) => createPartitionRow(String(partition.id), partition));
   rows.push(createPartitionRow("Control", overview.control));
   const headings = ["Partition", "Replicas on nodes", ">Term", ">Commit", ">Lag"];
   renderChildren("partitions", [createTable(headings, rows)]);
