@@ -409,7 +409,14 @@ impl World {
         let check_histories = |world: &World| {
             let mut results = voters.iter().map(|&node| world.check_history(node));
             // Replacing the only voter with the whole history while it is down leaves a gap.
-            if has_changed_voters && results.clone().all(|result| result.is_err()) {
+            let archives = voters.iter().map(|&node| &world.nodes[node].disk.archive);
+            let mut gaps = archives.clone().flat_map(|archive| archive.get_coverage().gaps);
+            let is_lost =
+                |index| archives.clone().all(|archive| !archive.entries.contains_key(&index));
+            if has_changed_voters
+                && results.clone().all(|result| result.is_err())
+                && gaps.any(|mut gap| gap.any(is_lost))
+            {
                 return Ok(());
             }
             results.try_for_each(|result| result)
