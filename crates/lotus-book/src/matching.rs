@@ -25,7 +25,7 @@ impl Book {
         let default_prevention = self.state.rules.self_trade_prevention;
         let prevention = taker.options.self_trade_prevention.unwrap_or(default_prevention);
         let protected_limit = limit.or_else(|| self.get_protection_price(side));
-        let anchor = self.select_anchor(side, now);
+        let mut anchor = self.select_anchor(side, now);
         if taker.time_in_force == TimeInForce::FillOrKill
             && !self.can_fill(&taker, protected_limit, prevention, anchor)
         {
@@ -43,6 +43,10 @@ impl Book {
                 continue;
             }
             let RestingOrder { reference, price, .. } = maker;
+            if self.state.last_price.is_none() {
+                // Self-trade prevention may have canceled the order that was the best on arrival.
+                anchor = self.select_anchor(side, now);
+            }
             if self.is_outside_volatility_band(anchor, price) {
                 self.enter_phase(TradingPhase::VolatilityAuction, events);
                 break;
@@ -74,7 +78,7 @@ impl Book {
         taker: &RestingOrder,
         limit: Option<Price>,
         prevention: SelfTradePrevention,
-        anchor: Option<Anchor>,
+        mut anchor: Option<Anchor>,
     ) -> bool {
         let required_quantity = u128::from(taker.open_quantity.0);
         let has_quantity = self.store.sum_crossing_quantity(taker.side, limit) >= required_quantity;
@@ -93,6 +97,9 @@ impl Book {
                         SelfTradePrevention::CancelResting => continue,
                         _ => return false,
                     }
+                }
+                if self.state.last_price.is_none() && available_quantity == 0 {
+                    anchor = anchor.map(|anchor| Anchor { price: level.price, ..anchor });
                 }
                 if self.is_outside_volatility_band(anchor, level.price) {
                     return false;

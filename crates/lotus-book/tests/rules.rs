@@ -165,3 +165,16 @@ fn sets_the_auction_price_by_volume_imbalance_pressure_and_last_price() {
         assert_eq!((indicative_price, paired_quantity), (price, quantity));
     }
 }
+
+#[test]
+fn anchors_the_first_trade_at_its_own_price_after_a_prevented_self_trade() {
+    let rules = TradingRules {
+        self_trade_prevention: SelfTradePrevention::CancelResting,
+        volatility_band_bps: 1000,
+        volatility_window_ms: 1000,
+        ..TradingRules::default()
+    };
+    let mut book = create_book(rules, &[(0, Sell, 80, 1), (1, Sell, 100, 1), (1, Sell, 110, 1)]);
+    let actual = enter_order(&mut book, 0, (0, Buy, 110, 2), |_, _| {});
+    assert_eq!(actual, "SelfTrade(Sell,1) 1@100 1@110");
+}

@@ -71,8 +71,8 @@ impl ReferenceBook {
 
     /// Tries the order on a copy of the orders that it can reach.
     fn can_fill(&self, mut taker: ReferenceOrder, anchor: Option<(Price, Timestamp)>) -> bool {
-        let (rules, last_sequence) = (self.rules, self.last_sequence);
-        let mut trial = Self { rules, last_sequence, ..Self::new(self.instrument) };
+        let Self { rules, last_sequence, last_price, .. } = *self;
+        let mut trial = Self { rules, last_sequence, last_price, ..Self::new(self.instrument) };
         let mut copied_quantity = 0;
         for maker in self.get_side(taker.side.get_opposite()).values() {
             if copied_quantity >= taker.open_quantity.0 || !taker.accepts_price(maker.price) {
@@ -94,7 +94,7 @@ impl ReferenceBook {
     fn trade_order(
         &mut self,
         taker: &mut ReferenceOrder,
-        anchor: Option<(Price, Timestamp)>,
+        mut anchor: Option<(Price, Timestamp)>,
     ) -> Result<(), CancelReason> {
         while taker.open_quantity.0 > 0
             && let Some(mut maker) = self.find_maker(taker)
@@ -113,6 +113,9 @@ impl ReferenceBook {
                 }
             }
             let ReferenceOrder { reference, price, .. } = maker;
+            if self.last_price.is_none() {
+                anchor = anchor.map(|(_, since)| (price, since));
+            }
             let [high, low] = [Side::Buy, Side::Sell]
                 .map(|side| worsen_price(anchor?.0, side, self.rules.volatility_band_bps));
             if high.is_some_and(|high| price > high) || low.is_some_and(|low| price < low) {
