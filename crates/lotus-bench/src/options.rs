@@ -47,6 +47,9 @@ pub struct BenchOptions {
     /// How the subscribers receive market data [default: native messages on the feed port]
     #[arg(long, value_name = "NAME", conflicts_with = "cluster")]
     pub feed: Option<crate::Feed>,
+    /// Subscribes only to these partitions, so that several load machines can divide the feed
+    #[arg(long, value_name = "N,...", value_delimiter = ',', requires = "recording_file")]
+    pub feed_partitions: Option<Vec<u16>>,
     /// Number of nodes, in three zones
     #[arg(long, value_name = "N", default_value_t = 16)]
     pub nodes: u16,
@@ -88,6 +91,9 @@ pub struct BenchOptions {
     /// Number of sessions, instead of the scenario's own; --scale does not apply
     #[arg(long, value_name = "N", conflicts_with = "script", value_parser = clap::value_parser!(u32).range(1..))]
     pub sessions: Option<u32>,
+    /// Number of instruments [default: 4000]; a running cluster may list fewer
+    #[arg(long, value_name = "N", conflicts_with = "script", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub instruments: Option<u32>,
     /// Number of generator processes for the normal traffic [default: by rate and cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,

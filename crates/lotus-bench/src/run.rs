@@ -73,6 +73,12 @@ impl Benchmark {
             options.faults.is_empty() || settings.fault_injection,
             "--fault needs a cluster with the setting fault_injection=true"
         );
+        for partition in options.feed_partitions.iter().flatten() {
+            ensure!(
+                *partition < partition_count,
+                "--feed-partitions names {partition}, but partition_count is {partition_count}"
+            );
+        }
         let plan = Plan::new(&options, zones.len(), partition_count, existing)?;
         validate_faults(&options.faults, &zones, &plan.reference_data.instruments)?;
         check_memory(&plan)?;
@@ -201,8 +207,11 @@ fn should_pin(options: &BenchOptions, plan: &Plan) -> bool {
 
 fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> Result<Workers> {
     let config = cluster.get_config();
+    let is_subscribed =
+        |index: &u16| options.feed_partitions.as_ref().is_none_or(|list| list.contains(index));
+    let feed_partitions = Vec::from_iter((0..config.partition_count).filter(is_subscribed));
     let subscriber_count = ((plan.load.peak_rate / RATE_PER_SUBSCRIBER).ceil() as usize)
-        .clamp(1, (count_cores() / 8).clamp(1, config.partition_count.into()));
+        .clamp(1, (count_cores() / 8).clamp(1, feed_partitions.len()));
     let message_count = worker::estimate_feed_message_count(estimate_accepted_count(&plan));
     let pinned_count = subscriber_count + plan.load.generators.len();
     let cpus = should_pin(options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
@@ -232,7 +241,7 @@ fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> 
     let subscribers = (0..subscriber_count as u16).map(|index| {
         Role::Subscriber(SubscriberPlan {
             login: feed_login.clone(),
-            partitions: (index..config.partition_count)
+            partitions: (feed_partitions.iter().copied().skip(index.into()))
                 .step_by(subscriber_count)
                 .map(PartitionId)
                 .collect(),

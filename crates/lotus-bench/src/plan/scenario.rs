@@ -71,7 +71,9 @@ pub(super) fn plan_scenario(
         },
         burst_seed: options.seed,
     };
-    let instruments = roster.list_scenario_instruments(SYMBOL_COUNT)?;
+    let instruments = roster.list_scenario_instruments(
+        options.instruments.map_or(SYMBOL_COUNT, |count| count as usize),
+    )?;
     let mut generators = Vec::new();
     let mut peak_rate = rates.get_peak_rate();
 
