@@ -9,6 +9,7 @@ mod planted_bugs;
 mod protection;
 mod regressions;
 mod retention;
+mod scale;
 mod scenarios;
 mod seeds;
 mod storage;

@@ -1,0 +1,46 @@
+//! A cluster of the largest required size. Each simulated member is a host, of which there are at
+//! most 256, so `lotus bench` covers large session counts instead.
+
+use crate::fault::Fault;
+use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::runner::run_simulation;
+use lotus_journal::Durability;
+use lotus_types::{Instrument, Price, Quantity};
+use lotus_venue::VenueOptions;
+
+const NODE_COUNT: u16 = 64;
+const PARTITION_COUNT: u16 = 256;
+const INSTRUMENT_COUNT: usize = 40_000;
+const MEMBER_COUNT: usize = 64;
+
+fn enlarge_plan(plan: &mut Plan) {
+    let create_node =
+        |index| NodePlan { zone: index % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
+    let create_instrument = |index| Instrument {
+        symbol: format!("S{index}").parse().expect("the symbol is valid"),
+        tick_size: Price(1),
+        lot_size: Quantity(1),
+    };
+    plan.nodes = (0..NODE_COUNT).map(create_node).collect();
+    plan.partition_count = PARTITION_COUNT;
+    plan.probe_symbols = list_probe_symbols(PARTITION_COUNT);
+    plan.instruments = (0..INSTRUMENT_COUNT).map(create_instrument).collect();
+    plan.member_count = MEMBER_COUNT;
+    plan.store.durability = Durability::Synced;
+    plan.venue = VenueOptions { ring_capacity: 256, ..VenueOptions::default() };
+}
+
+#[test]
+fn cluster_of_64_nodes_survives_a_power_loss_in_one_zone() {
+    let result = run_simulation(0, enlarge_plan, |simulation, _| {
+        simulation.wait_until_healthy()?;
+        simulation.set_trading(true);
+        let nodes = simulation.plan.list_zone_nodes(0);
+        let fault = Fault::Stop { nodes, is_power_loss: true, damage: None };
+        simulation.check_failover(&fault)?;
+        simulation.end_fault(&fault);
+        simulation.check_history()
+    });
+    assert_eq!(result.violations, Vec::<String>::new());
+    assert!(result.request_count > 1_000, "request_count is {}", result.request_count);
+}
