@@ -1,6 +1,6 @@
 # Independent fault check
 
-A language model that wrote none of the product ran this check. No person has reviewed it.
+Language models that wrote none of the product ran this check. No person has reviewed it.
 
 ## Problem
 
@@ -9,82 +9,80 @@ hide a fault from both. [The guarantees](../docs/guarantees.md) needed a check t
 
 ## Method
 
-A Python client, price-time book and checker follow `docs/protocol.md` and `docs/rule-book.md`; their author had
-also read the gateway. They are kept
-outside the repository. Eight sessions trade 32 instruments on a `lotus up` cluster, with
-`order_deadline = "50ms"` because the machine was busy. Some never leave a silent gateway, so that a lost
-request stays visible. Others move at random, ask for old reports again, and keep sending on superseded
-connections. A subscriber per channel moves between replicas and takes snapshots.
+A Python client, book and checker follow the documents alone, and are kept outside the repository. They were
+written twice. The first version covered plain orders: 4.3 million requests and 817 faults. This describes the second.
 
-`lotus fault` applies every fault kind, alone or up to six overlapping, and to all nodes at once. Data is lost
-in one zone at a time. The checks:
+Ten sessions of four firms trade 24 instruments on a local cluster, with `order_deadline = "100ms"` because the
+machine was busy. Some never leave a silent gateway. Others move, ask for old reports, send on superseded
+connections, or stay away beyond the grace period. An operator halts instruments, runs auctions, ends days and stops
+firms meanwhile. The faults are every kind of `lotus fault`, alone and overlapping, and also a corrupted log, wiping
+each zone in turn, healing and then a second failure, drain, join, removal and rolling restart. The checks:
 
-- Each request has exactly one outcome. The exported journal holds exactly the reported requests.
-- The checker's book reproduces every report, feed message, snapshot and exported trade, field by field.
-- Replays and replicas repeat identical messages, without a gap. `lotus journal verify` passes.
-- No request is sequenced after its deadline or expiry (tolerance 1 ms), and no order after its own cancel.
-- One kill, wipe, rollback, pause, cut or crash stops no busy partition for 1 s. Every replica recovers.
+- Each request has one outcome, none takes effect after it was voided, and the journal has as many as were reported.
+- The checker's book reproduces every report, feed message, snapshot and exported trade, and explains each rejection.
+- Every cancel by the venue has a cause. Mass cancels, kill switches, disconnects and the end of day miss no order.
+- At the end every replica, rebuilt ones included, repeats the whole feed and each drop copy, and every session
+  replays all its reports.
+- No order is sequenced after its deadline or expiry (tolerance 1 ms), or after its own cancel.
+- One tolerated fault stops no partition's acknowledgements for 1 s.
 
-The checker detected each of nine changes planted in a recording. It also failed, with 14,570 violations, a
-real run in which all three disks were replaced by older copies.
+The checker detected each of 26 changes planted in a recording.
 
 ## Volumes
 
-After the two fixes below, with no violation:
+These runs had no violation. Seeds 8 and 10 ran after all the fixes below, and the others before that of the
+volatility band, which seed 8 had found.
 
-| Seed | Nodes | Requests | Trades | Feed messages | Faults | Longest gap under one fault |
+| Seed | Nodes | Requests | Trades | Days | Faults | Longest gap under one fault |
 |---|---|---|---|---|---|---|
-| 20 | 3 | 942,658 | 69,701 | 751,475 | 208 | 0.27 s |
-| 21 | 6 | 892,609 | 67,851 | 744,714 | 205 | 0.67 s |
-| 22 | 3 | 1,214,361 | 86,243 | 945,078 | 158 | 0.18 s |
-| 23 | 6 | 815,796 | 60,001 | 676,432 | 173 | 0.32 s |
-| 30, only killing all nodes | 3 | 410,880 | 30,242 | 304,461 | 73 | |
+| 3 | 3 | 77,364 | 12,720 | 4 | 24 | 0.19 s |
+| 4 | 6 | 151,646 | 25,287 | 8 | 40 | 0.20 s |
+| 5, mostly moves and lost disks | 6 | 194,486 | 30,470 | 9 | 38 | 0.71 s |
+| 8 | 4 | 288,157 | 49,901 | 14 | 85 | 0.15 s |
+| 9 | 5 | 239,750 | 39,445 | 13 | 69 | 0.20 s |
+| 10 | 6 | 160,652 | 27,600 | 7 | 41 | 0.10 s |
 
-Five hand-written `lotus bench --script` files had the expected report keys, counts and exports. They cover
-reconnects, cancels of refused, filled and unacknowledged orders, replace chains, and market, IOC and FOK orders.
-
-Not covered: latency, the required load, the 5 ms deadline, power loss, damaged files, slow consumers and
-commands that panic.
+Not covered: latency, the required load, the 5 ms deadline, power loss, full disks, retention, risk limits, throttles,
+FIX, ITCH, TLS and commands that panic.
 
 ## Product faults
 
-Both came from reading the gateway. Random runs on real processes hit neither. Each has a simulator script in
-`regressions.rs` that failed before its fix.
+Each has a regression test.
 
-1. **An order rested after its cancel.** The leader refuses an order as overloaded, and the refusal is lost with
-   the stream. The order's cancel is journaled and rejected with `UnknownOrder`. After the fence, the gateway
-   sent the order again, because only later *orders* prevented that. The window is one `order_deadline`. The
-   first fix covered only rejected cancels, on the guess that resending a replace after a successful cancel is
-   harmless. The simulator then flagged that reordering, and now any journaled cancel ends the resending of orders.
-2. **A superseded connection stayed logged in.** If its `Superseded` was lost with a stream, the ledger silently
-   dropped its requests, and they made the gateway fence the partition again and again. A request that seems lost now
-   makes the connection attach again, which repeats the notice. An idle connection still learns it only at its
-   next request.
+| Fault | Cause |
+|---|---|
+| An order rested after its cancel | Its refusal was lost with the stream, and the gateway sent it again after the fence. Now any journaled cancel ends that. Covering only rejected cancels was a wrong guess |
+| A superseded connection stayed logged in | Its `Superseded` was lost. A request that seems lost now makes it attach again |
+| A trade outside the volatility band | Before an instrument's first trade, the anchor was the best price even if self-trade prevention canceled that order. The reference book had the same error |
+| `lotus admin end-day` failed during a failover | It read the day number once, ignoring `--timeout` |
+| `lotus fault --clear` failed after a restart | The node did not listen yet |
 
-The documents omitted three limits: cancels follow failed replaces only within one connection, a held cancel
-can be refused, and a node stops when a replay reads a damaged archive file.
+## Mistakes in the checker
 
-## A mistake in the checker
+- On loopback a frame can stay in the client's send buffer for milliseconds. The deadline now starts when it leaves
+  (`SIOCOUTQNSD`); the expiry check is unchanged. A second model accepted this.
+- It took a `ChannelHeartbeat` for the end of a replay, and rounded average prices down. The protocol page now states both.
+- It applied the price band in auctions, rested an order before its volatility halt, and did not expect
+  `DuplicateRequestId` when a superseded connection had a higher id journaled first.
 
-Seeds 20 and 22 first failed with 15 and 8 late requests; those printed were up to 6 ms late. The checker
-assumed that on loopback a frame has arrived when `send` returns. Reruns recorded `SIOCOUTQNSD`: all 18 late
-requests had still been in the client's send buffer. That is network time, which only `expiry` covers. The deadline now
-starts when the frame leaves that buffer; the expiry check and the tolerance are unchanged. Seed 21 passed under
-the first rule. Two of those reruns also applied the 1 s limit to killing all nodes, which is not promised.
+## No second defence against duplicates
 
-## Review of three simulator changes
+A forwarded batch once outlived its link, and its requests were journaled twice.
+`journals_a_request_once_when_its_batch_is_flushed_after_the_link_has_closed` fails without that fix.
+The ledger cannot simply require increasing request ids, because cancels and other instruments' orders overtake.
+Refusing an id equal to the highest is free, but catches only the last request of a batch. A complete defence needs a
+set of recent ids for each session, which is a lookup for every request, so there is none.
+
+## Reviews of test changes
 
 | Change | Verdict |
 |---|---|
-| Backups omit a full disk's limit | As strict. The limit belongs to the fault, not to the data. |
-| A floor on the catch-up chunk size | The checks are as strict. It excludes only chunks that move under 400 kB per job-second; the product's are fixed at 512 KiB. The underlying limit, one chunk at a time, is real and now documented. |
-| Corruption stays latent and is scrubbed | The safety checks were as strict, the recovery check was not: the scrub restarted the node and deleted snapshots before recovery was required. Recovery is now required before and after it, and seeds 0 to 5999 pass. |
-
-The last change still stands in for something that the product lacks. Nothing scrubs old archive files or removes
-a corrupt snapshot, so a replica can count as healthy while part of its history is unreadable. The simulator does
-not damage another zone during that time.
-
-## Second review of the checker's correction
-
-A second model reviewed the change under "A mistake in the checker" and accepts it: a venue cannot date bytes
-that have not left the client, and the client's `expiry`, which covers them, is checked as before.
+| Auctions and expiries after the last request need not be delivered | Weaker: a benchmark could lose a closing auction unnoticed. Now only output after the end of the load is exempt, and none in the simulator |
+| A snapshot may show an empty instrument that is listed later | Weaker: any later listing and any phase passed. Now it must match a listing before the next feed message |
+| A node counts as having lost data until its backfill ends | Weaker: it excluded a second loss during a backfill. The group simulation injects that again if a third replica has the history; the cluster simulation does not |
+| After a change of voters, gaps pass if every voter has one | Weaker: voters could have filled each other's gaps. Now some entry must be missing from all of them |
+| The turn limit's test rose with the limit from 1 to 3 ms | The same slack of 1 ms. It now requires the exact duration |
+| Crashes favor deep subtrees; 800 seeds instead of 400 | As strict. No kind of process left the list that must crash |
+| Damage and a full disk expect a repair or a wait, not an exit | Stricter: neither excuses an exit, and the product must do the repair |
+| A wipe keeps the archive directory; backups omit a full disk's limit | As strict |
+| Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
