@@ -31,6 +31,8 @@ Seeds refer to the commit at which each bug was found.
 | 9638 | One session was refused for ever on a healthy partition | The leader stopped serving and resumed in the same term. In between, an earlier fence opened a stream, and the attach sent on it was dropped with no later `Closed`. | Only a fence proposed while serving opens a stream |
 | 3125, 12351, 15710, 26085 and 44064 of 52,000, once deadlines and limits varied | A cancel overtook its order or replace | Traced in 3125: the cancel was journaled, the order was not, and the gateway resent the order after the fence. A script shows the same for a replace whose cancel succeeds through the previous id, which a fix for rejected cancels alone misses. | No order or replace is resent after a later cancel was journaled |
 | Script for silent gateways, once `order_deadline` varied | No order accepted for over 1 s | The client waited four order deadlines on top of its response timeout | Two, after which a gateway sends `Pending` |
+| 13349, 13354, 14486, 25829 and 27037 | A FIX member got a report before an earlier one | A `ResendRequest` spanned over 1,024 reports, so the gateway gap-filled them and sent them again under new numbers. Refusals kept their numbers, which split the gap fill. After each refusal, the report that the member had queued was next in sequence, for any engine. The missing report was late, not lost, but a member that deduplicates by the highest report number drops it. | One gap fill covers everything sent, and refusals are repeated under new numbers too. The client had a defect of its own, listed below. |
+| 35612 | A FIX cancel missed its live order | A replace arrived only as a resend, outside any known gap, so its age was unknown. The FIX layer refused it without telling the gateway's table of failed replaces, and the cancel named its new id. | The FIX layer records these refusals in the table |
 
 ## Mistakes in the simulator
 
@@ -46,6 +48,10 @@ Seeds refer to the commit at which each bug was found.
   node with a failed disk operation now counts as healthy only after it has exited and restarted.
 - Single sessions and subscribers were never crashed, because the supervision tree only counts them.
   A test now requires every kind of fault and of process crash to take effect in the first 400 seeds.
+- The FIX client shares its session layer with the venue, which processes queued messages that a gap
+  fill covers so that every order gets a response. In a member that reorders reports, as in seed 14486,
+  so the client now drops them. With only that change the regression script still got report 20 after
+  report 1, which shows that the gateway was wrong too.
 - A first script for seed 9638 passed with the fix reverted: its faults also isolated the gateway,
   which logged the stuck session out. Revert the fix to check a regression script.
 

@@ -27,7 +27,12 @@ impl Plan {
         let convert_address =
             |address: &SocketAddr| SocketAddr::new(address.ip(), Service::Fix as u16);
         options.gateways = options.gateways.iter().map(convert_address).collect();
-        let garbler = Garbler { random: Random::new(options.seed), percent, is_enabled: false };
+        let garbler = Garbler {
+            random: Random::new(options.seed),
+            percent,
+            is_enabled: false,
+            scripted_fields: Vec::new(),
+        };
         let state = FixSessionState::new(options, self.partition_count, 0, wall_time);
         (OrderSession::Fix(Box::new(state)), Some(garbler))
     }
@@ -39,12 +44,15 @@ pub(crate) struct Garbler {
     percent: u32,
     /// Off during a logon, whose loss would only end the connection.
     pub is_enabled: bool,
+    /// Each `tag=value` damages the next message that contains it, in either direction.
+    pub scripted_fields: Vec<&'static str>,
 }
 
 impl Garbler {
     /// May damage one message of `bytes`. It is never the last, so the receiver sees the gap soon.
     pub fn damage_message(&mut self, bytes: &mut [u8]) {
         tracing::debug!(bytes = %String::from_utf8_lossy(bytes).replace('\x01', "|"));
+        self.scripted_fields.retain(|field| damage_message_with_field(bytes, field).is_none());
         if !self.is_enabled || !self.random.draw_chance(self.percent) {
             return;
         }
@@ -55,4 +63,16 @@ impl Garbler {
             bytes[self.random.choose(candidates) + CHECKSUM_START.len()] = b'9';
         }
     }
+}
+
+/// Returns `None` if `bytes` does not contain `field` and the checksum after it.
+fn damage_message_with_field(bytes: &mut [u8], field: &str) -> Option<()> {
+    let find_end = |start: usize, pattern: &[u8]| {
+        let offset = bytes[start..].windows(pattern.len()).position(|window| window == pattern)?;
+        Some(start + offset + pattern.len())
+    };
+    let field_end = find_end(0, format!("\x01{field}\x01").as_bytes())?;
+    let checksum_index = find_end(field_end - 1, CHECKSUM_START)?;
+    *bytes.get_mut(checksum_index)? = b'9';
+    Some(())
 }

@@ -179,6 +179,7 @@ impl FixSessionState {
             .map(|id| CompId::from(id).expect("both names are short"));
         let (next_inbound, next_outbound) = self.numbers.unwrap_or((1, 1));
         let mut link = Link::new(ids, next_inbound, next_outbound, HEARTBEAT_SECONDS, now);
+        link.discard_skipped_messages();
         link.send_message(&mut self.output, message_type::LOGON, |writer| {
             writer
                 .put_value(tag::ENCRYPT_METHOD, 0_u32)

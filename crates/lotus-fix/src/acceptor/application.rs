@@ -162,6 +162,7 @@ impl Application {
             sender.effects.extend(partitions.map(Effect::Attach));
         } else if arrival_time == 0 {
             self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
+            sender.effects.extend(symbol.map(|symbol| Effect::RecordRefusal(symbol, action)));
         } else {
             let min_request_id =
                 RequestId(self.logon.epoch + u64::from(number - self.logon.number));

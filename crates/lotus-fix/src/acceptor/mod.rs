@@ -59,6 +59,8 @@ pub struct LabeledRequest {
 pub enum Effect {
     /// Execute a request.
     Submit(LabeledRequest),
+    /// Record a request that the acceptor has refused, so that a cancel can follow a failed replace.
+    RecordRefusal(Symbol, Action),
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),
     /// Deliver the reports after these numbers, which are indexed by partition, again.

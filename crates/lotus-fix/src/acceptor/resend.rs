@@ -1,11 +1,12 @@
 //! Answers a `ResendRequest`.
 //!
-//! A message that is still in memory keeps its number. Any other is covered by a gap fill, and if it
-//! may have been a report, the partitions' reports are sent again under new numbers.
+//! Messages keep their numbers if all the requested reports are still in memory. Otherwise one gap
+//! fill covers everything sent so far, and the responses and reports follow under new numbers.
 
-use super::application::Application;
+use super::application::{Application, Delivery};
+use super::store::StoreLink;
 use super::{Effect, Sender};
-use crate::{Frame, split_frame, tag};
+use crate::{Frame, Message, Writer, split_frame, tag};
 use std::ops::Range;
 
 impl Application {
@@ -13,29 +14,39 @@ impl Application {
         if numbers.is_empty() {
             return;
         }
+        let is_before_replay = numbers.start < self.replayed_numbers.start;
+        let first_number = match is_before_replay {
+            true => numbers.start,
+            false => numbers.start.max(self.replayed_numbers.end),
+        };
         let Sender { link, output, effects, store } = sender;
-        let (mut messages, lost_number) = store.find_messages(self.stored_responses, numbers.start);
+        let (mut messages, lost_number) = store.find_messages(self.stored_responses, first_number);
         if lost_number >= Some(self.checkpoint.confirmed.outbound_number) {
             // A gap fill would leave a request unanswered. The next connection answers it.
             return self.has_lost_response = true;
         }
-        let (reports, missing_number) = store.find_messages(self.stored_reports, numbers.start);
-        if numbers.start < self.replayed_numbers.start
-            || missing_number >= Some(self.replayed_numbers.end)
-        {
-            effects.push_back(self.rewind_reports(numbers.start, link.get_next_outbound()));
-        }
-        // A report that a rewind covers would overtake older ones.
-        messages.extend(
-            reports.into_iter().filter(|report| report.number >= self.replayed_numbers.end),
-        );
-        messages.sort_by_key(|stored| stored.number);
         self.confirmation.repeat_test_request();
+        let (reports, missing_number) = store.find_messages(self.stored_reports, first_number);
+        if is_before_replay || missing_number.is_some() {
+            // Later gap fills cover the whole rewound range, including its part before `numbers`.
+            let first_unconfirmed = self.checkpoint.confirmed.outbound_number;
+            let (messages, _) =
+                store.find_messages(self.stored_responses, first_number.min(first_unconfirmed));
+            let next_outbound = link.get_next_outbound();
+            effects.push_back(self.rewind_reports(numbers.start, next_outbound));
+            // A gap fill that ended earlier would release the reports that the member has queued
+            // after it, ahead of the missing ones.
+            link.send_gap_fill(output, numbers.start..next_outbound);
+            let frames = Vec::from_iter(messages.iter().rev().map(|stored| stored.frame.to_vec()));
+            // The copies replace the originals, so that another rewind repeats each response once.
+            self.stored_responses = StoreLink::default();
+            return frames.iter().for_each(|frame| self.repeat_response(sender, frame));
+        }
+        messages.extend(reports);
+        messages.sort_by_key(|stored| stored.number);
         let mut next_number = numbers.start;
         for stored in messages.iter().take_while(|stored| stored.number < numbers.end) {
-            let Frame::Message(message) = split_frame(stored.frame) else {
-                unreachable!("message {} was stored as a valid frame", stored.number);
-            };
+            let message = parse_stored_frame(stored.frame);
             link.send_gap_fill(output, next_number..stored.number);
             let original_time = message.get_field(tag::SENDING_TIME).unwrap_or(output.wall_time);
             link.resend_message(
@@ -43,14 +54,23 @@ impl Application {
                 (message.get_type(), stored.number),
                 original_time,
                 |writer| {
-                    let fields =
-                        message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME);
-                    fields.skip(1).for_each(|(tag, value)| _ = writer.put_text(tag, value));
+                    let is_resend = message.get_flag(tag::POSS_RESEND) == Ok(true);
+                    copy_body(
+                        &message,
+                        writer.put_optional(tag::POSS_RESEND, is_resend.then_some(true)),
+                    );
                 },
             );
             next_number = stored.number + 1;
         }
-        link.send_gap_fill(output, next_number..numbers.end);
+        link.send_gap_fill(output, next_number..numbers.end.max(first_number));
+    }
+
+    /// Sends a stored response again under a new number.
+    fn repeat_response(&mut self, sender: &mut Sender, frame: &[u8]) {
+        let message = parse_stored_frame(frame);
+        let header = (message.get_type(), Delivery { is_report: false, is_resend: true });
+        self.send_response(sender, header, |writer| copy_body(&message, writer));
     }
 
     /// Returns to the latest known position before the message `first_number`.
@@ -68,5 +88,20 @@ impl Application {
         self.confirmation.candidate = None;
         self.confirmation.count_message();
         Effect::Rewind(self.report_numbers.clone())
+    }
+}
+
+fn parse_stored_frame(frame: &[u8]) -> Message<'_> {
+    let Frame::Message(message) = split_frame(frame) else {
+        unreachable!("only valid frames are stored");
+    };
+    message
+}
+
+/// Writes the fields of `message` that follow its standard header.
+fn copy_body(message: &Message, writer: &mut Writer) {
+    let fields = message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME).skip(1);
+    for (tag, value) in fields.filter(|field| field.0 != tag::POSS_RESEND) {
+        writer.put_text(tag, value);
     }
 }

@@ -194,7 +194,7 @@ impl Link {
     }
 
     /// Passes on the queued messages up to the next number. That includes those that a gap fill has
-    /// skipped: the peer sent them, so it expects their responses.
+    /// skipped, unless `discards_skipped_messages` is set: the peer expects their responses.
     fn drain_queue(
         &mut self,
         output: &mut Output,
@@ -213,6 +213,9 @@ impl Link {
             };
             let (number, (frame, arrival_time)) = entry.remove_entry();
             gap.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+            if number < *next_number && self.discards_skipped_messages {
+                continue;
+            }
             (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
             if let Frame::Message(message) = &split_frame(&frame) {
                 self.dispatch_message(output, Received { message, number, arrival_time }, handle);

@@ -59,6 +59,7 @@ pub struct Link {
     local_id: CompId,
     remote_id: CompId,
     inbound: Inbound,
+    discards_skipped_messages: bool,
     next_outbound: u32,
     /// No message is sent with this number or a higher one.
     outbound_limit: u32,
@@ -83,6 +84,7 @@ impl Link {
             local_id,
             remote_id,
             inbound: Inbound::new(next_inbound),
+            discards_skipped_messages: false,
             next_outbound,
             outbound_limit: u32::MAX,
             is_exhausted: false,
@@ -106,6 +108,12 @@ impl Link {
     /// Returns whether a received message waits for an earlier one.
     pub fn has_gap(&self) -> bool {
         self.inbound.gap.is_some()
+    }
+
+    /// Makes a gap fill drop the queued messages that it covers. A member needs this to process
+    /// reports in order, because the venue sends them again after the missing ones.
+    pub fn discard_skipped_messages(&mut self) {
+        self.discards_skipped_messages = true;
     }
 
     pub(crate) fn set_outbound_limit(&mut self, outbound_limit: u32) {

@@ -139,6 +139,29 @@ fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
 }
 
 #[test]
+fn covers_every_sent_message_with_one_gap_fill_when_it_rewinds() {
+    for end_number in [0, 4] {
+        let mut gateway = start_with_confirmed_order();
+        let request = gateway.enter_order(4, "b", 2);
+        gateway.run(|acceptor, context| {
+            let decline = Decline::Refused(RefuseReason::Overloaded, 0);
+            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            Ok(())
+        });
+        (3..2000).for_each(|number| gateway.accept_order(&request, number));
+        gateway.take_messages();
+
+        gateway.send(&format!("35=2|34=5|7=4|16={end_number}"));
+        gateway.expect_messages(&["35=4|34=4|36=2003", "35=j|34=2003|97=Y|379=b|380=4"]);
+        gateway.send("35=2|34=6|7=4|16=4");
+        gateway.expect_messages(&["35=4|34=4|36=2003"]);
+        gateway.send("35=2|34=7|7=4|16=0");
+        gateway.expect_messages(&["35=4|34=4|36=2003", "35=j|34=2003|43=Y|97=Y|379=b"]);
+        assert_eq!(gateway.context.effects, [Effect::Rewind(vec![1])]);
+    }
+}
+
+#[test]
 fn logs_out_instead_of_skipping_a_refusal_that_it_no_longer_has() {
     let mut gateway = Gateway::start();
     let request = gateway.enter_order(2, "a", 1);

@@ -74,6 +74,12 @@ impl Member {
         self.driver.machine.is_replay_complete() && self.driver.machine.get_outstanding_count() == 0
     }
 
+    /// Damages the next FIX message that contains each `tag=value` of `fields`.
+    #[cfg(test)]
+    pub fn garble_messages(&mut self, fields: &[&'static str]) {
+        self.driver.garbler.as_mut().expect("the member uses FIX").scripted_fields.extend(fields);
+    }
+
     pub fn get_last_request_id(&self) -> RequestId {
         self.driver.machine.get_position().expect("the member is native").last_request_id
     }

@@ -1,9 +1,80 @@
 //! Scripted failures of FIX sessions.
 
-use super::scenarios::{PARTITION, find_violations, get_status};
+use super::scenarios::{
+    GATEWAY, PARTITION, ROUND_TRIP, create_order, find_violations, get_status, run_fault,
+};
 use crate::fault::Fault;
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
-use crate::random::SECOND;
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::Simulation;
+use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side};
+use lotus_venue::VenueOptions;
+
+/// Makes member 0 use FIX, with only scripted damage and no refusals caused by small windows.
+fn enable_scripted_fix(plan: &mut Plan) {
+    (plan.fix_garble_percent, plan.network.split_percent) = (Some(0), 0);
+    plan.network.window_size = 1 << 20;
+    plan.venue = VenueOptions::default();
+}
+
+/// Sends `actions` for the first instrument from member 0, in one write.
+fn send_actions(simulation: &mut Simulation, actions: &[Action]) {
+    let symbol = simulation.plan.instruments[0].symbol;
+    simulation.access_member(0, |member, context| {
+        for &action in actions {
+            member.send_request(symbol, action, context);
+        }
+    });
+}
+
+#[test]
+fn cancels_an_order_whose_resent_replace_was_refused_for_an_unknown_arrival_time() {
+    let violations = find_violations(0, enable_scripted_fix, |simulation, _| {
+        let (side, price, quantity) = (Side::Buy, Price(50), Quantity(20));
+        let (order_id, new_order_id) = (OrderId(1), OrderId(4));
+        send_actions(simulation, &[create_order(1, side, 10)]);
+        simulation.run_for(ROUND_TRIP)?;
+        // Order 3 ends the gap, so the gateway first learns of the replace from the resend.
+        simulation.members[0].garble_messages(&["11=2", "11=4"]);
+        let replace = Action::Replace { order_id, new_order_id, side, price, quantity };
+        send_actions(simulation, &[create_order(2, side, 10), create_order(3, side, 10), replace]);
+        simulation.run_for(ROUND_TRIP)?;
+        send_actions(simulation, &[Action::Cancel { order_id: new_order_id, side }]);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let outcome = simulation.members[0].reports.last().unwrap().kind;
+        assert!(
+            matches!(outcome, ReportKind::Canceled { order_id: OrderId(1), .. }),
+            "{outcome:?}"
+        );
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn delivers_reports_in_order_when_a_gap_exceeds_the_resend_limit() {
+    let violations = find_violations(0, enable_scripted_fix, |simulation, _| {
+        // The member queues the messages after report 2, and repeats its ResendRequest after 1 s.
+        simulation.members[0].garble_messages(&["17=0-2", "35=2"]);
+        for order_id in 1..=1200 {
+            send_actions(simulation, &[create_order(order_id, Side::Buy, 10)]);
+            if order_id == 20 {
+                // The expired order puts a refusal between the queued reports.
+                run_fault(simulation, &Fault::Pause { nodes: vec![GATEWAY] }, ROUND_TRIP)?;
+            }
+            simulation.run_for(MILLISECOND / 2)?;
+        }
+        assert_eq!(simulation.members[0].reports.len(), 1);
+        simulation.run_for(2 * SECOND)?;
+
+        let report_count = simulation.members[0].reports.len();
+        assert!((1100..1200).contains(&report_count), "report_count is {report_count}");
+        assert!(simulation.members[0].is_idle());
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
 
 #[test]
 fn logs_on_while_a_partition_that_holds_its_checkpoint_is_unavailable() {
@@ -23,10 +94,7 @@ fn logs_on_while_a_partition_that_holds_its_checkpoint_is_unavailable() {
         simulation.start_fault(&fault);
         simulation.access_member(0, |member, context| member.reconnect(false, context));
         simulation.run_for(SECOND)?;
-        let (symbol, order) = (
-            simulation.plan.probe_symbols[1],
-            super::scenarios::create_order(1, lotus_types::Side::Buy, 1),
-        );
+        let (symbol, order) = (simulation.plan.probe_symbols[1], create_order(1, Side::Buy, 1));
         simulation.access_member(0, |member, context| member.send_request(symbol, order, context));
         simulation.run_for(SECOND)?;
 

@@ -107,6 +107,14 @@ impl Member {
         self.handle_request(Request { request_id, symbol, action }, arrival_time, None);
     }
 
+    /// Records a request that the front end has refused. It takes no request id of its own:
+    /// `last_request_id` orders it before exactly the cancels that arrive later.
+    pub fn record_refusal(&mut self, symbol: Symbol, action: Action) {
+        let request = Request { request_id: self.last_request_id, symbol, action };
+        self.renames.handle_request(&request);
+        self.renames.handle_outcome(&request, true);
+    }
+
     /// Returns the `message_number` of the oldest request in flight.
     pub fn find_oldest_message_number(&self) -> Option<u32> {
         let (_, (_, label)) = self.adapter.as_ref()?.labels.first_key_value()?;

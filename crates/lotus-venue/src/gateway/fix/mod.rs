@@ -67,6 +67,7 @@ impl FixState {
                     request.min_request_id,
                     Time(request.arrival_time),
                 ),
+                Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
                 Effect::Attach(partition) => {
                     if let Self::Open(open) = self
                         && member.gateway.options.has_bug(PlantedBug::RefuseResentEarly)
