@@ -52,6 +52,9 @@ Seeds refer to the commit at which each bug was found.
   fill covers so that every order gets a response. In a member that reorders reports, as in seed 14486,
   so the client now drops them. With only that change the regression script still got report 20 after
   report 1, which shows that the gateway was wrong too.
+- Seed 311843 ended with a damaged archive file. The simulator stopped tracking the damage when its
+  replica moved away and left a tombstone. Healing brought the replica back 0.8 s before the end, and
+  the first scrub starts after 2 s. The simulator now waits for that repair too.
 - A first script for seed 9638 passed with the fix reverted: its faults also isolated the gateway,
   which logged the stuck session out. Revert the fix to check a regression script.
 

@@ -25,12 +25,19 @@ pub(super) struct Disk {
     pub files: MemoryFileSystem,
     /// A byte was inverted, which the node notices only if it reads it.
     pub has_latent_damage: bool,
+    /// The damage is in a tombstone, which needs repair only if its replica returns to this node.
+    pub has_damaged_tombstone: bool,
     backup: (MemoryFileSystem, bool),
 }
 
 impl Disk {
     pub fn new(files: MemoryFileSystem) -> Self {
-        Self { backup: (files.copy_disk(), false), files, has_latent_damage: false }
+        Self {
+            backup: (files.copy_disk(), false),
+            files,
+            has_latent_damage: false,
+            has_damaged_tombstone: false,
+        }
     }
 
     pub fn open_store(

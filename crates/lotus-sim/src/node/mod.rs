@@ -273,7 +273,7 @@ impl SimulatedNode {
 
     /// Fails while the disk has damage that the node has not repaired.
     pub fn check_repair(&mut self, plan: &Plan) -> Result<(), String> {
-        if self.disk.has_latent_damage && !self.is_absent {
+        if (self.disk.has_latent_damage || self.disk.has_damaged_tombstone) && !self.is_absent {
             // The tombstone of a replica that has moved needs no repair.
             let layout = self.get_control().map(|control| control.get_layout());
             let is_hosted = |group: &_| {
@@ -284,6 +284,10 @@ impl SimulatedNode {
             let result = self.disk.verify_archives(plan.get_identity(self.host), is_hosted);
             result.map_err(|error| format!("node {} has not repaired: {error}", self.host))?;
             self.disk.has_latent_damage = false;
+            self.disk.has_damaged_tombstone = self
+                .disk
+                .verify_archives(plan.get_identity(self.host), |group| !is_hosted(group))
+                .is_err();
         }
         Ok(())
     }
