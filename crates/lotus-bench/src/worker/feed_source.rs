@@ -1,6 +1,6 @@
 //! Native feed messages from any transport.
 
-use super::{Environment, IDLE_TIMEOUT, SubscriberPlan};
+use super::{Environment, SubscriberPlan};
 use anyhow::Result;
 use lotus_client::{
     DisconnectReason, Poller, Start, StreamEvent, StreamPosition, StreamSubscriber,
@@ -39,17 +39,18 @@ impl FeedSource {
     pub fn poll_events(
         &mut self,
         plan: &SubscriberPlan,
+        timeout: std::time::Duration,
         mut handle_event: impl FnMut(u64, SubscriberEvent),
     ) -> Result<()> {
         let poller = match self {
             Self::FeedPort(poller) => poller,
             Self::Stream(subscriber) => {
                 let handle_event = |time, event| handle_event(time, convert_event(event));
-                return Ok(subscriber.poll(IDLE_TIMEOUT, handle_event)?);
+                return Ok(subscriber.poll(timeout, handle_event)?);
             }
         };
         let was_ready = poller.get(0).get_partition_count().is_some();
-        poller.poll(IDLE_TIMEOUT, |_, time, event| handle_event(time, event))?;
+        poller.poll(timeout, |_, time, event| handle_event(time, event))?;
         if !was_ready && poller.get(0).get_partition_count().is_some() {
             let now = poller.get_time();
             let start = if plan.is_from_start { Start::Number(1) } else { Start::Live };

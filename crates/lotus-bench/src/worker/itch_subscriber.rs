@@ -2,8 +2,8 @@
 //! it has built must equal those of a GLIMPSE snapshot, which comes from the venue's own books.
 
 use super::{
-    DRAIN_TIMEOUT, Environment, IDLE_TIMEOUT, LastSequences, Notice, Output, SubscriberPlan,
-    Worker, WorkerSummary, storage::ChunkedLog,
+    DRAIN_TIMEOUT, Environment, LastSequences, Notice, Output, SubscriberPlan, Worker,
+    WorkerSummary, storage::ChunkedLog,
 };
 use crate::feed::FeedPlan;
 use crate::sample::FeedArrival;
@@ -93,6 +93,7 @@ pub(super) struct ItchSubscriber {
     plan: SubscriberPlan,
     feed: FeedPlan,
     subscriber: StreamSubscriber,
+    poll_timeout: std::time::Duration,
     /// Exists from the start of the drain until every channel has its snapshot.
     snapshot_subscriber: Option<StreamSubscriber>,
     /// The channels that have started.
@@ -112,6 +113,7 @@ impl ItchSubscriber {
         let credentials = plan.login.get_credentials();
         Ok(Self {
             subscriber: feed.start_subscriber(Content::Itch, &plan.partitions, credentials)?,
+            poll_timeout: environment.get_poll_timeout(),
             snapshot_subscriber: None,
             channels: BTreeMap::new(),
             symbol_indexes: environment.symbols.into_iter().zip(0..).collect(),
@@ -173,7 +175,7 @@ impl ItchSubscriber {
 impl Worker for ItchSubscriber {
     fn run_iteration(&mut self) -> Result<()> {
         let mut events = Vec::new();
-        self.subscriber.poll(IDLE_TIMEOUT, |time, event| events.push((time, event)))?;
+        self.subscriber.poll(self.poll_timeout, |time, event| events.push((time, event)))?;
         if let Some(progress_time) = self.progress_time.as_mut().filter(|_| !events.is_empty()) {
             *progress_time = Instant::now();
         }

@@ -37,6 +37,14 @@ pub(crate) struct Environment {
     pub cpu: Option<usize>,
 }
 
+impl Environment {
+    /// Returns how long a subscriber may sleep. On one host, waking it costs the sending node an
+    /// interrupt, which a remote subscriber would not.
+    pub fn get_poll_timeout(&self) -> std::time::Duration {
+        if self.is_spinning { std::time::Duration::ZERO } else { super::IDLE_TIMEOUT }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SessionPlan {
     pub session: SessionId,

@@ -62,7 +62,8 @@ impl Subscriber {
 
 impl Worker for Subscriber {
     fn run_iteration(&mut self) -> Result<()> {
-        self.source.poll_events(&self.plan, |time, event| match event {
+        let timeout = self.environment.get_poll_timeout();
+        self.source.poll_events(&self.plan, timeout, |time, event| match event {
             SubscriberEvent::Subscribed { partition, next_number, .. } => {
                 if self.waiting_partitions.remove(&partition) {
                     let event = RecordedEvent::Started(next_number);
