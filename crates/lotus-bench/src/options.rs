@@ -53,6 +53,9 @@ pub struct BenchOptions {
     /// Number of nodes, in three zones
     #[arg(long, value_name = "N", default_value_t = 16)]
     pub nodes: u16,
+    /// Number of partitions [default: four per node, or two with more than eight nodes]
+    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub partitions: Option<u16>,
     /// Multiplies a scenario's rates (also --rate) and session counts
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     pub scale: f64,
@@ -124,6 +127,11 @@ pub struct BenchOptions {
 }
 
 impl BenchOptions {
+    /// Returns the number of partitions of a new cluster.
+    pub(crate) fn get_partition_count(&self) -> u16 {
+        self.partitions.unwrap_or(lotus_control::get_default_partition_count(self.nodes))
+    }
+
     /// Returns whether the run watches the nodes' processes, which must then be on this machine.
     pub(crate) fn has_local_nodes(&self) -> bool {
         self.recording_file.is_none()

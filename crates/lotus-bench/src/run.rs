@@ -20,7 +20,6 @@ use lotus_types::PartitionId;
 use std::{fs::File, path::PathBuf, time::Duration};
 
 const MAX_NODE_COUNT: u16 = 256;
-const PARTITIONS_PER_NODE: u16 = 4;
 const ZONE_COUNT: u16 = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RATE_PER_SUBSCRIBER: f64 = 750_000.0;
@@ -66,7 +65,7 @@ impl Benchmark {
                 options.feed.inspect(|feed| feed.configure_lines(&mut settings));
                 settings.apply_overrides(&options.settings)?;
                 let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
-                (settings, zones, node_count * PARTITIONS_PER_NODE, None)
+                (settings, zones, options.get_partition_count(), None)
             }
         };
         ensure!(
@@ -108,7 +107,7 @@ impl Benchmark {
                 eprintln!("Starting {} nodes in {}", options.nodes, directory.display());
                 let cluster_options = LocalClusterOptions {
                     node_count: options.nodes,
-                    partition_count: Some(options.nodes * PARTITIONS_PER_NODE),
+                    partition_count: Some(options.get_partition_count()),
                     settings,
                     reference_data: std::mem::take(&mut plan.reference_data),
                 };

@@ -10,14 +10,19 @@ use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
 use std::path::Path;
 use std::sync::Arc;
 
-const PARTITIONS_PER_NODE: u16 = 4;
+/// Returns four partitions per node, or two in a cluster of more than eight nodes. Each partition
+/// adds work to every scheduler turn and to every login (`journal/partition-count.md`), but a small
+/// cluster needs spare ones to grow.
+pub fn get_default_partition_count(node_count: u16) -> u16 {
+    node_count.saturating_mul(if node_count <= 8 { 4 } else { 2 })
+}
 
 /// What a new cluster consists of.
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
     /// Node `n` is in zone `n % 3`. Fewer than three nodes need the setting `development`.
     pub node_count: u16,
-    /// Four per node if `None`.
+    /// [`get_default_partition_count`] if `None`.
     pub partition_count: Option<u16>,
     /// Settings of all nodes.
     pub settings: Settings,
@@ -28,7 +33,7 @@ pub struct LocalClusterOptions {
 impl LocalClusterOptions {
     /// Returns `partition_count` or its default.
     pub fn get_partition_count(&self) -> u16 {
-        self.partition_count.unwrap_or(self.node_count.saturating_mul(PARTITIONS_PER_NODE))
+        self.partition_count.unwrap_or(get_default_partition_count(self.node_count))
     }
 }
 
