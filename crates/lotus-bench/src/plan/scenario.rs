@@ -106,10 +106,6 @@ pub(super) fn plan_scenario(
         true => session_count,
         false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),
     };
-    let busy_count = match std::env::var("X_OWNER").map_or(0, |text| text.parse::<u16>().unwrap()) {
-        0 => busy_count,
-        count => usize::from(count) * generator_count,
-    };
     let traffic = Traffic {
         rates,
         instruments: if scenario == Scenario::Hot { &instruments[..1] } else { &instruments },

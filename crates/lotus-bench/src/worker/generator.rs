@@ -53,13 +53,7 @@ impl Generator {
             environment.partition_count,
             recorded_count * RECORDING_BYTES_PER_REQUEST,
         );
-        let choose_gateway = |index: usize| {
-            if std::env::var("X_OWNER").is_ok() {
-                index
-            } else {
-                plan.sessions[index].session.0 as usize
-            }
-        };
+        let choose_gateway = |index: usize| plan.sessions[index].session.0 as usize;
         Ok(Self {
             sessions: Sessions::new(
                 &environment,

@@ -24,14 +24,9 @@ pub(super) struct SendLimiter {
 impl SendLimiter {
     /// Records a send of `byte_count` bytes at `now`, or returns the time until which it must wait.
     pub fn try_send(&mut self, now: Time, byte_count: usize) -> Result<(), Time> {
-        let interval = Duration::from_micros(lotus_runtime::knob!(
-            "X_SEND_US",
-            SEND_INTERVAL.as_micros() as u64
-        ));
-        let earliest_time = self.schedule_end
-            - interval * lotus_runtime::knob!("X_SEND_BURST", BURST_COUNT.into()) as u32;
+        let earliest_time = self.schedule_end - SEND_INTERVAL * BURST_COUNT;
         if now >= earliest_time {
-            self.schedule_end = self.schedule_end.max(now) + interval;
+            self.schedule_end = self.schedule_end.max(now) + SEND_INTERVAL;
         } else if byte_count < LARGE_OUTPUT_BYTES {
             return Err(earliest_time);
         }

@@ -244,9 +244,7 @@ impl Member {
     /// Returns whether a request has used so much of the deadline that its window must not grow.
     #[inline]
     fn is_overdue(&self, send_time: Time) -> bool {
-        self.get_time() - send_time
-            > self.gateway.options.order_deadline * lotus_runtime::knob!("X_OVERDUE", 60) as u32
-                / 100
+        self.get_time() - send_time > self.gateway.options.order_deadline * 3 / 5
     }
 
     /// Removes a request that was sent, and returns it with its arrival time.

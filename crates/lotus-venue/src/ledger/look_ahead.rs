@@ -36,11 +36,9 @@ impl Ledger {
         });
         for request in requests.clone() {
             self.sessions.prefetch(request.session);
-            if lotus_runtime::knob!("X_PREFETCH", 2) > 0 {
-                books.prefetch_book(request.instrument);
-            }
+            books.prefetch_book(request.instrument);
         }
-        if self.decoded_commands.len() == 1 || lotus_runtime::knob!("X_PREFETCH", 2) < 2 {
+        if self.decoded_commands.len() == 1 {
             return;
         }
         for stage in PrefetchStage::ALL {
