@@ -23,7 +23,7 @@ const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_FENCE_DOUBLINGS: u32 = 4;
 /// Background attaches are sent in batches of about this many, this often. Attaching 30,000 logins
 /// to every partition at once would outweigh the opening burst.
-const ATTACH_BATCH_LENGTH: usize = 128;
+const ATTACH_BATCH_LENGTH: usize = 64;
 const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
 /// Sessions that are told to move in one activation.
 const LOGOUT_BATCH_LENGTH: usize = 64;

@@ -18,7 +18,7 @@ const SAMPLE_LOGINS_PER_FIRM: usize = 2;
 
 #[derive(clap::Args)]
 pub struct CreationArguments {
-    /// Number of partitions [default: 4 per node]
+    /// Number of partitions [default: 4 per node, or 2 with more than 8 nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub partitions: Option<u16>,
     /// Change a setting, such as order_deadline=20ms; may be repeated
