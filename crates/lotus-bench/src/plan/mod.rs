@@ -36,7 +36,7 @@ pub(crate) struct Load {
     /// Steps and samples refer to these by index.
     pub symbols: Vec<Symbol>,
     pub generators: Vec<GeneratorPlan>,
-    /// Mean requests per second in the busiest second.
+    /// Mean requests per second in the busiest second. A flood counts as one generator's rate at most.
     pub peak_rate: f64,
 }
 

@@ -91,7 +91,8 @@ pub(super) fn plan_scenario(
             is_flood: true,
         };
         generators.extend(flood.split(options));
-        peak_rate += rate;
+        // A flood reaches one feed channel, so further subscribers would only take cores.
+        peak_rate += rate.min(FLOOD_RATE_PER_GENERATOR);
     }
 
     let available_count = roster.count_free_logins().saturating_sub(spare_login_count).max(1);
