@@ -62,7 +62,9 @@ window was 20,000 requests per gateway.
 Now the window stops growing as soon as a request is 3 ms overdue, shrinks eight times faster than it grows, and
 may reach 4 orders and 16 cancels. At full scale 2.0 and 2.3% of those requests were refused, and 17% on a starved host. The flooder still has about
 170,000 requests/s served. A 2 ms threshold would protect others better, but it is so close to the normal median
-that one firm's legitimate 40,000/s would be throttled after every slow sync. It was not tried.
+that one firm's legitimate 40,000/s would be throttled after every slow sync. It was tried later,
+one run each on a noisy host: the other firms' p50 on the flooded instrument was 4.1 ms with 3 ms, 3.0 with 2 ms and 3.1 with
+1.5 ms, and none reached a p99 of 5 ms. So 3 ms stays.
 
 ## Losing a zone
 

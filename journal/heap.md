@@ -1,0 +1,29 @@
+# The heap: no locks, and huge pages that are populated in advance
+
+## Problem
+
+Page faults were 2% of a loaded node's profile, and the first touch of a page that the host has not backed can
+take milliseconds. With glibc, a thread that frees another's memory also takes that arena's lock, and job threads
+run at low priority. That was one suspect for the 144 and 256 ms pauses in [latency.md](latency.md); it was
+reasoned, not observed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| glibc with huge pages | More refusals than without ([latency.md](latency.md)) |
+| mimalloc alone | Iterations of 9 to 10 ms, at the first touch of each 2 MiB page |
+| Populating everything below a high-water mark | Not built. mimalloc gives each class of sizes its own 32 MiB regions, so even a small node would touch about 200 MB |
+| **mimalloc, and a thread that populates 8 MiB beyond each used page** | Chosen |
+
+The allocator's wrapper compares one word per allocation, and wakes the thread once per new huge page.
+
+## Result
+
+During 2 s of `open`, the 16 scheduler threads together took 16 page faults. None was in a huge page of the heap:
+they were in mimalloc's page map and the program's own mapping. Activations of 3 to 7 ms remained, but they came and
+went with the host's steal time. The wrong guess was that the populating thread preempted the scheduler: confining
+all background threads to other CPUs did not remove them.
+
+The latency gain of this change by itself was not measured; [cache-misses.md](cache-misses.md) has it together with five
+others. The cost is about 50 MB on a small node, and a node never returns memory to the system.
