@@ -84,7 +84,7 @@ Next to try: prefetch the sessions and books of a log entry's commands; index se
 hash; touch the heap at start; batch sends with `io_uring`; detect a killed node before its sockets close, since
 an outage after a kill equals the 60 ms timeout rather than the time of a reset.
 
-## Open: stalls during a long catch-up
+## Stalls during a long catch-up
 
 Wiping a node that held 2.5 GB, under the steady load, produced scheduler pauses of 30, 48, 144 and 256 ms, the
 first 18 s and the last 32 s after its restart. The long ones caused elections, which a rejoining standby must
@@ -98,3 +98,7 @@ restart it with `--enable-faults`, and run `lotus bench --cluster DIR --scenario
 10:wipe:standby=S0000:1`.
 
 Both long pauses were on node 2, a source of the copy, and not on the wiped node.
+
+With snapshot installation, a separate thread for bulk work and [a lock-free heap](heap.md), the same case had no pause and no
+extra election, and took 27 s instead of 61. All the suspects were changed together, so the cause was never isolated. The live p99 still
+rises by half during the backfill. It runs at 96 MiB/s, and 60 would still meet the 60 s; that has not been tried.
