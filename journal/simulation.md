@@ -33,6 +33,7 @@ Seeds refer to the commit at which each bug was found.
 | Script for silent gateways, once `order_deadline` varied | No order accepted for over 1 s | The client waited four order deadlines on top of its response timeout | Two, after which a gateway sends `Pending` |
 | 13349, 13354, 14486, 25829 and 27037 | A FIX member got a report before an earlier one | A `ResendRequest` spanned over 1,024 reports, so the gateway gap-filled them and sent them again under new numbers. Refusals kept their numbers, which split the gap fill. After each refusal, the report that the member had queued was next in sequence, for any engine. The missing report was late, not lost, but a member that deduplicates by the highest report number drops it. | One gap fill covers everything sent, and refusals are repeated under new numbers too. The client had a defect of its own, listed below. |
 | 35612 | A FIX cancel missed its live order | A replace arrived only as a resend, outside any known gap, so its age was unknown. The FIX layer refused it without telling the gateway's table of failed replaces, and the cancel named its new id. | The FIX layer records these refusals in the table |
+| 513126 | The gateway rejected a valid FIX gap fill, which stopped the member | A gap fill from 1918 to 1919 was queued, and a later resend filled 1839 to 1956. The queued one was then compared with the expected number, 1956. | A gap fill is validated against its own `MsgSeqNum` and never lowers the expected number |
 
 ## Mistakes in the simulator
 

@@ -231,7 +231,7 @@ impl Link {
     ) {
         let Received { message, number, .. } = received;
         let result = match message.get_type() {
-            SEQUENCE_RESET => self.apply_sequence_reset(message),
+            SEQUENCE_RESET => self.apply_sequence_reset(message, number),
             _ => handle(self, output, received),
         };
         if let Err(error) = result {
@@ -239,12 +239,18 @@ impl Link {
         }
     }
 
-    fn apply_sequence_reset(&mut self, message: &Message) -> Result<(), FieldError> {
-        let next_number = message.get_field(tag::NEW_SEQ_NO)?;
-        if next_number < self.inbound.next_number {
+    /// Validates a gap fill against its own `number`, because another gap fill can advance the
+    /// expected number past its `NewSeqNo` while it is queued.
+    fn apply_sequence_reset(&mut self, message: &Message, number: u32) -> Result<(), FieldError> {
+        let next_number: u32 = message.get_field(tag::NEW_SEQ_NO)?;
+        let is_in_range = match message.get_flag(tag::GAP_FILL_FLAG) {
+            Ok(true) => next_number > number,
+            _ => next_number >= self.inbound.next_number,
+        };
+        if !is_in_range {
             return Err(FieldError { tag: tag::NEW_SEQ_NO, problem: FieldProblem::OutOfRange });
         }
-        self.inbound.next_number = next_number;
+        self.inbound.next_number = next_number.max(self.inbound.next_number);
         Ok(())
     }
 }

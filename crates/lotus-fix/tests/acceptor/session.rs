@@ -167,6 +167,19 @@ fn answers_a_queued_order_that_a_gap_fill_skips() {
 }
 
 #[test]
+fn accepts_a_queued_gap_fill_that_another_gap_fill_overlaps() {
+    for (queued_end, expected_number) in [(5, 9), (9, 9), (12, 12)] {
+        let mut gateway = Gateway::start();
+        gateway.resend(&format!("35=4|34=4|123=Y|36={queued_end}"));
+        gateway.resend("35=4|34=2|123=Y|36=9");
+        gateway.send(&create_order(expected_number, "a"));
+
+        gateway.expect_messages(&["35=2|7=2"]);
+        assert_eq!(take_names(&mut gateway), ["a"]);
+    }
+}
+
+#[test]
 fn asks_again_at_once_when_a_resend_has_a_gap() {
     let mut gateway = Gateway::start();
     gateway.send("35=0|34=6");
