@@ -86,3 +86,11 @@ set of recent ids for each session, which is a lookup for every request, so ther
 | Damage and a full disk expect a repair or a wait, not an exit | Stricter: neither excuses an exit, and the product must do the repair |
 | A wipe keeps the archive directory; backups omit a full disk's limit | As strict |
 | Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
+
+## A failed run
+
+Seed 41 failed at `32df585`. The check waited only for the partitions between wipes, so it wiped all five voters of the control
+group within a second, and that group waited for an operator. Its nine durability findings were the checker's own: it took timed-out
+connections for final, and the full replays held every report. With a wait for the control group, the same seed passed.
+
+Open: `GET /ready` has the same omission, and one control replica was still recovering after 0.7 s for an unknown reason.
