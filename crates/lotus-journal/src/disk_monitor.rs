@@ -100,10 +100,6 @@ impl Process for DiskMonitor {
         self.handle_timer(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let directory = self.directory.clone();
         let measure = move || directory.read_available_bytes();

@@ -1,6 +1,6 @@
 //! The callbacks of a process and the context that they receive.
 
-use std::any::Any;
+use std::any::{Any, type_name};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ pub type Outcome = Result<(), ExitReason>;
 /// is caught and exits this process alone, with [`ExitReason::Panic`].
 #[allow(unused_variables)]
 pub trait Process: Sized + 'static {
-    /// The type of the messages in the mailbox.
+    /// The type of the messages in the mailbox: [`Infallible`](std::convert::Infallible) if the
+    /// process receives none.
     type Message: 'static;
 
     /// Runs synchronously at each start and restart, before any other callback.
@@ -28,7 +29,11 @@ pub trait Process: Sized + 'static {
     }
 
     /// Handles one message whose deadline, if any, has not been reached.
-    fn handle_message(&mut self, message: Self::Message, context: &mut Context<Self>) -> Outcome;
+    ///
+    /// The default suits a process that receives no messages: it exits with an error.
+    fn handle_message(&mut self, message: Self::Message, context: &mut Context<Self>) -> Outcome {
+        Err(ExitReason::Error(format!("{} does not implement handle_message", type_name::<Self>())))
+    }
 
     /// Handles a message whose deadline was reached in the mailbox. The default drops it.
     fn handle_expired(&mut self, message: Self::Message, context: &mut Context<Self>) -> Outcome {

@@ -40,10 +40,6 @@ impl Process for Acceptor {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         for _ in 0..ACCEPTS_PER_ACTIVATION {
             let Some(socket) = self.listener.as_ref().and_then(Listener::accept) else {

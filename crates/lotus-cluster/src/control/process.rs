@@ -79,10 +79,6 @@ impl Process for ControlProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (control, state) = (&self.control, &self.control.0);
         if let Some(group) = &control.get_group() {

@@ -135,10 +135,6 @@ impl Process for MembershipProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let peers = &self.peers;
         peers.record_activity();

@@ -187,10 +187,6 @@ impl Process for ReplicaProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.advance_replica(context)
     }

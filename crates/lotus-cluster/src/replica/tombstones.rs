@@ -67,10 +67,6 @@ impl Process for TombstoneProcess {
         self.handle_wakeup(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.poll_job();
         let Services { journal, tombstones, .. } = &*self.services;

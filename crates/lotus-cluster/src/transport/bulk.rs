@@ -23,10 +23,6 @@ impl Process for BulkProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
         self.peers.record_activity();
         for node in self.peers.iterate_remote_nodes() {

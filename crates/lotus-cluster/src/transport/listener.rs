@@ -94,10 +94,6 @@ impl Process for ListenerProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         for connection in std::mem::take(&mut self.pending) {

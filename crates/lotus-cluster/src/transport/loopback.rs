@@ -63,10 +63,6 @@ impl Process for LoopbackProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (node, loopback) = (self.peers.get_local_node(), &self.peers.state.loopback);
         self.peers.announce_link(node);

@@ -210,10 +210,6 @@ impl Process for MonitorProcess {
         self.handle_wakeup(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
         for (key, event) in self.peers.state.watches.exits.take() {
             self.peers.end_half(key, event);

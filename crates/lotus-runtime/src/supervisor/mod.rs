@@ -385,10 +385,6 @@ impl Process for SupervisorProcess {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Self::Message, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     /// Handles one failure per activation, so a crash loop cannot monopolize a turn.
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let Some((failure, child)) = self.supervisor.pop_failure() else { return Ok(()) };

@@ -228,10 +228,6 @@ impl Process for SoupConnection {
         self.handle_wakeup(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         let mut has_more = self.read_packets(context)?;

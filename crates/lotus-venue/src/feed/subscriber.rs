@@ -268,10 +268,6 @@ impl Process for Subscriber {
         self.handle_wakeup(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (connection, now) = (self.connection.clone(), context.get_time());
         if self.grant.as_ref().is_some_and(|grant| !self.server.logins.is_current(grant)) {

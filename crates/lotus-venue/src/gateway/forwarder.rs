@@ -61,10 +61,6 @@ impl Forwarder {
 impl Process for Forwarder {
     type Message = Infallible;
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
         while let Some(partition) = self.pending_partitions.pop() {
             self.send_batch(partition);

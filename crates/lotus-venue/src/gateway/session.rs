@@ -100,10 +100,6 @@ impl Process for Session {
         self.handle_timer(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let result = match self.fix {
             None => self.read_native_messages(context),

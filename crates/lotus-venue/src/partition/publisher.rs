@@ -50,10 +50,6 @@ impl Publisher {
 impl Process for Publisher {
     type Message = Infallible;
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
         self.wake_subscribers();
     }

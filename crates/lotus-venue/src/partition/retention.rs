@@ -69,10 +69,6 @@ impl Process for Retention {
         self.handle_timer(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         if let Some(mut days) = self.days.take().or_else(|| self.find_work())
             && let Some(queue) = days.get_next_queue()

@@ -250,10 +250,6 @@ impl Sequencer {
 impl Process for Sequencer {
     type Message = Infallible;
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
         if !self.batch.is_empty() {
             self.propose_batch();

@@ -153,10 +153,6 @@ impl Process for Presence {
         self.handle_timer(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         if now >= self.next_round_time {

@@ -92,10 +92,6 @@ impl Process for Follower {
         self.handle_timer(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         self.follow_records(BATCH_LENGTH);

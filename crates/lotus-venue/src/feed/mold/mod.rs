@@ -117,10 +117,6 @@ impl Process for MoldServer {
         self.handle_wakeup(context)
     }
 
-    fn handle_message(&mut self, message: Infallible, _: &mut Context<Self>) -> Outcome {
-        match message {}
-    }
-
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         if now >= self.next_assignment_time {
