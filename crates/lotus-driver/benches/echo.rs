@@ -23,11 +23,7 @@ struct Echo {
 }
 
 impl Process for Echo {
-    type Message = ();
-
-    fn handle_message(&mut self, (): (), _: &mut Context<Self>) -> Outcome {
-        Ok(())
-    }
+    type Message = std::convert::Infallible;
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.socket = self.listener.accept().or(self.socket.take());

@@ -10,11 +10,7 @@ struct Worker {
 }
 
 impl Process for Worker {
-    type Message = ();
-
-    fn handle_message(&mut self, (): (), _: &mut Context<Self>) -> Outcome {
-        Ok(())
-    }
+    type Message = std::convert::Infallible;
 
     fn handle_signal(&mut self, signal: Signal, _: &mut Context<Self>) -> Outcome {
         self.signals.push(signal);

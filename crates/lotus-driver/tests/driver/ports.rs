@@ -58,14 +58,10 @@ struct Announcer {
 }
 
 impl Process for Announcer {
-    type Message = ();
+    type Message = std::convert::Infallible;
 
     fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
         context.set_timer(context.get_time() + DELAY);
-        Ok(())
-    }
-
-    fn handle_message(&mut self, (): (), _: &mut Context<Self>) -> Outcome {
         Ok(())
     }
 

@@ -128,14 +128,10 @@ fn exceeding_the_intensity_restarts_the_supervisor_with_its_children() {
 struct FailingProcess;
 
 impl Process for FailingProcess {
-    type Message = ();
+    type Message = std::convert::Infallible;
 
     fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
         Err(create_failure())
-    }
-
-    fn handle_message(&mut self, (): (), _: &mut Context<Self>) -> Outcome {
-        Ok(())
     }
 
     fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {

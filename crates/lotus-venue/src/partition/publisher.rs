@@ -2,7 +2,7 @@
 //! pace, so the publisher never waits for one.
 
 use crate::history::Ring;
-use lotus_runtime::{Context, ExitReason, Outcome, Process, Waker};
+use lotus_runtime::{Context, ExitReason, Process, Waker};
 use lotus_types::FeedMessage;
 use std::convert::Infallible;
 
