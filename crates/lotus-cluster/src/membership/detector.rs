@@ -10,7 +10,7 @@ const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_millis(600);
 /// The timing settings of failure detection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DetectorOptions {
-    /// How often a node sends a heartbeat on an otherwise idle link.
+    /// How often a node sends a heartbeat on a link that is not idle.
     pub heartbeat_interval: Duration,
     /// The floor of the adaptive timeout. It should be at least four heartbeat intervals.
     pub failure_timeout: Duration,
@@ -51,10 +51,22 @@ impl RoundTrip {
         self.mean
     }
 
-    /// Returns how long a peer may be silent. Two intervals cover the longest gap between its frames.
+    /// Returns the silence after which a peer is overdue. Two intervals cover the longest gap
+    /// between its frames.
+    pub fn get_max_gap(&self, options: &DetectorOptions) -> Duration {
+        options.heartbeat_interval * 2 + self.mean + self.deviation * 4
+    }
+
+    /// Returns how long a peer may be silent.
     pub fn get_timeout(&self, options: &DetectorOptions) -> Duration {
-        let adaptive = options.heartbeat_interval * 2 + self.mean + self.deviation * 4;
-        adaptive.min(MAX_ADAPTIVE_TIMEOUT).max(options.failure_timeout)
+        self.get_max_gap(options).min(MAX_ADAPTIVE_TIMEOUT).max(options.failure_timeout)
+    }
+
+    /// Returns how long an idle peer may take to answer a probe. The silence that caused the probe
+    /// has used two to three intervals of the timeout.
+    pub fn get_probe_timeout(&self, options: &DetectorOptions) -> Duration {
+        let remainder = options.failure_timeout.saturating_sub(options.heartbeat_interval * 5 / 2);
+        remainder.max(self.get_max_gap(options) - options.heartbeat_interval)
     }
 }
 

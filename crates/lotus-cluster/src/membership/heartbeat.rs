@@ -1,8 +1,9 @@
 //! Sends and receives heartbeats, and applies the timeouts at every tick.
 
 use super::RemoteClock;
+use super::activity::IDLE_TICK_COUNT;
 use crate::transport::LinkError;
-use crate::wire::Heartbeat;
+use crate::wire::{Heartbeat, Probe};
 use crate::{NodeId, Peers};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use std::collections::VecDeque;
@@ -55,17 +56,30 @@ impl Peers {
             is_receiver_silent,
             direct_peers: self.state.view.borrow().direct_peers,
             claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
+            idle_after: None,
+            probe: None,
         }
     }
 
     /// Sends a heartbeat to the remote `node`, if there is a link.
     pub(crate) fn send_heartbeat(&self, node: NodeId) {
+        self.send_heartbeat_with_probe(node, None);
+    }
+
+    pub(super) fn send_heartbeat_with_probe(&self, node: NodeId, probe: Option<Probe>) {
         let is_receiver_silent = self.is_suspected(node) && self.is_silent(node);
         let mut peer = self.get_peer(node).borrow_mut();
         let Some(link) = &mut peer.link else { return };
-        link.is_heartbeat_deferred = false;
+        if probe.is_some() {
+            link.activity.record_sent_probe(self.get_time());
+        }
+        let idle_after = link.activity.get_idle_declaration();
+        // The first frame on an idle link follows a heartbeat, which renews the clock offset.
+        link.is_heartbeat_deferred = idle_after.is_some();
+        link.activity.announced_peers = self.state.view.borrow().direct_peers;
         let socket = link.socket.clone();
         let heartbeat = self.create_heartbeat(&mut peer.clock, is_receiver_silent);
+        let heartbeat = Heartbeat { idle_after, probe, ..heartbeat };
         drop(peer);
         // A failure has reset the link.
         let _ = self.write_socket(node, &socket, |output| heartbeat.encode(output));
@@ -78,15 +92,23 @@ impl Peers {
         let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
         if let Some(link) = &mut peer.link {
             link.is_local_node_silent = heartbeat.is_receiver_silent;
+            link.activity.record_heartbeat(heartbeat.idle_after, self.get_time());
+            if heartbeat.probe.is_some() {
+                link.activity.record_received_request();
+            }
             if let Some(round_trip) = round_trip.filter(|_| is_sample_valid) {
                 link.round_trip.record_sample(round_trip);
             }
         }
         peer.direct_peers = heartbeat.direct_peers;
-        if peer.claims != heartbeat.claims {
-            peer.claims = heartbeat.claims;
-            drop(peer);
+        let has_new_claims = peer.claims != heartbeat.claims;
+        peer.claims = heartbeat.claims;
+        drop(peer);
+        if has_new_claims {
             self.refresh_view();
+        }
+        if let Some(probe) = heartbeat.probe {
+            self.handle_probe(node, probe);
         }
     }
 
@@ -95,6 +117,23 @@ impl Peers {
         let suspected_since = self.get_peer(node).borrow().suspected_since;
         if suspected_since.is_some_and(|since| self.get_time() >= since + limit) {
             self.reset_link(node, LinkError::Suspected(limit));
+        }
+    }
+
+    /// Sends the heartbeat to `node` that is due at the tick numbered `tick_number`, if there is one.
+    /// Those of idle links are spread over the ticks.
+    fn send_due_heartbeat(&self, node: NodeId, tick_number: u32) {
+        let view = self.state.view.borrow();
+        let can_be_idle = !view.monitored_peers.contains(node) && !self.is_suspected(node);
+        let phase = u32::from(node.0 + self.get_local_node().0);
+        let is_due = self.get_peer(node).borrow_mut().link.as_mut().is_some_and(|link| {
+            link.activity.handle_tick(can_be_idle)
+                || link.activity.announced_peers != view.direct_peers
+                || tick_number == phase % IDLE_TICK_COUNT
+        });
+        drop(view);
+        if is_due {
+            self.send_or_defer_heartbeat(node);
         }
     }
 
@@ -119,11 +158,13 @@ pub(crate) struct MembershipProcess {
     /// The peers in the order of their heartbeats. Each write delays the later ones after they were
     /// timestamped, so the order rotates to give every peer accurate clock samples.
     nodes: VecDeque<NodeId>,
+    /// Counts modulo [`IDLE_TICK_COUNT`].
+    tick_number: u32,
 }
 
 impl MembershipProcess {
     pub fn new(peers: Peers) -> Self {
-        Self { nodes: VecDeque::new(), peers }
+        Self { nodes: VecDeque::new(), tick_number: 0, peers }
     }
 }
 
@@ -142,8 +183,10 @@ impl Process for MembershipProcess {
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
         }
+        peers.report_overdue_peers();
+        self.tick_number = (self.tick_number + 1) % IDLE_TICK_COUNT;
         self.nodes.extend(peers.iterate_remote_nodes().skip(self.nodes.len()));
-        self.nodes.iter().for_each(|&node| peers.send_or_defer_heartbeat(node));
+        self.nodes.iter().for_each(|&node| peers.send_due_heartbeat(node, self.tick_number));
         self.nodes.rotate_left(self.nodes.len().min(1));
         context.set_timer(peers.get_next_tick());
         Ok(())

@@ -4,13 +4,16 @@
 //! silent for the adaptive timeout, or the peer says that it does not hear this node. Suspicion is a
 //! hint for fast failover: no safety property may depend on it.
 
+mod activity;
 mod clock;
 mod detector;
 mod heartbeat;
+mod probes;
 mod status;
 mod view;
 mod wall_time;
 
+pub(crate) use activity::LinkActivity;
 pub(crate) use clock::RemoteClock;
 pub use detector::DetectorOptions;
 pub(crate) use detector::RoundTrip;

@@ -29,6 +29,8 @@ pub struct LinkStatus {
     pub is_connected: bool,
     /// See [`Peers::is_suspected`].
     pub is_suspected: bool,
+    /// Whether the local node sends heartbeats at the lower rate.
+    pub is_idle: bool,
     /// The peer's incarnation, if there is a link.
     pub incarnation: Option<u64>,
     /// The node that forwards the link, unless it is direct.
@@ -65,6 +67,8 @@ impl Peers {
             node,
             is_connected: peer.link.is_some(),
             is_suspected: self.is_suspected(node),
+            is_idle: (peer.link.as_ref())
+                .is_some_and(|link| link.activity.get_idle_declaration().is_some()),
             incarnation: peer.link.as_ref().map(|link| link.incarnation),
             relay: peer.link.as_ref().and_then(|link| link.request.relay),
             round_trip_us: self.get_round_trip(node).map(|duration| duration.as_micros() as u64),

@@ -1,6 +1,7 @@
 //! What the local node believes: which peers have failed and who leads each group.
 
 use super::detector::PauseDetector;
+use super::probes::find_monitored_peers;
 use crate::handshake::HandshakeError;
 use crate::transport::Peer;
 use crate::wire::Claims;
@@ -14,6 +15,8 @@ pub(crate) struct View {
     pub direct_peers: NodeSet,
     /// Why the listener last refused a connection.
     pub last_refusal: Option<HandshakeError>,
+    /// The nodes whose links are never idle.
+    pub(super) monitored_peers: NodeSet,
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
     /// Indexed by group id.
@@ -28,6 +31,7 @@ impl View {
         Self {
             direct_peers: NodeSet::default(),
             last_refusal: None,
+            monitored_peers: NodeSet::default(),
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,
             leaders: Vec::new(),
@@ -113,11 +117,15 @@ impl Peers {
         timeout.unwrap_or(options.failure_timeout)
     }
 
-    /// Returns whether the link to `node` is missing or has been silent for its timeout.
+    /// Returns whether the link to `node` is missing, or a frame or a probe's answer has timed out.
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
         let (now, timeout) = (self.get_time(), self.get_failure_timeout(node));
-        let link = &mut self.get_peer(node).borrow_mut().link;
-        link.as_mut().is_none_or(|link| now >= link.observe_last_input(now) + timeout)
+        let mut peer = self.get_peer(node).borrow_mut();
+        let Some(link) = &mut peer.link else { return true };
+        let (last_input, options) = (link.observe_last_input(now), &self.state.detector);
+        now >= link.activity.get_silence_start(last_input, options.heartbeat_interval) + timeout
+            || (link.activity.get_unanswered_probe_time(last_input))
+                .is_some_and(|time| now >= time + link.round_trip.get_probe_timeout(options))
     }
 
     /// Returns whether the local node has run for `node`'s timeout since it was last paused.
@@ -174,6 +182,7 @@ impl Peers {
         let is_isolated = self.compute_isolation();
         let mut view = self.state.view.borrow_mut();
         view.is_isolated = is_isolated;
+        view.monitored_peers = find_monitored_peers(&placement, self.get_local_node());
         view.direct_peers = (self.iterate_remote_nodes())
             .filter(|&node| has_working_direct_link(&self.get_peer(node).borrow()))
             .collect();

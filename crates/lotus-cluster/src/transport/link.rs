@@ -4,7 +4,7 @@ use super::attempt::Attempt;
 use super::connection::{HANDSHAKE_TIMEOUT, read_frames};
 use super::handshake::{DialRequest, HandshakeError, Purpose};
 use super::wire::{FrameKind, Heartbeat, MAX_FRAME_LENGTH, WireError};
-use crate::membership::RoundTrip;
+use crate::membership::{LinkActivity, RoundTrip};
 use crate::{LinkDown, LinkId, NodeId, Peers, Service};
 use lotus_runtime::{Socket, Time, WriteError};
 use std::ops::ControlFlow;
@@ -69,6 +69,7 @@ pub(crate) struct Link {
     pub last_send: Time,
     /// Whether a heartbeat waits to share a write with the next frame.
     pub is_heartbeat_deferred: bool,
+    pub activity: LinkActivity,
     pub(super) bulk: BulkConnection,
     last_input: Time,
     /// The input length at `last_input`. More than this is new input.
@@ -126,6 +127,7 @@ impl Peers {
             is_local_node_silent: false,
             last_send: Time::ZERO,
             is_heartbeat_deferred: false,
+            activity: LinkActivity::default(),
             bulk: BulkConnection::Connecting(Vec::new()),
             last_input: self.get_time(),
             known_input_length: 0,
@@ -176,6 +178,7 @@ impl Peers {
         let mut peer = self.get_peer(node).borrow_mut();
         let link = peer.link.as_mut().ok_or(LinkDown)?;
         link.last_send = self.get_time();
+        link.activity.record_sent_request(link.last_send);
         let (socket, is_heartbeat_deferred) = (link.socket.clone(), link.is_heartbeat_deferred);
         drop(peer);
         if is_heartbeat_deferred {
@@ -239,6 +242,9 @@ impl Peers {
         let result = read_frames(socket, MAX_FRAME_LENGTH, |frame| {
             match frame.kind {
                 FrameKind::Data(service) if (service == Service::Bulk) == is_bulk => {
+                    if !is_bulk && let Some(link) = &mut self.get_peer(node).borrow_mut().link {
+                        link.activity.record_received_request();
+                    }
                     self.deliver_frame(node, service, frame.payload);
                 }
                 FrameKind::Heartbeat if !is_bulk => {

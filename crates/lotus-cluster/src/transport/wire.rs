@@ -3,7 +3,7 @@
 //! A frame is a 32-bit little-endian payload length, a kind byte and the payload. A connection
 //! starts with a `Hello` and a `Proof` frame in each direction; see [`super::handshake`].
 
-use crate::{NodeSet, Service};
+use crate::{NodeId, NodeSet, Service};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -132,6 +132,15 @@ pub struct Echo {
 /// Pairs of a group id and the term in which a node leads that group, in ascending group order.
 pub type Claims = SmallVec<[(u16, u64); 16]>;
 
+/// A request for an immediate heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    /// The sender misses a frame from each of these nodes.
+    Overdue(NodeSet),
+    /// This node misses a frame from the receiver.
+    ReportedBy(NodeId),
+}
+
 /// A node's periodic statement to one peer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -147,6 +156,11 @@ pub struct Heartbeat {
     pub direct_peers: NodeSet,
     /// The groups that the sender leads.
     pub claims: Claims,
+    /// If the sender is idle, the number of data frames and probes that it has received on this
+    /// connection, modulo 2^32. It sends heartbeats at the lower rate until it receives another.
+    pub idle_after: Option<u32>,
+    /// Present if the receiver must answer at once.
+    pub probe: Option<Probe>,
 }
 
 impl Heartbeat {

@@ -4,6 +4,7 @@ mod authentication;
 mod delivery;
 mod detection;
 mod fixture;
+mod idle_links;
 mod random_faults;
 mod relay;
 mod watches;
