@@ -80,7 +80,8 @@ pub struct PartitionSummary {
 pub struct ReplicaSummary {
     /// The node that holds it.
     pub node: u16,
-    /// `leader`, `standby`, `joining`, `backfilling`, `deposed`, `unreachable`, or the step of its recovery or rebuild.
+    /// `leader`, `standby`, `joining`, `deposed`, `unreachable`, the step of its recovery or
+    /// rebuild, or a readiness such as `backfilling`.
     pub state: String,
     /// Whether it is deleted once its replacement is ready.
     pub is_retiring: bool,
@@ -190,10 +191,15 @@ impl ClusterStatus {
         Ok(())
     }
 
-    /// Returns whether every replica leads or could take over, and holds the whole history.
+    /// Iterates over the partitions and the control group.
+    pub fn iterate_groups(&self) -> impl Iterator<Item = &PartitionSummary> {
+        self.partitions.iter().chain([&self.control])
+    }
+
+    /// Returns whether every replica of every group leads or could take over, and holds the whole
+    /// history.
     pub fn is_replicated(&self) -> bool {
-        let mut replicas = self.partitions.iter().flat_map(|partition| &partition.replicas);
-        replicas.all(ReplicaSummary::is_ready)
+        self.iterate_groups().flat_map(|group| &group.replicas).all(ReplicaSummary::is_ready)
     }
 }
 
@@ -253,6 +259,11 @@ impl PartitionSummary {
         } else {
             "a recovery, a rebuild or an election".to_owned()
         }
+    }
+
+    /// Returns text such as `partition 3 has node 0 leader, node 1 standby`.
+    pub fn describe_group(&self) -> String {
+        format!("{} has {}", self.get_name(), self.describe_replicas())
     }
 
     /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
@@ -350,11 +361,12 @@ fn summarize_group(
                 "joining".to_owned()
             }
             Some(ReplicaView { phase: PartitionPhase::Standby, replica })
-                if replica.recovery.is_none()
-                    && replica.readiness < Readiness::Ready
-                    && replica.readiness > Readiness::Ineligible =>
+                if replica.recovery.is_none() && replica.readiness < Readiness::Ready =>
             {
-                format_variant(replica.readiness)
+                match replica.catch_up_source {
+                    Some(_) => format_variant(RecoveryPhase::CatchingUp),
+                    None => format_variant(replica.readiness),
+                }
             }
             Some(view) => {
                 view.replica.recovery.map_or_else(|| format_variant(view.phase), format_variant)

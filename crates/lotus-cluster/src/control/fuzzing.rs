@@ -40,6 +40,7 @@ pub fn create_control_messages() -> Vec<Vec<u8>> {
     let submit = |change| Message::Submit(Request { id: 1, receipt_version: 2, change });
     let messages = [
         Message::Version(3),
+        Message::VersionRequest,
         Message::Fetch { after_version: 1 },
         Message::Page { after_version: 1, records, is_last: true },
         Message::Report(Report { layout_version: 1, max_protocol_version: 1, groups: Vec::new() }),

@@ -51,6 +51,18 @@ impl Gossip {
         self.peer_versions.insert(node, version);
     }
 
+    /// Iterates over the reachable peers that may have records newer than `version`.
+    pub fn iterate_possible_sources(
+        &self,
+        peers: &Peers,
+        version: u64,
+    ) -> impl Iterator<Item = NodeId> {
+        peers.iterate_remote_nodes().filter(move |node| {
+            !peers.is_suspected(*node)
+                && self.peer_versions.get(node).is_none_or(|&peer_version| peer_version > version)
+        })
+    }
+
     /// Starts a transfer if none is under way and a peer is ahead of `version`.
     pub fn start_transfer(&mut self, peers: &Peers, version: u64) {
         self.transfer.take_if(|transfer| {

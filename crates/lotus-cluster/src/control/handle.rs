@@ -16,7 +16,7 @@ use crate::{
 use lotus_journal::StoreContents;
 use lotus_runtime::{Address, Class, ExitReason, ProcessOptions, Restart, Supervisor, System};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Waker;
@@ -50,6 +50,9 @@ pub struct ControlStatus {
     pub version: u64,
     /// See [`Layout::version`].
     pub layout_version: u64,
+    /// Whether the node has fetched its peers' layout since it started, and runs the replicas in
+    /// it. Before that, a node with an old or empty disk does not know what it must recover.
+    pub has_synchronized_layout: bool,
     /// The stage of the node's own membership.
     pub state: NodeState,
     /// The protocol versions that the node supports.
@@ -60,7 +63,16 @@ pub struct ControlStatus {
     pub replica: Option<GroupStatus>,
 }
 
+/// How far a node is with learning the layout after a start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Startup {
+    Fetching,
+    StartingReplicas,
+    Complete,
+}
+
 pub(super) struct ControlState {
+    pub startup: Cell<Startup>,
     pub system: System,
     pub peers: Peers,
     pub options: ControlOptions,
@@ -92,6 +104,7 @@ impl Control {
         let process_options = ProcessOptions::with_class(Class::Normal);
         let address = system.create_address("control", process_options);
         let control = Self(Rc::new(ControlState {
+            startup: Cell::new(Startup::Fetching),
             system: system.clone(),
             peers: peers.clone(),
             options,
@@ -185,6 +198,7 @@ impl Control {
         ControlStatus {
             version: self.get_version(),
             layout_version: self.get_layout().version,
+            has_synchronized_layout: self.0.startup.get() == Startup::Complete,
             state: self.0.peers.get_placement().get_node_state(self.0.peers.get_local_node()),
             supported_versions: self.0.options.versions,
             leader: self.0.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node),

@@ -1,5 +1,6 @@
 //! Starts and stops this node's replicas as the layout changes, and reports on those that lead.
 
+use super::handle::Startup;
 use super::planner::{GroupReport, Report};
 use super::{Change, Control, Submission};
 use crate::replica::Readiness;
@@ -70,7 +71,10 @@ impl Hosting {
 
     /// Starts the missing replicas and passes on the targets. Returns whether the layout is new.
     pub fn follow_layout(&mut self) -> bool {
-        let layout = self.control.get_layout();
+        let (layout, startup) = (self.control.get_layout(), &self.control.0.startup);
+        if startup.get() == Startup::StartingReplicas {
+            startup.set(Startup::Complete);
+        }
         if self.layout_version == Some(layout.version) {
             return false;
         }

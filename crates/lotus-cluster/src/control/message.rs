@@ -34,6 +34,8 @@ pub(super) enum Message {
     },
     Submit(Request),
     Report(Report),
+    /// Asks for a `Version`.
+    VersionRequest,
 }
 
 impl Message {

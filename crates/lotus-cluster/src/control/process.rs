@@ -2,6 +2,7 @@
 
 use super::Control;
 use super::gossip::{Gossip, create_page};
+use super::handle::Startup;
 use super::message::{Message, decode_value};
 use super::voter::Voter;
 use crate::{NodeId, PeerHandler};
@@ -44,6 +45,18 @@ impl ControlProcess {
         Message::Version(self.control.get_version()).send(&self.control.0.peers, node);
     }
 
+    /// Ends [`Startup::Fetching`] once a connected node has the records of every reachable peer.
+    fn advance_startup(&self) {
+        let (state, version) = (&self.control.0, self.control.get_version());
+        if state.startup.get() == Startup::Fetching
+            && !state.peers.is_isolated()
+            && self.gossip.iterate_possible_sources(&state.peers, version).next().is_none()
+        {
+            state.startup.set(Startup::StartingReplicas);
+            state.placement_address.wake();
+        }
+    }
+
     fn handle_frame(&mut self, from: NodeId, message: Message) {
         let state = &self.control.0;
         match message {
@@ -53,6 +66,7 @@ impl ControlProcess {
                     self.send_version(from);
                 }
             }
+            Message::VersionRequest => self.send_version(from),
             Message::Fetch { after_version } => {
                 create_page(&state.records.borrow(), after_version).send(&state.peers, from);
             }
@@ -89,13 +103,19 @@ impl Process for ControlProcess {
             }
         }
         self.gossip.start_transfer(&state.peers, control.get_version());
+        self.advance_startup();
         state.submitter.borrow_mut().advance_changes(&state.peers, &state.records.borrow());
         state.storage.borrow_mut().save_records(&state.system, context.get_waker());
         Ok(())
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.gossip.announce_version(&self.control.0.peers, self.control.get_version());
+        let (state, version) = (&self.control.0, self.control.get_version());
+        self.gossip.announce_version(&state.peers, version);
+        if state.startup.get() == Startup::Fetching {
+            let sources = self.gossip.iterate_possible_sources(&state.peers, version);
+            sources.for_each(|node| Message::VersionRequest.send(&state.peers, node));
+        }
         context.set_timer(context.get_time() + TICK_INTERVAL);
         self.handle_wakeup(context)
     }

@@ -75,6 +75,9 @@ pub struct HistoryStatus {
     pub missing_entry_count: u64,
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
+    /// Whether it recovered as a voter with a gap that is still open, unless every other voter has
+    /// a gap too.
+    pub is_restoring: bool,
 }
 
 /// The state of one replica of a group.
@@ -88,6 +91,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     /// Whether this replica accepts proposals.
     pub is_serving: bool,
+    /// Whether this replica is known to have no vote. An empty log alone does not show that.
+    pub is_learner: bool,
     /// How suitable this replica is as leader.
     pub readiness: Readiness,
     /// The voters at the end of the log, in order of preference; none if the log is empty.
@@ -128,4 +133,12 @@ pub struct GroupStatus {
     pub history: HistoryStatus,
     /// How many leaderships this replica has seen after its first.
     pub leader_change_count: u64,
+}
+
+impl GroupStatus {
+    /// Returns whether the replica has regained what its node may have lost: its vote, the current
+    /// log and the history.
+    pub fn is_restored(&self) -> bool {
+        self.recovery.is_none() && self.catch_up_source.is_none() && !self.history.is_restoring
+    }
 }

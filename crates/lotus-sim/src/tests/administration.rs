@@ -14,7 +14,7 @@ use lotus_types::PartitionId;
 use std::time::Duration;
 
 /// Runs `script` under load on a healthy cluster in three zones, and checks the history.
-fn run_cluster(
+pub(super) fn run_cluster(
     (node_count, partition_count): (u16, u16),
     adjust_plan: impl Fn(&mut Plan),
     script: impl Fn(&mut Simulation) -> Verdict,
@@ -39,20 +39,20 @@ fn run_cluster(
     }
 }
 
-fn get_control(simulation: &Simulation, node: usize) -> &Control {
+pub(super) fn get_control(simulation: &Simulation, node: usize) -> &Control {
     simulation.nodes[node].get_control().expect("the node is running")
 }
 
-fn create_stop(nodes: &[usize], damage: Option<Damage>) -> Fault {
+pub(super) fn create_stop(nodes: &[usize], damage: Option<Damage>) -> Fault {
     Fault::Stop { nodes: nodes.to_vec(), is_power_loss: true, damage }
 }
 
-fn restart_nodes(simulation: &mut Simulation, nodes: &[usize], damage: Option<Damage>) {
+pub(super) fn restart_nodes(simulation: &mut Simulation, nodes: &[usize], damage: Option<Damage>) {
     simulation.start_fault(&create_stop(nodes, damage));
     simulation.end_fault(&create_stop(nodes, damage));
 }
 
-fn write_record(
+pub(super) fn write_record(
     simulation: &mut Simulation,
     node: usize,
     (key, length): (&str, usize),

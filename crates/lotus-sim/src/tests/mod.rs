@@ -7,6 +7,7 @@ mod handover;
 mod market_data;
 mod planted_bugs;
 mod protection;
+mod readiness;
 mod regressions;
 mod retention;
 mod scale;

@@ -37,13 +37,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .iter()
                     .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
             }
+            if !status.is_replicated() {
+                writeln!(
+                    output,
+                    "Not every replica is ready: restart no node and replace no disk."
+                )?;
+            }
             write_waits(&mut output, status.partitions.iter())?;
-            if status
-                .partitions
-                .iter()
-                .chain([&status.control])
-                .any(PartitionSummary::can_force_recovery)
-            {
+            if status.iterate_groups().any(PartitionSummary::can_force_recovery) {
                 let directory = arguments.directory.display();
                 writeln!(
                     output,

@@ -7,8 +7,8 @@ use lotus_journal::Coverage;
 
 use super::Consensus;
 use super::transfer::Purpose;
-use crate::replica::HistoryStatus;
 use crate::replica::planted_bug::is_planted;
+use crate::replica::{HistoryStatus, Readiness};
 
 #[derive(Default)]
 pub(super) struct Backfill {
@@ -18,6 +18,8 @@ pub(super) struct Backfill {
     attempt_count: usize,
     /// Whether the next transfer waits for a tick or a change of the coverage.
     is_waiting: bool,
+    /// Whether the archive has been incomplete since this replica recovered as a voter.
+    pub is_restoring: bool,
 }
 
 impl Backfill {
@@ -30,7 +32,9 @@ impl Consensus {
     /// Reports what the archive holds: at each start, and whenever it has changed.
     pub fn set_coverage(&mut self, coverage: Coverage) {
         if coverage != self.backfill.coverage {
+            let was_restoring = self.backfill.is_restoring;
             self.backfill = Backfill { coverage, ..Backfill::default() };
+            self.backfill.is_restoring = was_restoring && !self.backfill.is_complete();
         }
     }
 
@@ -47,7 +51,7 @@ impl Consensus {
         {
             return;
         }
-        let Backfill { coverage: Coverage { gaps, .. }, attempt_count, is_waiting } =
+        let Backfill { coverage: Coverage { gaps, .. }, attempt_count, is_waiting, .. } =
             &mut self.backfill;
         let gap = gaps[gaps.len() - 1 - *attempt_count % gaps.len()].clone();
         (*attempt_count, *is_waiting) = (*attempt_count + 1, true);
@@ -62,6 +66,10 @@ impl Consensus {
             first_index: *first_index,
             missing_entry_count: gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum(),
             backfill_source: transfer.map(|transfer| transfer.source),
+            // A gap that no replica can fill must not keep the node out of service.
+            is_restoring: self.backfill.is_restoring
+                && !self.backfill.is_complete()
+                && self.iterate_voting_peers().any(|peer| peer.readiness != Readiness::Backfilling),
         }
     }
 }

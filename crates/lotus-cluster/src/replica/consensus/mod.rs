@@ -150,6 +150,7 @@ impl Consensus {
         let old = std::mem::replace(self, restarted);
         self.has_lost_data = old.has_lost_data;
         self.has_diverged = old.has_diverged;
+        self.backfill.is_restoring = old.backfill.is_restoring;
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
         self.applied_index = old.applied_index;

@@ -183,6 +183,8 @@ impl Consensus {
             recovery.marker_write = covering_write;
         }
         if may_end && self.persistence.is_durable(recovery.marker_write) {
+            self.backfill.is_restoring =
+                recovery.floor.is_some_and(|floor| floor.is_voter) && !self.backfill.is_complete();
             self.recovery = None;
         }
     }

@@ -37,6 +37,9 @@ impl Consensus {
             term: self.raft.term,
             leader: self.get_leader(),
             is_serving: self.get_serving_term().is_some(),
+            is_learner: !self.is_voter()
+                && !self.is_probing()
+                && self.get_floor().is_none_or(|floor| !floor.is_voter),
             readiness: self.announced_readiness,
             voters: self.list_voters(),
             committed_voters: self

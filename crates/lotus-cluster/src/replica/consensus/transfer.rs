@@ -11,11 +11,11 @@ use lotus_runtime::Time;
 
 use super::catch_up::CatchUp;
 use super::{Consensus, Effect};
-use crate::NodeId;
 use crate::replica::Readiness;
 use crate::replica::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::replica::message::{ChunkHeader, Message};
 use crate::replica::options::TICKS_PER_TIMEOUT;
+use crate::{NodeId, NodeSet};
 
 /// Bounds the memory of one answer. A chunk of the default size has ten pieces.
 const MAX_PIECE_COUNT: usize = 1024;
@@ -49,32 +49,47 @@ pub(super) struct Transfer {
     snapshot: Option<(u64, u64)>,
     request: Option<Request>,
     /// The sources tried since the last chunk.
-    failed_source_count: usize,
+    failed_sources: NodeSet,
+    leader: Option<NodeId>,
 }
 
 impl Consensus {
-    /// Replaces any running transfer. A standby is preferred as the source, to keep the reads away
-    /// from the disk of `leader`.
+    /// Returns the best source outside `failed_sources`. A standby is preferred, to keep the reads
+    /// away from the disk of `leader`. A peer that has reported no readiness may run no replica,
+    /// and then costs a timeout.
+    fn select_source(&self, leader: Option<NodeId>, failed_sources: NodeSet) -> Option<NodeId> {
+        let peers = self.peers.iter().filter(|peer| !failed_sources.contains(peer.node));
+        let source = peers.min_by_key(|peer| {
+            // Two replicas that lack the same snapshot would otherwise ask each other forever.
+            let is_healthy =
+                peer.readiness > Readiness::Stalled && peer.readiness != Readiness::Backfilling;
+            (
+                !peer.view.is_reachable(),
+                !is_healthy,
+                is_healthy == (Some(peer.node) == leader),
+                !peer.is_available(),
+            )
+        });
+        source.map(|peer| peer.node)
+    }
+
+    /// Replaces any running transfer.
     pub(super) fn start_transfer(
         &mut self,
         purpose: Purpose,
         next_index: u64,
         leader: Option<NodeId>,
     ) {
-        let source = self.peers.iter().min_by_key(|peer| {
-            // Two replicas that lack the same snapshot would otherwise ask each other forever.
-            let is_healthy =
-                peer.readiness > Readiness::Stalled && peer.readiness != Readiness::Backfilling;
-            (!peer.view.is_reachable(), !is_healthy, is_healthy == (Some(peer.node) == leader))
-        });
-        self.transfer = source.map(|source| Transfer {
+        let failed_sources = NodeSet::default();
+        self.transfer = self.select_source(leader, failed_sources).map(|source| Transfer {
             purpose,
-            source: source.node,
+            source,
             next_index,
             may_skip: true,
             snapshot: None,
             request: None,
-            failed_source_count: 0,
+            failed_sources,
+            leader,
         });
     }
 
@@ -126,9 +141,8 @@ impl Consensus {
             return self.complete_transfer();
         }
         let Some(mut transfer) = self.transfer.take() else { return };
-        transfer.failed_source_count += 1;
-        if transfer.failed_source_count < self.peers.len() {
-            let source = self.get_next_peer(transfer.source);
+        transfer.failed_sources = transfer.failed_sources | transfer.source.into();
+        if let Some(source) = self.select_source(transfer.leader, transfer.failed_sources) {
             self.transfer = Some(Transfer { source, snapshot: None, request: None, ..transfer });
         }
     }
@@ -213,7 +227,7 @@ impl Consensus {
                 _ => self.leave_source(),
             };
         }
-        transfer.failed_source_count = 0;
+        transfer.failed_sources = NodeSet::default();
         if self.is_catching_up() && !self.accept_catch_up_chunk(&header) {
             return;
         }

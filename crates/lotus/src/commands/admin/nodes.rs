@@ -6,7 +6,7 @@ use crate::commands::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::{NodeId, NodeState};
 use lotus_config::{NodeConfig, Role, get_node_file};
-use lotus_control::{ClusterStatus, LocalCluster, NodeAdministration};
+use lotus_control::{ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary};
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -186,8 +186,20 @@ fn remove_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> R
          use `lotus admin replace`"
     );
     drain_node(cluster, arguments)?;
+    wait_until(cluster, arguments.timeout_seconds, check_backfills)?;
     cluster.set_node_state(node.0, NodeState::Removed)?;
     print_state(node.0, "removed", ", and stops if it is running.")
+}
+
+/// Fails while a replica lacks history that another one has. The replacement of a dead replica
+/// votes, and so ends the drain, before it has copied the history.
+fn check_backfills(status: &ClusterStatus) -> Result<()> {
+    status.iterate_groups().try_for_each(|group| {
+        let has_gap = group.replicas.iter().any(|replica| replica.missing_entry_count > 0);
+        let has_source = group.replicas.iter().any(ReplicaSummary::is_ready);
+        ensure!(!(has_gap && has_source), group.describe_group());
+        Ok(())
+    })
 }
 
 fn print_state(node: u16, state: &str, suffix: &str) -> Result<()> {

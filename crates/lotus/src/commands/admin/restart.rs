@@ -79,12 +79,9 @@ fn restart_node(config: &ClusterConfig, node: &NodeConfig, command: Option<&str>
 }
 
 fn iterate_groups(status: &ClusterStatus, node: u16) -> impl Iterator<Item = &PartitionSummary> {
-    let groups = status.partitions.iter().chain([&status.control]);
-    groups.filter(move |group| group.replicas.iter().any(|replica| replica.node == node))
-}
-
-fn describe_group(group: &PartitionSummary) -> String {
-    format!("{} has {}", group.get_name(), group.describe_replicas())
+    status
+        .iterate_groups()
+        .filter(move |group| group.replicas.iter().any(|replica| replica.node == node))
 }
 
 /// Fails for a cause that waiting does not remove.
@@ -95,7 +92,7 @@ fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
             group.replicas.len() >= REPLICATION_FACTOR && group.replicas.iter().all(is_up),
             "refusing to restart node {node}, which could cost a group its quorum or leave its \
              Recovery waiting: {}",
-            describe_group(group)
+            group.describe_group()
         );
         Ok(())
     })
@@ -106,7 +103,7 @@ fn check_readiness(status: &ClusterStatus, node: u16) -> Result<()> {
         let is_ready = |replica: &ReplicaSummary| replica.is_ready() && !replica.is_retiring;
         ensure!(
             group.leader.is_some() && group.replicas.iter().all(is_ready),
-            describe_group(group)
+            group.describe_group()
         );
         Ok(())
     })

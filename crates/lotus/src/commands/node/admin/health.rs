@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Extension, Router};
-use lotus_venue::{NodeStatus, PartitionPhase, PartitionStatus};
+use lotus_venue::NodeStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
@@ -49,33 +49,8 @@ async fn fetch_answer(api: Api, Extension(last_answer): LastAnswer) -> Answer {
     let refresh = tokio::spawn(async move {
         let status = api.execute(|running| running.node.get_status()).await;
         let status = status.as_ref().map_err(|_| "the node is starting or stalled");
-        let (health, readiness) = (status.map(drop), status.and_then(check_readiness));
+        let (health, readiness) = (status.map(drop), status.and_then(NodeStatus::check_readiness));
         *last_answer.insert(Answer { time: Instant::now(), health, readiness })
     });
     refresh.await.expect("the task does not panic")
-}
-
-/// Returns why the node should get no new members, and a rolling restart should not go on yet.
-pub(super) fn check_readiness(status: &NodeStatus) -> Result<(), &'static str> {
-    let is_current = |PartitionStatus { phase, replica, .. }: &PartitionStatus| {
-        matches!(phase, PartitionPhase::Standby | PartitionPhase::Trading)
-            && replica.recovery.is_none()
-            && replica.catch_up_source.is_none()
-    };
-    // A replica that is being built serves nobody yet, so healing takes no gateway out of service.
-    let is_learner = |PartitionStatus { replica, .. }: &PartitionStatus| {
-        replica.leader.is_some() && !replica.voters.contains(&status.node)
-    };
-    if status.control.state != lotus_cluster::NodeState::Active {
-        Err("the node is draining")
-    } else if status.membership.is_isolated {
-        Err("the node is isolated")
-    } else if !status.partitions.iter().all(|it| is_current(it) || is_learner(it)) {
-        Err("a replica is recovering")
-    } else if status.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
-        // The outage of one partition must not take every gateway out of service.
-        Err("the gateway reaches no leader")
-    } else {
-        Ok(())
-    }
 }

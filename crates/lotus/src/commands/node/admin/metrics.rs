@@ -22,7 +22,7 @@ type Gauge<T> = (&'static str, &'static str, fn(&T) -> Option<u64>);
 
 const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("ready", "Whether GET /ready succeeds", |status| {
-        Some(super::health::check_readiness(status).is_ok().into())
+        Some(status.check_readiness().is_ok().into())
     }),
     ("sessions", "Sessions that are logged in", |status| {
         Some(status.gateway?.session_count as u64)

@@ -1,0 +1,81 @@
+//! An operator who paces disk replacements by the nodes' readiness.
+
+use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
+use crate::administration::{AdminAction, add_spare_node};
+use crate::node::Damage;
+use crate::plan::Plan;
+use crate::random::{MICROSECOND, MILLISECOND, SECOND};
+use crate::simulation::Simulation;
+use lotus_cluster::{CONTROL_GROUP, GroupId, ReplicaOptions};
+
+fn check_readiness(simulation: &Simulation, node: usize) -> Result<(), &'static str> {
+    simulation.nodes[node].get_status().ok_or("the node is stopped")?.check_readiness()
+}
+
+/// Wipes `nodes`, and returns the time until all of them are ready.
+fn replace_disks(simulation: &mut Simulation, nodes: &[usize]) -> Result<u64, Vec<String>> {
+    restart_nodes(simulation, nodes, Some(Damage::Wipe));
+    let start_time = simulation.now;
+    while let Err(cause) = nodes.iter().try_for_each(|&node| check_readiness(simulation, node)) {
+        assert!(simulation.now - start_time < 20 * SECOND, "nodes {nodes:?}: {cause}");
+        simulation.run_for(100 * MICROSECOND)?;
+    }
+    Ok(simulation.now - start_time)
+}
+
+#[test]
+fn is_not_ready_while_only_its_control_replica_recovers() {
+    run_cluster(
+        (6, 1),
+        |_| {},
+        |simulation| {
+            let placement = &simulation.layout.placement;
+            let mut voters = placement.get_voters(CONTROL_GROUP).to_vec();
+            voters.retain(|node| !placement.get_voters(GroupId(0)).contains(node));
+            let [stopped, wiped] = [0, 1].map(|index| voters[index].get_index());
+            let stop = create_stop(&[stopped], None);
+            simulation.start_fault(&stop);
+            restart_nodes(simulation, &[wiped], Some(Damage::Wipe));
+            simulation.run_for(2 * SECOND)?;
+
+            let actual = check_readiness(simulation, wiped);
+
+            assert_eq!(actual, Err("the control replica is recovering"));
+            simulation.end_fault(&stop);
+            simulation.wait_until(5 * SECOND, |simulation| Ok(check_readiness(simulation, wiped)?))
+        },
+    );
+}
+
+/// Node 0 is replaced and node 1 drained first, so the founding layout of a wiped node names a
+/// removed control voter and one that runs no replica.
+#[test]
+fn replaces_the_disks_of_one_zone_after_another_without_waiting_for_a_timeout() {
+    let adjust_plan = |plan: &mut Plan| {
+        (0..2).for_each(|zone| add_spare_node(plan, zone));
+        (plan.replica, plan.max_job_latency) = (ReplicaOptions::default(), MILLISECOND);
+    };
+    run_cluster((6, 3), adjust_plan, |simulation| {
+        use AdminAction::{Drain, Join, Remove};
+        for action in [Join, Join, Remove(0), Drain(1)] {
+            simulation.start_admin_action(2, action);
+            simulation.complete_administration()?;
+            simulation.run_for(SECOND)?;
+        }
+        simulation.wait_until_healthy()?;
+        assert!(get_control(simulation, 1).get_group().is_none());
+        simulation.end_drain(2, 1);
+        simulation.complete_administration()?;
+        for (step, zone) in [&[3, 6][..], &[1, 4, 7], &[2, 5]].repeat(3).into_iter().enumerate() {
+            if step < 3 {
+                // Afterwards the archived entries are not in memory.
+                write_record(simulation, 2, ("test/a", 100), None).unwrap();
+                restart_nodes(simulation, &[1, 2, 3, 4, 5, 6, 7], None);
+                simulation.wait_until_healthy()?;
+            }
+            let duration = replace_disks(simulation, zone)?;
+            assert!(duration < 400 * MILLISECOND, "nodes {zone:?} took {duration} ns");
+        }
+        Ok(())
+    });
+}
