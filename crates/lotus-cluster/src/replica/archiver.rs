@@ -89,8 +89,9 @@ pub(super) struct Archiver {
 impl Archiver {
     pub fn new(services: Rc<Services>, archive: Archive) -> Self {
         let Services { system, options, .. } = &*services;
+        let (last_index, random) = (archive.get_last_position().index, system.generate_random());
         Self {
-            maintenance: Maintenance::new(system.get_time(), options, system.generate_random()),
+            maintenance: Maintenance::new(system.get_time(), options, last_index, random),
             services,
             archive,
             coverage_version: 0,

@@ -48,11 +48,14 @@ pub(super) struct Maintenance {
 }
 
 impl Maintenance {
-    /// `random` spreads the scrubbing steps of different groups over time.
-    pub fn new(now: Time, options: &ReplicaOptions, random: u64) -> Self {
+    /// `random` spreads the scrubbing steps of different groups over time. It also selects the start
+    /// of the first pass, up to `last_index`: a pass can take longer than the time between two
+    /// restarts, and would then never reach the later entries.
+    pub fn new(now: Time, options: &ReplicaOptions, last_index: u64, random: u64) -> Self {
         let phase = options.scrub_step_interval * (random % 256) as u32 / 256;
         let scrub_time = now + options.scrub_pause + phase;
-        Self { cleanup_time: Time::MAX, scrub_time, scrub_index: 1, first_index: 1 }
+        let scrub_index = 1 + random / 256 % last_index.max(1);
+        Self { cleanup_time: Time::MAX, scrub_time, scrub_index, first_index: 1 }
     }
 
     pub fn handle_coverage(&mut self, now: Time, coverage: &Coverage) {
@@ -86,5 +89,26 @@ impl Maintenance {
                 (self.scrub_index, self.scrub_time) = (1, now + options.scrub_pause);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn starts_scrubbing_in_every_part_of_the_archive_over_many_restarts() {
+        let options = ReplicaOptions::default();
+        let get_first_decile = |restart: u64| {
+            let random = restart.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mut maintenance = Maintenance::new(Time::ZERO, &options, 1000, random);
+            match maintenance.take_due_step(maintenance.get_deadline(), &options) {
+                Some(Step::Scrub { index, .. }) => (index - 1) / 100,
+                _ => panic!("the first step does not scrub"),
+            }
+        };
+
+        assert_eq!(BTreeSet::from_iter((0..200).map(get_first_decile)), (0..10).collect());
     }
 }
