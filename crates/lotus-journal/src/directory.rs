@@ -1,15 +1,15 @@
 //! One directory of a store: durable file operations whose errors name the path.
 
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::error::IoContext;
 use crate::file_system::DirectoryLock;
-use crate::format::{FILE_HEADER_SIZE, FileLabel, decode_file, encode_file_header};
+use crate::format::{FileLabel, decode_file, encode_file_header};
+use crate::open_file::OpenFile;
 use crate::pacing::Pacing;
-use crate::{Error, File, FileSystem, Identity, OpenMode, Result};
+use crate::{Error, FileSystem, Identity, OpenMode, Result};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -107,14 +107,26 @@ impl Directory {
         Ok(OpenFile { file, path, pacing: self.pacing.clone() })
     }
 
-    /// Reads a file that is expected to exist.
+    /// Reads a file that is expected to exist. Unlike [`OpenFile::read_at`] it fails on an
+    /// unreadable page, which at the end of the write-ahead log would pass for a torn tail.
     pub fn read_file(&self, name: &str) -> Result<Vec<u8>> {
-        self.open_file(name, OpenMode::Read)?.read_range(0, u64::MAX)
+        let handle = self.open_file(name, OpenMode::Read)?;
+        let mut bytes = vec![0; handle.get_length()? as usize];
+        handle.file.read_at(&mut bytes, 0).add_context("read", &handle.path)?;
+        Ok(bytes)
+    }
+
+    /// Fails if the file has an intact header of another format version, node or cluster.
+    pub fn check_compatibility(&self, name: &str, label: FileLabel) -> Result<()> {
+        match self.open_file(name, OpenMode::Read).and_then(|handle| handle.read_header(label)) {
+            Err(error) if !error.is_damage() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Reads and verifies a file that [`write_body`](Self::write_body) wrote.
     pub fn read_body(&self, name: &str, label: FileLabel) -> Result<Vec<u8>> {
-        self.open_file(name, OpenMode::Read)?.read_body(label)
+        decode_file(&self.read_file(name)?, label, &self.path.join(name)).map(<[u8]>::to_vec)
     }
 
     /// Atomically and durably writes a file with a checksummed body.
@@ -146,7 +158,7 @@ impl Directory {
     /// Syncs a temporary file, evicts it from the page cache and durably gives it its `name`.
     pub fn publish_file(&self, file: &OpenFile, name: &str) -> Result<()> {
         file.sync()?;
-        file.file.evict_cache(file.get_length()?);
+        file.evict_cache()?;
         self.rename_path(&file.path, name)
     }
 
@@ -187,7 +199,8 @@ impl Directory {
 
     /// Like [`quarantine_file`](Self::quarantine_file), but also keeps the original.
     pub fn quarantine_copy(&self, name: &str) -> Result<()> {
-        self.write_file(&self.find_quarantine_name(name)?, [&self.read_file(name)?[..]])
+        let bytes = self.open_file(name, OpenMode::Read)?.read_range(0, u64::MAX)?;
+        self.write_file(&self.find_quarantine_name(name)?, [&bytes[..]])
     }
 
     fn find_quarantine_name(&self, name: &str) -> Result<String> {
@@ -198,76 +211,5 @@ impl Directory {
             .expect("the range is unbounded");
         tracing::warn!(directory = %self.path.display(), "keeping {name} as {new_name}");
         Ok(new_name)
-    }
-}
-
-/// An open file and its path.
-#[derive(Clone)]
-pub(crate) struct OpenFile {
-    pub file: Arc<dyn File>,
-    pub path: PathBuf,
-    pacing: Pacing,
-}
-
-impl OpenFile {
-    pub fn get_length(&self) -> Result<u64> {
-        self.file.get_length().add_context("read the length of", &self.path)
-    }
-
-    /// Reads from `start` to `end` or to the end of the file, whichever comes first.
-    pub fn read_range(&self, start: u64, end: u64) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; end.min(self.get_length()?).saturating_sub(start) as usize];
-        if !bytes.is_empty() {
-            self.file.read_at(&mut bytes, start).add_context("read", &self.path)?;
-        }
-        Ok(bytes)
-    }
-
-    /// Reads and verifies a file that [`Directory::write_body`] wrote.
-    pub fn read_body(&self, label: FileLabel) -> Result<Vec<u8>> {
-        let mut bytes = self.read_range(0, u64::MAX)?;
-        self.file.evict_cache(bytes.len() as u64);
-        let length = decode_file(&bytes, label, &self.path)?.len();
-        bytes.drain(..FILE_HEADER_SIZE);
-        bytes.truncate(length);
-        Ok(bytes)
-    }
-
-    /// Durably shortens the file to `length`.
-    pub fn truncate(&self, length: u64) -> Result<()> {
-        self.file.set_length(length).add_context("truncate", &self.path)?;
-        self.sync()
-    }
-
-    /// Writes `bytes` as part of a sequential write that leaves at most one piece dirty or queued.
-    pub fn write_paced(&self, mut bytes: &[u8], mut offset: u64) -> Result<()> {
-        while !bytes.is_empty() {
-            let piece_size = self.pacing.get_piece_size();
-            let length = bytes.len().min((piece_size - offset % piece_size) as usize);
-            self.file.write_at(&bytes[..length], offset).add_context("write", &self.path)?;
-            (bytes, offset) = (&bytes[length..], offset + length as u64);
-            if offset.is_multiple_of(piece_size) {
-                self.write_back_paced(offset - piece_size..offset)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Sends a written range to the disk, one piece at a time.
-    pub fn write_back_paced(&self, mut range: Range<u64>) -> Result<()> {
-        while !range.is_empty() {
-            let length = (range.end - range.start).min(self.pacing.get_piece_size());
-            self.file.write_back(range.start, length).add_context("write back", &self.path)?;
-            range.start += length;
-        }
-        Ok(())
-    }
-
-    pub fn with_path(&self, path: PathBuf) -> Self {
-        Self { path, ..self.clone() }
-    }
-
-    pub fn sync(&self) -> Result<()> {
-        self.file.sync_data().add_context("sync", &self.path)
     }
 }

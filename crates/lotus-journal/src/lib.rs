@@ -19,6 +19,7 @@ mod file_system;
 pub mod format;
 mod journal;
 mod log;
+mod open_file;
 mod options;
 mod pacing;
 mod read_window;

@@ -1,8 +1,7 @@
 //! Sequential reading of a large file with a small buffer, and without growing the page cache.
 
 use crate::Result;
-use crate::directory::OpenFile;
-use crate::error::IoContext;
+use crate::open_file::OpenFile;
 
 /// Below the size from which the allocator maps and unmaps memory for each allocation.
 pub(crate) const WINDOW_SIZE: usize = 100 << 10;
@@ -34,8 +33,7 @@ impl<'a> ReadWindow<'a> {
             self.buffer.reserve_exact(length.max(available));
             self.buffer.resize(length.max(available), 0);
             self.buffer_offset = offset;
-            let OpenFile { file, path, .. } = self.handle;
-            file.read_at(&mut self.buffer, offset).add_context("read", path)?;
+            self.handle.read_at(&mut self.buffer, offset)?;
         }
         Ok(Some(&self.buffer[(offset - self.buffer_offset) as usize..][..length]))
     }

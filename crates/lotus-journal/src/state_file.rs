@@ -22,6 +22,10 @@ impl StateFile {
         self.0.write_body(FILE_NAME, self.get_label(), bytes)
     }
 
+    pub(crate) fn check_compatibility(&self) -> Result<()> {
+        self.0.check_compatibility(FILE_NAME, self.get_label())
+    }
+
     fn get_label(&self) -> FileLabel {
         FileLabel::new(FileKind::State, self.0.identity)
     }

@@ -143,6 +143,7 @@ struct StoreScan {
 impl StoreScan {
     fn read(root: &Directory) -> Result<Self> {
         let replay = replay_log(&root.get_child(LOG_DIRECTORY))?;
+        crate::StateFile(root.clone()).check_compatibility()?;
         let (mut manifest, mut damage) = (replay.manifest, Vec::from_iter(replay.damage));
         let mut archives = BTreeMap::new();
         let absent_group = manifest.get_absent_group();

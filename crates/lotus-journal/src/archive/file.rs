@@ -8,11 +8,12 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use crate::directory::{Directory, OpenFile};
+use crate::directory::Directory;
 use crate::format::{
     FILE_HEADER_SIZE, FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FileKind, FileLabel, Frame, FrameCodec,
-    FrameHeader, decode_file, encode_value,
+    FrameHeader, encode_value,
 };
+use crate::open_file::OpenFile;
 use crate::read_window::ReadWindow;
 use crate::{Configuration, Entry, Error, GroupId, Result};
 
@@ -111,10 +112,6 @@ fn create_codec(label: FileLabel) -> FrameCodec {
 
 pub(super) fn new_unreadable_entry(path: &Path, index: u64) -> Error {
     Error::new_damage(path, format!("entry {index} is unreadable"))
-}
-
-pub(super) fn verify_header(handle: &OpenFile, label: FileLabel) -> Result<()> {
-    decode_file(&handle.read_range(0, FILE_HEADER_SIZE as u64)?, label, &handle.path).map(drop)
 }
 
 /// Visits the valid frames within `offsets` until `visit` breaks. Callers check continuity.

@@ -5,11 +5,9 @@
 use std::ops::ControlFlow;
 
 use super::contents::Contents;
-use super::file::{
-    EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, verify_header, visit_frames,
-};
+use super::file::{EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, visit_frames};
 use super::retention::START_MARKER_PREFIX;
-use super::snapshots::SNAPSHOT_PREFIX;
+use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name};
 use crate::directory::Directory;
 use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result};
 
@@ -51,6 +49,10 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     }
 
     contents.snapshots = directory.list_numbers(SNAPSHOT_PREFIX)?.into_iter().collect();
+    if let Some(&index) = contents.snapshots.last() {
+        let label = get_snapshot_label(directory, group, index);
+        directory.check_compatibility(&get_snapshot_name(index), label)?;
+    }
     let first_index = directory.list_numbers::<u64>(START_MARKER_PREFIX)?.pop();
     contents.expired_index = first_index.map_or(0, |index| index.clamp(1, MAX_INDEX) - 1);
     Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
@@ -70,7 +72,10 @@ fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result
     let (mut intact, mut end) = (EntriesFile::new(file.first_index), None);
     let label = file.get_label(directory, group);
     let result = directory.open_file(&file.get_name(), OpenMode::Read).and_then(|handle| {
-        verify_header(&handle, label)?;
+        // After a failed sync Linux keeps the unwritten pages, marked clean, and later syncs
+        // succeed. Only a read from the disk shows what an earlier writer has really stored.
+        handle.evict_cache()?;
+        handle.read_header(label)?;
         visit_frames(&handle, label, 0..u64::MAX, |frame| {
             let next_index = intact.last_index + 1;
             let entries = decode_entries(frame).filter(|_| frame.header.position == next_index);

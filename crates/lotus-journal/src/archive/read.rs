@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use super::file::{EntriesFile, decode_entries, new_unreadable_entry, verify_header, visit_frames};
+use super::file::{EntriesFile, decode_entries, new_unreadable_entry, visit_frames};
 use super::{Archive, lock};
 use crate::format::FILE_HEADER_SIZE;
 use crate::{Entry, Error, OpenMode, Result};
@@ -82,7 +82,7 @@ impl Archive {
         };
         let label = self.get_label(file);
         if *next_index == file.first_index {
-            verify_header(&handle, label)?;
+            handle.read_header(label)?;
         }
         let (mut cursor, mut flow) =
             (self.find_cursor(file, *next_index), ControlFlow::Continue(()));

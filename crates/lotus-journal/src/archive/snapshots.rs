@@ -4,13 +4,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, lock};
-use crate::directory::OpenFile;
+use crate::directory::Directory;
 use crate::format::{
-    BodySummary, FILE_HEADER_SIZE, FileKind, FileLabel, create_digest, decode_file_header,
-    encode_summary_header, new_body_damage,
+    BodySummary, FILE_HEADER_SIZE, FileKind, FileLabel, create_digest, encode_summary_header,
+    new_body_damage,
 };
+use crate::open_file::OpenFile;
 use crate::read_window::{ReadWindow, WINDOW_SIZE};
-use crate::{OpenMode, Result};
+use crate::{GroupId, OpenMode, Result};
 
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshot-";
 const RECEIVED_FILE_NAME: &str = "received-snapshot.tmp";
@@ -27,12 +28,12 @@ pub struct SnapshotPart {
     pub body: BodySummary,
 }
 
-fn get_snapshot_name(index: u64) -> String {
+pub(super) fn get_snapshot_name(index: u64) -> String {
     format!("{SNAPSHOT_PREFIX}{index:012}")
 }
 
-fn read_summary(handle: &OpenFile, label: FileLabel) -> Result<BodySummary> {
-    decode_file_header(&handle.read_range(0, BODY_OFFSET)?, label, &handle.path)
+pub(super) fn get_snapshot_label(directory: &Directory, group: GroupId, index: u64) -> FileLabel {
+    FileLabel { kind: FileKind::Snapshot, identity: directory.identity, group, index }
 }
 
 fn verify_body(handle: &OpenFile, body: BodySummary) -> Result<()> {
@@ -79,7 +80,7 @@ impl Archive {
     /// Like [`read_snapshot`](Self::read_snapshot), but returns only the length.
     pub fn verify_snapshot(&self, index: u64) -> Result<u64> {
         self.access_snapshot(index, |handle, label| {
-            let body = read_summary(handle, label)?;
+            let body = handle.read_header(label)?;
             verify_body(handle, body).map(|()| body.length)
         })
     }
@@ -94,7 +95,7 @@ impl Archive {
         piece_bytes: usize,
     ) -> Result<(SnapshotPart, Vec<Bytes>)> {
         self.access_snapshot(index, |handle, label| {
-            let body = read_summary(handle, label)?;
+            let body = handle.read_header(label)?;
             if offset == 0 {
                 verify_body(handle, body)?;
             }
@@ -173,7 +174,6 @@ impl Archive {
     }
 
     fn get_snapshot_label(&self, index: u64) -> FileLabel {
-        let identity = self.0.directory.identity;
-        FileLabel { kind: FileKind::Snapshot, identity, group: self.0.group, index }
+        get_snapshot_label(&self.0.directory, self.0.group, index)
     }
 }

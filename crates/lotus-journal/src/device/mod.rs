@@ -18,7 +18,7 @@ pub use os::{BackendKind, OsLogBackend};
 pub use simulated::SimulatedLogBackend;
 
 use crate::Durability;
-use crate::directory::OpenFile;
+use crate::open_file::OpenFile;
 
 /// A resident buffer whose address is aligned for direct I/O and stable when it is moved.
 pub(crate) struct AlignedBuffer {

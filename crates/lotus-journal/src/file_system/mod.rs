@@ -4,7 +4,6 @@
 //! rename or removal only after a sync of its directory. A rename is atomic.
 
 mod memory;
-mod memory_inode;
 mod os;
 
 use std::any::Any;
@@ -71,7 +70,7 @@ pub trait File: Send + Sync {
     fn sync_range(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync_data(&self) -> io::Result<()>;
-    /// Advises that the synced bytes before `end_offset` need not stay in the page cache.
+    /// Drops the clean pages before `end_offset` from the page cache.
     fn evict_cache(&self, _end_offset: u64) {}
     /// Returns the descriptor if it was opened with `O_DIRECT | O_DSYNC`.
     fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -154,10 +154,10 @@ mod platform {
         Ok(Some(file))
     }
 
-    /// A `length` of 0 means the whole file. The advice only saves work, so it cannot fail.
+    /// A `length` of 0 means the whole file. The call fails only on a pipe.
     pub fn evict_cache(file: &fs::File, length: u64) {
-        // SAFETY: the call takes no pointer, and the descriptor is open.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, length as _, libc::POSIX_FADV_DONTNEED) };
+        let length = std::num::NonZeroU64::new(length);
+        let _ = rustix::fs::fadvise(file, 0, length, rustix::fs::Advice::DontNeed);
     }
 
     pub fn write_back(file: &fs::File, offset: u64, length: u64) -> io::Result<()> {

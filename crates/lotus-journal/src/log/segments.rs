@@ -4,12 +4,14 @@
 //! Generations only increase, so the frames left from a file's earlier use are invalid. Segments
 //! are recycled oldest first, so the generations in use are consecutive.
 
+use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::directory::{Directory, OpenFile};
+use crate::directory::Directory;
 use crate::error::IoContext;
 use crate::format::{FILE_HEADER_SIZE, FileKind, FileLabel, FrameCodec, encode_file_header};
+use crate::open_file::OpenFile;
 use crate::{Durability, OpenMode, Result, StoreOptions};
 
 /// Segments that a store starts with: three for what replay needs, and one spare.
@@ -137,14 +139,23 @@ impl PrepareTask {
 /// Background work that syncs what was written, with [`Durability::Written`].
 pub(crate) struct SyncTask {
     pub ranges: Vec<(Arc<OpenFile>, Range<u64>)>,
+    /// Whether an earlier task of this log has failed, after which a sync succeeds without writing
+    /// the lost pages. Held while a task runs.
+    pub has_failed: Arc<Mutex<bool>>,
 }
 
 impl SyncTask {
     pub fn run(self) -> Result<()> {
+        let mut has_failed = self.has_failed.lock().unwrap_or_else(PoisonError::into_inner);
         for (file, range) in self.ranges {
+            if std::mem::replace(&mut *has_failed, true) {
+                let cause = io::Error::other("an earlier sync has failed");
+                return Err(cause).add_context("sync", &file.path);
+            }
             file.write_back_paced(range.clone())?;
             let result = file.file.sync_range(range.start, range.end - range.start);
             result.add_context("sync", &file.path)?;
+            *has_failed = false;
         }
         Ok(())
     }

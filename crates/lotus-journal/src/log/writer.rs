@@ -9,17 +9,17 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use super::boot_marker::remove_markers;
 use super::checkpoints::CheckpointSchedule;
 use super::manifest::Manifest;
 use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
-use crate::directory::OpenFile;
 use crate::format::{
     FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, Record, RecordKind, encode_value,
 };
+use crate::open_file::OpenFile;
 use crate::types::assert_consecutive;
 use crate::{
     Durability, Entry, Error, GroupId, HardState, LogPosition, Result, StoreOptions, Ticket,
@@ -71,6 +71,7 @@ pub(crate) struct LogWriter {
     /// With `Durability::Written`: what no sync task covers yet, and what the running one covers.
     unsynced_ranges: Vec<(Arc<OpenFile>, Range<u64>)>,
     syncing: Option<Prefix>,
+    has_sync_failed: Arc<Mutex<bool>>,
 }
 
 impl LogWriter {
@@ -108,6 +109,7 @@ impl LogWriter {
             synced: Prefix::default(),
             unsynced_ranges: Vec::new(),
             syncing: None,
+            has_sync_failed: Arc::default(),
         }
     }
 
@@ -289,7 +291,8 @@ impl LogWriter {
         }
         self.write_offset = self.write_offset.next_multiple_of(self.options.block_size as u64);
         self.syncing = Some(self.completed);
-        Some(SyncTask { ranges: self.unsynced_ranges.drain(..).collect() })
+        let ranges = self.unsynced_ranges.drain(..).collect();
+        Some(SyncTask { ranges, has_failed: self.has_sync_failed.clone() })
     }
 
     pub fn complete_sync(&mut self) {
@@ -300,7 +303,9 @@ impl LogWriter {
     /// Syncs every completed write and records that on disk. Unlike the other methods it blocks.
     pub fn close(&self) -> Result<()> {
         if self.options.durability == Durability::Written {
-            self.used_segments.iter().try_for_each(|used| used.segment.file.sync())?;
+            let files = self.used_segments.iter().map(|used| used.segment.file.clone());
+            let ranges = files.map(|file| (file, 0..self.options.segment_size)).collect();
+            SyncTask { ranges, has_failed: self.has_sync_failed.clone() }.run()?;
         }
         remove_markers(&self.factory.directory)
     }

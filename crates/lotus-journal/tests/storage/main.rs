@@ -5,6 +5,7 @@ mod archive;
 mod backends;
 mod crash_fuzzer;
 mod damage;
+mod io_errors;
 mod journal;
 mod memory_file_system;
 mod node;

@@ -89,15 +89,28 @@ proptest! {
 
 #[test]
 fn refuses_a_file_of_another_format_version() {
-    let label = FileLabel::new(FileKind::Manifest, IDENTITY);
-    let mut header = encode_file_header(label, &[]);
-    header[8] = 2;
-    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &header[..60]) as u32;
-    header[60..].copy_from_slice(&checksum.to_le_bytes());
+    let original = create_disk();
+    let store = open(&original).unwrap();
+    store.get_archive(GROUP).append(&create_entries([1], 1)).unwrap();
+    store.get_archive(GROUP).write_snapshot(1, b"books").unwrap();
+    store.get_state_file().write(b"records").unwrap();
 
-    let result = decode_file(&header, label, Path::new("manifest"));
+    for prefix in ["manifest", "segment", "entries", "snapshot", "state"] {
+        let disk = original.copy_disk();
+        let path = &find_files(&disk, prefix)[0];
+        let (file, mut header) = (disk.open_file(path, OpenMode::Write).unwrap(), [0; 64]);
+        file.read_at(&mut header, 0).unwrap();
+        header[8] = 99;
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &header[..60]) as u32;
+        header[60..].copy_from_slice(&checksum.to_le_bytes());
+        file.write_at(&header, 0).unwrap();
 
-    assert!(matches!(result, Err(Error::UnsupportedVersion { expected: 1, actual: 2, .. })));
+        let expected = format!("{} has format version 99", path.display());
+        for error in [open(&disk).err(), read(&disk).err()] {
+            assert!(error.is_some_and(|error| error.to_string().contains(&expected)), "{prefix}");
+        }
+        assert_eq!(disk.list_files(), original.list_files());
+    }
 }
 
 #[test]

@@ -14,6 +14,11 @@ pub(super) struct Inode {
     pub bytes: Vec<u8>,
     /// For each unsynced sector, its earlier versions. The first is the durable one.
     sector_versions: BTreeMap<usize, Vec<[u8; SECTOR_SIZE]>>,
+    /// What the disk holds of each sector whose write-back failed. Linux marks such a page clean:
+    /// reads return it until it is evicted, and no later sync writes it.
+    failed_sectors: BTreeMap<usize, [u8; SECTOR_SIZE]>,
+    /// A read that includes this offset fails with `EIO`.
+    pub unreadable_offset: Option<usize>,
     synced_length: usize,
     pub handle_count: usize,
 }
@@ -44,8 +49,24 @@ impl Inode {
         self.synced_length = self.bytes.len();
     }
 
+    /// Marks the unsynced sectors clean without writing them, and returns whether there were any.
+    pub fn fail_write_back(&mut self) -> bool {
+        let sectors = std::mem::take(&mut self.sector_versions);
+        self.failed_sectors.extend(sectors.iter().map(|(sector, versions)| (*sector, versions[0])));
+        !sectors.is_empty()
+    }
+
+    pub fn evict_cache(&mut self, end_offset: usize) {
+        let cached_sectors = self.failed_sectors.split_off(&end_offset.div_ceil(SECTOR_SIZE));
+        for (sector, version) in std::mem::replace(&mut self.failed_sectors, cached_sectors) {
+            let bytes = self.bytes.iter_mut().skip(sector * SECTOR_SIZE);
+            bytes.zip(version).for_each(|(byte, durable_byte)| *byte = durable_byte);
+        }
+    }
+
     /// Keeps all unsynced changes, none, or an independent version of each sector and the length.
     pub fn lose_power(&mut self, random: &mut impl Rng) {
+        self.evict_cache(usize::MAX);
         let keep_probability = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
         let is_torn = keep_probability > 0.0;
         let length = if random.random_bool(keep_probability) {
@@ -73,7 +94,9 @@ impl Inode {
             let length = present.len().min(SECTOR_SIZE);
             let mut version = [0; SECTOR_SIZE];
             version[..length].copy_from_slice(&present[..length]);
-            self.sector_versions.entry(sector).or_default().push(version);
+            let versions = self.sector_versions.entry(sector).or_default();
+            versions.extend(self.failed_sectors.remove(&sector));
+            versions.push(version);
         }
     }
 }

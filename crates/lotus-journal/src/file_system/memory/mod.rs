@@ -1,5 +1,8 @@
 //! A deterministic in-memory file system that loses what POSIX allows a power loss to lose.
 
+mod file;
+mod inode;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -8,7 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::memory_inode::Inode;
+use self::file::MemoryFile;
+use self::inode::Inode;
 use super::{DirectoryLock, File, FileSystem, OpenMode};
 
 /// One simulated disk. Clones share it; [`MemoryFileSystem::copy_disk`] does not.
@@ -67,6 +71,7 @@ struct Disk {
     capacity: Option<u64>,
     operations_until_failure: Option<u64>,
     has_failed: bool,
+    write_back_error: Option<ErrorKind>,
 }
 
 impl Disk {
@@ -206,6 +211,20 @@ impl MemoryFileSystem {
         self.lock_disk().has_failed
     }
 
+    /// Fails the next sync or write-back of unsynced data with `kind`. As on Linux, that data stays
+    /// readable until it is evicted, and later syncs succeed without writing it.
+    pub fn fail_next_write_back(&self, kind: ErrorKind) {
+        self.lock_disk().write_back_error = Some(kind);
+    }
+
+    /// Makes every read of the byte at `offset` of a file fail with `EIO`, as a bad sector does.
+    pub fn make_unreadable(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let inode = disk.find_file(path)?;
+        disk.get_inode(inode).unreadable_offset = Some(offset as usize);
+        Ok(())
+    }
+
     /// Limits the total length of all files; growth beyond it fails with `StorageFull`.
     pub fn set_capacity(&self, capacity: Option<u64>) {
         self.lock_disk().capacity = capacity;
@@ -327,78 +346,6 @@ impl Drop for MemoryLock {
         let mut disk = self.file_system.lock_disk();
         if disk.incarnation == self.incarnation {
             disk.locks.remove(&self.path);
-        }
-    }
-}
-
-struct MemoryFile {
-    file_system: MemoryFileSystem,
-    inode: u64,
-    incarnation: u64,
-    mode: OpenMode,
-}
-
-impl MemoryFile {
-    fn lock_disk(&self) -> io::Result<MutexGuard<'_, Disk>> {
-        let disk = self.file_system.lock_disk();
-        if disk.incarnation != self.incarnation {
-            return Err(io::Error::other("the file was opened before a simulated crash"));
-        }
-        Ok(disk)
-    }
-
-    /// Applies `change`, which may extend the file to `length`.
-    fn change_inode(&self, length: u64, change: impl FnOnce(&mut Inode)) -> io::Result<()> {
-        if self.mode == OpenMode::Read {
-            return Err(ErrorKind::PermissionDenied.into());
-        }
-        let mut disk = self.lock_disk()?;
-        disk.count_operation()?;
-        disk.reserve_length(self.inode, length)?;
-        change(disk.get_inode(self.inode));
-        Ok(())
-    }
-}
-
-impl File for MemoryFile {
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.lock_disk()?.get_inode(self.inode).bytes.len() as u64)
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        self.change_inode(length, |inode| inode.set_length(length as usize))
-    }
-
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut disk = self.lock_disk()?;
-        let range = offset as usize..offset as usize + buffer.len();
-        let bytes = disk.get_inode(self.inode).bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?;
-        buffer.copy_from_slice(bytes);
-        Ok(())
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let end = offset + bytes.len() as u64;
-        self.change_inode(end, |inode| inode.write_at(bytes, offset as usize))
-    }
-
-    fn write_back(&self, _offset: u64, _length: u64) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn sync_range(&self, offset: u64, length: u64) -> io::Result<()> {
-        self.change_inode(0, |inode| inode.sync_range(offset as usize..(offset + length) as usize))
-    }
-
-    fn sync_data(&self) -> io::Result<()> {
-        self.change_inode(0, Inode::sync_data)
-    }
-}
-
-impl Drop for MemoryFile {
-    fn drop(&mut self) {
-        if let Ok(mut disk) = self.lock_disk() {
-            disk.get_inode(self.inode).handle_count -= 1;
         }
     }
 }
