@@ -22,15 +22,17 @@ pub enum JobQueue {
     Feed,
     /// Short steps of long copies and scans of files, at low CPU priority.
     Bulk,
+    /// Copies to storage outside the node, at low CPU priority. That storage may hang.
+    Export,
     /// Computations that a start waits for, at low CPU priority. The value selects one of four queues.
     Rebuild(u16),
 }
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 9] = {
+    pub const ALL: [JobQueue; 10] = {
         use JobQueue::*;
-        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3), Feed]
+        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3), Feed, Export]
     };
 
     /// Returns the queue's index in [`ALL`](Self::ALL).
@@ -42,6 +44,7 @@ impl JobQueue {
             Self::Bulk => 3,
             Self::Rebuild(key) => 4 + usize::from(key % 4),
             Self::Feed => 8,
+            Self::Export => 9,
         }
     }
 }

@@ -61,7 +61,7 @@ impl ClosedDays {
     /// Returns the queue in which to run the next step, unless every day is finished.
     pub fn get_next_queue(&self) -> Option<JobQueue> {
         let queue =
-            if self.missing_snapshot.is_some() { JobQueue::Compute } else { JobQueue::Bulk };
+            if self.missing_snapshot.is_some() { JobQueue::Compute } else { JobQueue::Export };
         (self.finished_count < self.boundaries.len()).then_some(queue)
     }
 
