@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use tempfile::NamedTempFile;
 
 /// Limit for TOML and secret files. A node takes about 200 bytes.
 const MAX_TEXT_LENGTH: u64 = 4 << 20;
@@ -83,20 +84,38 @@ pub enum WriteMode {
     Replace,
 }
 
+/// Durably creates `directory` and its missing ancestors.
+pub fn create_directories(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&directory)?;
+    directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// Syncs `file` and durably moves it to `path`, which must be in the same directory.
+pub fn publish_file(file: NamedTempFile, path: &Path, mode: WriteMode) -> io::Result<()> {
+    let directory = file.path().with_file_name(".");
+    file.as_file().sync_all()?;
+    match mode {
+        WriteMode::Create => file.persist_noclobber(path)?,
+        WriteMode::Replace => file.persist(path)?,
+    };
+    sync_directory(&directory)
+}
+
 /// Writes the file atomically and durably, with mode 0600. Creates missing directories.
 pub fn write_file(path: &Path, contents: &[u8], mode: WriteMode) -> Result<(), ConfigError> {
     let write_atomically = || {
         let absolute_path = std::path::absolute(path)?;
         let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        create_directories(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
         file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        match mode {
-            WriteMode::Create => file.persist_noclobber(path)?,
-            WriteMode::Replace => file.persist(path)?,
-        };
-        File::open(directory)?.sync_all()
+        publish_file(file, path, mode)
     };
     write_atomically().map_err(|error| ConfigError::new(path, error))
 }

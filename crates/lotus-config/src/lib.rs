@@ -22,7 +22,10 @@ pub use cluster::{ClusterConfig, NodeConfig, Role};
 pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
 pub use create::{NODE_PORT_COUNT, NodeAddresses, update_settings};
 pub use error::ConfigError;
-pub use files::{WriteMode, generate_secret, read_secret, write_file, write_secret};
+pub use files::{
+    WriteMode, create_directories, generate_secret, open_text, publish_file, read_secret,
+    write_file, write_secret,
+};
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
     Firm, Login, ReferenceData, escape_cell, read_firms, read_instruments, read_logins,

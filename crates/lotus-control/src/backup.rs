@@ -8,19 +8,25 @@ use crate::{
     AdminClient, ClusterStatus, LocalCluster, LocalClusterOptions, fetch_reference_records,
 };
 use anyhow::{Context, Result, ensure};
-use lotus_config::{ClusterConfig, ReferenceData, Settings, WriteMode, write_file};
+use lotus_config::{
+    ClusterConfig, ReferenceData, Settings, WriteMode, create_directories, open_text, write_file,
+};
 use lotus_journal::{ClusterId, GroupId, Identity, OsFileSystem, restore_store};
 use lotus_types::PartitionId;
-use lotus_venue::ReferenceRecord;
+use lotus_venue::{LoginRecord, ReferenceRecord, SecretHashes};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The file of a backup that holds the changes of reference data on the running cluster.
 pub const BACKUP_RECORDS_FILE: &str = "reference.json";
+/// The version of the description and of the set of files.
+const BACKUP_FORMAT_VERSION: u16 = 1;
 const DESCRIPTION_FILE: &str = "backup.json";
 const REFERENCE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,10 +38,13 @@ const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
 pub struct BackupRequest {
     /// An absolute path on the node's machine.
     pub directory: PathBuf,
+    /// The copy must reach this index. A leader can lose its disk while earlier partitions are copied.
+    pub min_index: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 struct BackupDescription {
+    format_version: u16,
     node_count: u16,
     partition_count: u16,
     settings: Settings,
@@ -46,10 +55,10 @@ struct BackupDescription {
 pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
     let directory = &std::path::absolute(directory)?;
     let describe = || format!("cannot create {}", directory.display());
-    fs::create_dir_all(directory).with_context(describe)?;
+    create_directories(directory).with_context(describe)?;
     ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
 
-    let mut led_partitions = BTreeMap::<u16, Vec<PartitionId>>::new();
+    let mut led_partitions = BTreeMap::<u16, Vec<(PartitionId, u64)>>::new();
     let ClusterStatus { nodes, partitions, .. } = ClusterStatus::fetch(config, STATUS_TIMEOUT);
     for partition in partitions {
         let describe = || {
@@ -58,30 +67,22 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
         led_partitions
             .entry(partition.leader.with_context(describe)?)
             .or_default()
-            .push(partition.id);
+            .push((partition.id, partition.commit_index));
     }
-    let request = BackupRequest { directory: directory.clone() };
     run_in_parallel(led_partitions, |(node, partitions)| {
         let client = AdminClient::for_cluster(config, nodes[usize::from(node)].admin_address);
         let client = client.with_timeout(PARTITION_TIMEOUT);
-        partitions
-            .iter()
-            .try_for_each(|id| client.post_json(&format!("/partitions/{id}/backup"), &request))
+        partitions.into_iter().try_for_each(|(id, min_index)| {
+            let request = BackupRequest { directory: directory.clone(), min_index };
+            client.post_json(&format!("/partitions/{id}/backup"), &request)
+        })
     })?;
     read_copies(directory).context("the backup directory must be shared with every node")?;
 
     let paths = REFERENCE_FILES.map(|name| directory.join(name));
-    let (mut reference_data, records) =
+    let (mut reference_data, mut records) =
         (config.load_reference_data()?, fetch_reference_records(config)?);
-    // A revoked or replaced secret must not work again before the records are imported.
-    let changed_sessions: BTreeSet<_> = records
-        .iter()
-        .filter_map(|record| match record {
-            ReferenceRecord::Login(session, _) => Some(*session),
-            _ => None,
-        })
-        .collect();
-    reference_data.logins.retain(|login| !changed_sessions.contains(&login.session));
+    withhold_changed_logins(&mut reference_data, &mut records);
     reference_data.write_files(paths.each_ref())?;
     write_file(
         &directory.join(BACKUP_RECORDS_FILE),
@@ -89,6 +90,7 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
         WriteMode::Create,
     )?;
     let description = BackupDescription {
+        format_version: BACKUP_FORMAT_VERSION,
         node_count: nodes
             .iter()
             .filter(|node| node.state != lotus_cluster::NodeState::Removed)
@@ -100,13 +102,48 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
     Ok(write_file(&directory.join(DESCRIPTION_FILE), &text, WriteMode::Create)?)
 }
 
+/// Leaves each login that was changed, or whose firm is revoked, only in `records`. Its secret
+/// must not work on a restored cluster before they are imported.
+fn withhold_changed_logins(reference_data: &mut ReferenceData, records: &mut Vec<ReferenceRecord>) {
+    let (mut changed_sessions, mut revoked_firms) = (BTreeSet::new(), BTreeSet::new());
+    for record in records.iter() {
+        match record {
+            ReferenceRecord::Login(session, _) => _ = changed_sessions.insert(*session),
+            ReferenceRecord::Firm(id, firm) if firm.is_revoked => _ = revoked_firms.insert(*id),
+            ReferenceRecord::Firm(..) | ReferenceRecord::Instrument(_) => {}
+        }
+    }
+    let logins = &mut reference_data.logins;
+    logins.retain(|login| !changed_sessions.contains(&login.session));
+    for login in logins.extract_if(.., |login| revoked_firms.contains(&login.firm)) {
+        let hashes = Some(SecretHashes::compute(&login.secret));
+        records
+            .push(ReferenceRecord::Login(login.session, LoginRecord { firm: login.firm, hashes }));
+    }
+}
+
+/// Reads a JSON file that an editor may have saved with a byte-order mark.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_reader(BufReader::new(open_text(path)?))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
+    let path = backup_directory.join(DESCRIPTION_FILE);
+    let value: serde_json::Value = read_json(&path).context("this is no complete backup")?;
+    let (version, path) = (&value["format_version"], path.display());
+    ensure!(
+        *version == BACKUP_FORMAT_VERSION,
+        "{path} has format version {version}; this build reads version {BACKUP_FORMAT_VERSION}"
+    );
+    serde_json::from_value(value).with_context(|| format!("cannot read {path}"))
+}
+
 /// Gives the cluster in `directory`, which must never have been started, the journals and the
 /// reference data of a backup. If there is none, it creates a local one with the backup's settings.
 pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<()> {
-    let path = backup_directory.join(DESCRIPTION_FILE);
-    let describe = || format!("cannot read {}, so this is no complete backup", path.display());
-    let BackupDescription { node_count, partition_count, settings } =
-        serde_json::from_slice(&fs::read(&path).with_context(describe)?).with_context(describe)?;
+    let BackupDescription { node_count, partition_count, settings, .. } =
+        read_description(backup_directory)?;
     let reference_data = read_reference_data(backup_directory)?;
     let archives: BTreeMap<_, _> = (read_copies(backup_directory)?.iter())
         .map(|(name, store)| {

@@ -18,7 +18,7 @@ mod status;
 mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
-pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, restore_cluster};
+pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, read_json, restore_cluster};
 pub use cpus::{CpuReservation, pin_thread, reserve_cpus};
 pub use create::{
     LocalClusterOptions, compute_placement, convert_node, create_cluster,

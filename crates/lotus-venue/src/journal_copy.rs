@@ -55,6 +55,11 @@ impl Backup {
         Self { name: partition.get_copy_name(), log }
     }
 
+    /// Returns the index at which the copy ends.
+    pub fn get_last_index(&self) -> u64 {
+        self.log.get_last_index()
+    }
+
     /// Writes the copy into a subdirectory of `directory`. It blocks, and calls `pause` between steps.
     pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> lotus_journal::Result<()> {
         let indexes = self.log.archive.get_coverage().first_index..=self.log.get_last_index();

@@ -3,9 +3,9 @@
 use super::Target;
 use super::directory::Directory;
 use crate::commands::output::print_result;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lotus_config::{generate_secret, read_secret, write_secret};
-use lotus_control::{apply_reference_changes, fetch_reference_records};
+use lotus_control::{apply_reference_changes, fetch_reference_records, read_json};
 use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId, Symbol};
 use lotus_venue::{FirmLimits, ReferenceChange, ReferenceRecord, SecretHashes};
 use serde_json::json;
@@ -176,9 +176,7 @@ pub fn run(command: Command) -> Result<()> {
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&records)?)?);
         }
         Command::ImportReference { file, target } => {
-            let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&file)?)?);
-            let records: Vec<ReferenceRecord> =
-                read().with_context(|| format!("cannot read {}", file.display()))?;
+            let records: Vec<ReferenceRecord> = read_json(&file)?;
             return apply_changes(
                 &target,
                 &Vec::from_iter(records.into_iter().map(ReferenceChange::Import)),

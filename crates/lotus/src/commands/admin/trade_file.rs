@@ -5,7 +5,7 @@ use super::directory::Directory;
 use crate::commands::member::format_side;
 use crate::commands::output::{print_result, start_progress};
 use anyhow::{Context, Result, ensure};
-use lotus_config::escape_cell;
+use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_control::{fetch_market_status, visit_trades};
 use lotus_types::{FirmId, PartitionId, ReportKind};
 use lotus_venue::{TradeQuery, TradeSide};
@@ -58,8 +58,7 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
         })?;
     }
     let file = table.into_inner().map_err(|error| error.into_error())?;
-    file.as_file().sync_all().with_context(describe_failure)?;
-    file.persist(&path).with_context(describe_failure)?;
+    publish_file(file, &path, WriteMode::Replace).with_context(describe_failure)?;
     if !has_day_ended {
         eprintln!("warning: day {day_number} has not ended, so more trades may follow");
     }

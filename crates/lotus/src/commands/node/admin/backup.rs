@@ -20,7 +20,7 @@ pub(super) fn create_routes() -> Router<Api> {
 async fn write_backup(
     State(api): State<Api>,
     Path(partition): Path<u16>,
-    Json(BackupRequest { directory }): Json<BackupRequest>,
+    Json(BackupRequest { directory, min_index }): Json<BackupRequest>,
 ) -> Result<Json<()>, ApiError> {
     if !directory.is_absolute() || !directory.is_dir() {
         let message = format!("{directory:?} is not the absolute path of a directory on this node");
@@ -33,6 +33,13 @@ async fn write_backup(
         StatusCode::NOT_FOUND,
         format!("this node has no replica of partition {partition}"),
     ))?;
+    let index = backup.get_last_index();
+    if index < min_index {
+        let message = format!(
+            "this replica of partition {partition} has committed index {index}, below min_index {min_index}"
+        );
+        return Err((StatusCode::CONFLICT, message));
+    }
     let write = move || {
         let _permit = permit;
         backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))

@@ -1,0 +1,81 @@
+//! `lotus backup` and `lotus restore`.
+
+use super::{RETRIES, list_trade_quantities, run_lotus};
+use crate::venue::*;
+use lotus_client::{Client, SessionOptions};
+use lotus_control::{BackupRequest, LocalCluster};
+use std::fs;
+
+#[test]
+fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [backup, restored] = ["backup", "restored"].map(|name| output_directory.path().join(name));
+    venue.run_command("order new sell AAPL 100 99 --order-id 1", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+    venue.run_operator_command("admin revoke-login 2", 0);
+    venue.run_operator_command("admin revoke-firm 3", 0);
+    let back_up = format!("backup --to {}", backup.display());
+    venue.run_operator_command(&back_up, 0);
+    venue.run_command("order new buy AAPL 50 99 --session 1", 0);
+    assert!(venue.run_operator_command(&back_up, 1).contains("is not empty"));
+    venue.cluster.stop().unwrap();
+    assert_eq!(list_trade_quantities(&backup), [3]);
+
+    let restore = format!("restore --from {}", backup.display());
+    assert!(venue.run_operator_command(&restore, 1).contains("already contains a store"));
+    assert_eq!(list_trade_quantities(venue.directory.path()), [3, 50]);
+    run_lotus(&restore, &restored, 0);
+    let cluster =
+        LocalCluster::open(&restored).unwrap().with_executable(env!("CARGO_BIN_EXE_lotus"));
+    cluster.start().unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus(
+        &format!("order new buy AAPL 200 99 --session 1 --timeout 60 {RETRIES}"),
+        &restored,
+        0,
+    );
+    let log_in = |session| {
+        let addresses = cluster.get_config().list_order_addresses();
+        let options = SessionOptions::new(addresses, venue.get_credentials(session));
+        Client::connect(options, None, TIMEOUT).map(drop).map_err(|error| error.to_string())
+    };
+    let import = format!("admin import-reference {}/reference.json", backup.display());
+    for command in [&import, "admin restore-firm 3"] {
+        for session in [2, 3] {
+            let error = log_in(session).expect_err("the login is revoked");
+            assert!(error.contains("the session is unknown"), "{error}");
+        }
+        run_lotus(command, &restored, 0);
+    }
+    log_in(3).unwrap();
+    cluster.stop().unwrap();
+    assert_eq!(list_trade_quantities(&restored), [3, 97]);
+}
+
+#[test]
+fn refuses_to_copy_a_replica_that_has_lost_its_disk_since_the_backup_started() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let status = venue.wait_for_status(|status| status.partitions[0].commit_index > 0);
+    venue.cluster.kill_nodes(&[1]).unwrap();
+    venue.cluster.wipe_node(0).unwrap();
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_for_status(|status| status.nodes[0].error.is_none());
+
+    let min_index = status.partitions[0].commit_index;
+    let request = BackupRequest { directory: output_directory.path().to_owned(), min_index };
+    let client = venue.cluster.get_admin_client(0);
+    let result: anyhow::Result<()> = client.post_json("/partitions/0/backup", &request);
+
+    assert!(format!("{result:?}").contains("has committed index 0, below"), "{result:?}");
+}
+
+#[test]
+fn refuses_a_backup_of_another_format_version() {
+    let backup = tempfile::tempdir().unwrap();
+    fs::write(backup.path().join("backup.json"), "\u{feff}{\"format_version\": 99}").unwrap();
+    let restored = backup.path().join("restored");
+
+    let text = run_lotus(&format!("restore --from {}", backup.path().display()), &restored, 1);
+
+    assert!(text.contains("has format version 99") && !restored.exists(), "{text}");
+}

@@ -1,0 +1,139 @@
+//! The operator's data tasks: archived days, retention, backup and restore, repair and a low disk.
+
+mod backup;
+mod repair;
+mod system_calls;
+
+use crate::venue::*;
+use lotus_client::Outcome;
+use lotus_config::{ClusterConfig, Settings, update_settings};
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+const RETRIES: &str = "--retries 1000";
+
+/// Returns the standard output and then the standard error.
+pub fn run_lotus(arguments: &str, directory: &Path, expected_status: i32) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+    let output = command.args(arguments.split(' ')).arg("--dir").arg(directory).output().unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+/// Verifies the journals in `directory`, and returns the quantity of each trade.
+fn list_trade_quantities(directory: &Path) -> Vec<u64> {
+    run_lotus("journal verify", directory, 0);
+    let text = run_lotus("journal export --kind trades", directory, 0);
+    text.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse().unwrap()).collect()
+}
+
+impl Venue {
+    /// Ends the first day, and waits until every replica has removed it.
+    pub fn end_and_remove_day(&self) {
+        self.run_operator_command("admin end-day", 0);
+        self.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    }
+
+    /// Waits until the JSON status of every partition on every node satisfies `condition`.
+    pub fn wait_for_replicas(&self, condition: impl Fn(&serde_json::Value) -> bool) {
+        self.wait_for_status(|status| {
+            let mut lists = status.nodes.iter().map(|node| node.status["partitions"].as_array());
+            lists.all(|list| list.is_some_and(|replicas| replicas.iter().all(&condition)))
+        });
+    }
+}
+
+#[test]
+fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
+    });
+    venue.run_command("order new sell AAPL 100 99 --order-id 1 --time-in-force gtc", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+    venue.end_and_remove_day();
+
+    // A restart empties the memory of recent messages, and a wiped node has only the retained days.
+    venue.cluster.stop().unwrap();
+    venue.cluster.wipe_node(1).unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_until_replicated();
+    venue.run_operator_command("admin phase continuous", 0);
+    venue.run_command(&format!("order new buy AAPL 4 99 --session 1 {RETRIES}"), 0);
+    let report = receive_report(&mut venue.connect_client(0, 1));
+    assert_eq!(report.number, 3, "the replay continues after the two expired reports");
+    let text = venue.run_command("feed --from 1 --count 1 --seconds 60", 1);
+    assert!(text.contains("no longer retains"), "{text}");
+
+    venue.cluster.stop().unwrap();
+    let mut clusters = fs::read_dir(venue.directory.path().join("archive")).unwrap();
+    let day = clusters.next().unwrap().unwrap().path().join("day-000001");
+    assert_eq!(fs::read_dir(&day).unwrap().count(), 3 * usize::from(PARTITION_COUNT));
+    assert_eq!(list_trade_quantities(&day), [3]);
+    assert_eq!(list_trade_quantities(venue.directory.path()), [4]);
+    // The order entered the book before the retained history.
+    let text = run_lotus("journal book AAPL --json", venue.directory.path(), 0);
+    assert!(text.contains(r#""offers":[{"price":"99.00","quantity":93,"#), "{text}");
+    let text = run_lotus("journal book AAPL --sequence 1", venue.directory.path(), 1);
+    assert!(text.contains("earlier archived day"), "{text}");
+}
+
+/// Opening a FIFO that has no writer blocks, as any call on a hung network file system does.
+#[test]
+fn rebuilds_a_wiped_node_while_the_archive_directory_hangs() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.archive_directory = Some("archive".into())
+    });
+    let cluster_id = lotus_journal::ClusterId(venue.cluster.get_config().cluster_id);
+    for (partition, node) in (0..PARTITION_COUNT).flat_map(|id| [(id, 0), (id, 1), (id, 2)]) {
+        let name = format!("partition-{partition}-of-{PARTITION_COUNT}-node-{node}");
+        let log =
+            venue.directory.path().join(format!("archive/{cluster_id}/day-000001/{name}/log"));
+        fs::create_dir_all(&log).unwrap();
+        lotus_testing::run_tool(Command::new("mkfifo").arg(log.join("manifest")));
+    }
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["replica"]["archived_index"] != 0);
+    // After a restart, only the archives hold the first entries.
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_until_replicated();
+    // Nothing reports a blocked job. Each replica starts its copy within 250 ms.
+    std::thread::sleep(Duration::from_millis(500));
+
+    venue.cluster.wipe_node(1).unwrap();
+    venue.cluster.start_node(1).unwrap();
+
+    venue.wait_until_replicated();
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 0);
+}
+
+#[test]
+fn refuses_orders_but_not_cancels_while_the_disks_are_below_the_reserve() {
+    let venue = Venue::start();
+    let restart_with_reserve = |disk_reserve_size| {
+        venue.cluster.stop().unwrap();
+        let config = ClusterConfig::load(&venue.cluster.get_config().path).unwrap();
+        let settings = Settings { disk_reserve_size, ..config.settings.clone() };
+        update_settings(&config, &settings).unwrap();
+        venue.cluster.start().unwrap();
+        venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    };
+    venue.run_command("order new sell AAPL 5 99 --order-id 1", 0);
+    venue.run_command("order new sell AAPL 7 99 --order-id 2", 0);
+    let statistics = rustix::fs::statvfs(venue.directory.path()).unwrap();
+    restart_with_reserve(2 * statistics.f_bavail * statistics.f_frsize);
+
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("Warning: node 2: the disk is critical"), "{text}");
+    let order = create_order(1, lotus_types::Side::Buy, 1, "99");
+    let outcome = venue.connect_client(1, 0).submit(SYMBOL, order, TIMEOUT);
+    assert!(matches!(outcome, Ok(Outcome::Refused { .. })), "{outcome:?}");
+    venue.run_command(&format!("order cancel sell AAPL 1 {RETRIES}"), 0);
+
+    restart_with_reserve(Settings::default().disk_reserve_size);
+    venue.run_command(&format!("order new buy AAPL 20 99 --session 2 {RETRIES}"), 0);
+    venue.cluster.stop().unwrap();
+    assert_eq!(list_trade_quantities(venue.directory.path()), [7]);
+}

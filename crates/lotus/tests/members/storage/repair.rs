@@ -1,0 +1,98 @@
+//! Damaged and lost disks are refilled from peers, and then serve the whole history.
+
+use super::{RETRIES, list_trade_quantities, run_lotus};
+use crate::venue::*;
+use lotus_types::{Report, Side};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const TRADE_COUNT: u64 = 20;
+
+/// Returns a cluster whose first day is closed, and so is in entries files and snapshots.
+fn start_with_closed_day() -> Venue {
+    let venue = Venue::start();
+    venue.run_command("order new sell AAPL 1000 99 --time-in-force gtc", 0);
+    let mut client = venue.connect_client(1, 0);
+    for order_id in 1..=TRADE_COUNT {
+        submit_action(&mut client, create_order(order_id, Side::Buy, order_id, "99"));
+    }
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    venue.run_operator_command("admin phase continuous", 0);
+    venue
+}
+
+/// Returns the seller's reports and the first feed messages, both from number 1.
+fn fetch_history(venue: &Venue) -> (Vec<Report>, String) {
+    let mut client = venue.connect_client(0, 0);
+    let reports = (0..=TRADE_COUNT).map(|_| receive_report(&mut client)).collect();
+    let command = format!("feed AAPL --from 1 --count {TRADE_COUNT} --seconds 60");
+    (reports, venue.run_command(&command, 0))
+}
+
+fn find_file(directory: &Path, prefix: &str) -> Option<PathBuf> {
+    let names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+    let name = names.filter(|name| name.to_string_lossy().starts_with(prefix)).min()?;
+    Some(directory.join(name))
+}
+
+fn wait_until_recovered(venue: &Venue) {
+    venue.wait_for_status(|status| {
+        status.is_replicated() && status.control.replicas.iter().all(|replica| replica.is_ready())
+    });
+}
+
+#[test]
+fn finds_and_repairs_damage_in_each_kind_of_file() {
+    let venue = start_with_closed_day();
+    let expected = fetch_history(&venue);
+    let group = &*format!("group-{}", SYMBOL.get_partition(PARTITION_COUNT));
+    // Frames start after the first block, and a body after the file header.
+    for (node, directory, prefix, offset) in [
+        (0, "log", "segment", 4096 + 40),
+        (1, "log", "manifest", 64),
+        (2, group, "entries", 4096 + 40),
+        (0, group, "snapshot", 64),
+    ] {
+        venue.cluster.stop().unwrap();
+        let directory = venue.cluster.get_config().nodes[node].data_directory.join(directory);
+        let path = find_file(&directory, prefix).unwrap();
+        let original_bytes = fs::read(&path).unwrap();
+        let mut bytes = original_bytes.clone();
+        bytes[offset] ^= 0xff;
+        fs::write(&path, bytes).unwrap();
+        let text = run_lotus("journal verify", venue.directory.path(), 1);
+        assert!(text.contains("is damaged"), "{prefix}: {text}");
+
+        venue.cluster.start().unwrap();
+        wait_until_recovered(&venue);
+
+        venue.wait_for_status(|_| match prefix {
+            "snapshot" => fs::read(&path).is_ok_and(|bytes| bytes == original_bytes),
+            _ => find_file(&directory, &format!("damaged-1-{prefix}")).is_some(),
+        });
+        assert_eq!(fetch_history(&venue), expected, "{prefix}");
+        venue.cluster.stop().unwrap();
+        assert_eq!(list_trade_quantities(venue.directory.path()), Vec::from_iter(1..=TRADE_COUNT));
+    }
+}
+
+#[test]
+fn serves_every_report_and_feed_message_after_each_node_was_wiped() {
+    let venue = start_with_closed_day();
+    let expected = fetch_history(&venue);
+    assert_eq!(expected.1.lines().count() as u64, TRADE_COUNT);
+    // After a restart, only the archives hold the first day.
+    venue.cluster.stop().unwrap();
+
+    for node in 0..3 {
+        venue.cluster.wipe_node(node).unwrap();
+        venue.cluster.start().unwrap();
+        wait_until_recovered(&venue);
+    }
+
+    assert_eq!(fetch_history(&venue), expected);
+    venue.run_command(&format!("order new buy AAPL 21 99 --session 2 {RETRIES}"), 0);
+    venue.cluster.stop().unwrap();
+    assert_eq!(list_trade_quantities(venue.directory.path()), Vec::from_iter(1..=21));
+}
