@@ -1,11 +1,14 @@
-//! Runs third-party software in integration tests. Every failure, including a missing tool, panics.
+//! What integration tests share: third-party software, waits and the repository's files. Every
+//! failure, including a missing tool, panics.
 
 mod tool;
+mod wait;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub use tool::{Tool, run_tool};
+pub use wait::{TIMEOUT, retry_until_ok, wait_until};
 
 const INSTALL_HINT: &str = "run scripts/install-test-tools";
 
@@ -29,4 +32,10 @@ pub fn create_python_command() -> Command {
         .env("PYTHONPATH", get_repository_path("python/src"))
         .env("PYTHONUNBUFFERED", "1");
     command
+}
+
+/// Returns the files in `directory` and its subdirectories.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }

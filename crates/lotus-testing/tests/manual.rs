@@ -38,10 +38,9 @@ fn read_page(path: &Path) -> Page {
 }
 
 fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    (paths.flat_map(|path| if path.is_dir() { list_files(&path, extension) } else { vec![path] }))
-        .filter(|path| path.extension() == Some(extension.as_ref()))
-        .collect()
+    let mut paths = lotus_testing::list_files(directory);
+    paths.retain(|path| path.extension() == Some(extension.as_ref()));
+    paths
 }
 
 fn find_broken_links(path: &Path) -> Vec<String> {

@@ -1,15 +1,15 @@
 //! `lotus bench` on real processes, at small scale. No test depends on a latency.
 
 mod administration;
+mod common;
 
-use lotus_control::{ClusterStatus, LocalCluster};
+use common::{Workspace, format_output, wait_for_line};
+use lotus_control::ClusterStatus;
 use serde_json::Value;
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Output, Stdio};
+use std::process::{Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tempfile::TempDir;
 
 const SMALL_LOAD: &str = "--scale 0.005 --seconds 2";
 
@@ -20,39 +20,20 @@ fn lock_cluster() -> MutexGuard<'static, ()> {
     CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-struct Run {
-    directory: TempDir,
-}
-
-impl Run {
-    fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap() }
-    }
-
-    fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-        command.args(arguments.split_whitespace()).current_dir(&self.directory);
-        command.env("TMPDIR", self.directory.path());
-        command
-    }
-
-    fn run_lotus(&self, arguments: &str) -> Output {
-        self.create_command(arguments).output().unwrap()
-    }
-
+impl Workspace {
     fn write_script(&self, rows: &str) {
         let header = lotus_bench::SCRIPT_COLUMNS.join(",");
-        fs::write(self.directory.path().join("script.csv"), format!("{header}\n{rows}")).unwrap();
+        fs::write(self.get_path("script.csv"), format!("{header}\n{rows}")).unwrap();
     }
 
     /// Runs a benchmark on three nodes and asserts what holds for every correct run.
     fn run_bench(&self, arguments: &str) -> Value {
         let _guard = lock_cluster();
-        let output = self.run_lotus(&format!(
+        self.run_command(&format!(
             "bench --nodes 3 --set order_deadline=500ms --report report.json {arguments}"
         ));
-        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
-        let text = fs::read_to_string(self.directory.path().join("report.json")).unwrap();
+
+        let text = fs::read_to_string(self.get_path("report.json")).unwrap();
         let report: Value = serde_json::from_str(&text).unwrap();
         assert_eq!(report["violations"], Value::Array(Vec::new()));
         assert_eq!(report["unanswered"], 0, "{arguments}: {report}");
@@ -62,19 +43,6 @@ impl Run {
         assert_eq!(seconds.map(|second| second["offered"].as_u64().unwrap()).sum::<u64>(), offered);
         report
     }
-
-    fn list_files(&self) -> Vec<String> {
-        let entries = fs::read_dir(&self.directory).unwrap();
-        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
-    }
-}
-
-fn format_output(output: &Output) -> String {
-    format!(
-        "{}{}",
-        String::from_utf8_lossy(&output.stderr),
-        String::from_utf8_lossy(&output.stdout)
-    )
 }
 
 fn get_counts(report: &Value) -> [u64; 4] {
@@ -84,7 +52,7 @@ fn get_counts(report: &Value) -> [u64; 4] {
 /// Asserts that the history survives `faults`, and that trading and replication resume.
 fn run_faults(faults: &[&str]) -> Value {
     let options: String = faults.iter().map(|fault| format!(" --fault {fault}")).collect();
-    let report = Run::new().run_bench(&format!("--scenario steady {SMALL_LOAD}{options}"));
+    let report = Workspace::new().run_bench(&format!("--scenario steady {SMALL_LOAD}{options}"));
     assert_eq!(report["faults"].as_array().unwrap().len(), faults.len());
     assert!(report["longest_outage_ms"].as_f64() > Some(0.0), "{report}");
     assert!(report["catch_up_seconds"].is_number(), "{report}");
@@ -94,9 +62,10 @@ fn run_faults(faults: &[&str]) -> Value {
 
 #[test]
 fn writes_an_html_report_with_plots_and_escaped_text() {
-    let run = Run::new();
-    let report = run.run_bench(&format!("--scenario steady {SMALL_LOAD} --html <script>.html"));
-    let page = fs::read_to_string(run.directory.path().join("<script>.html")).unwrap();
+    let workspace = Workspace::new();
+    let report =
+        workspace.run_bench(&format!("--scenario steady {SMALL_LOAD} --html <script>.html"));
+    let page = fs::read_to_string(workspace.get_path("<script>.html")).unwrap();
     assert!(page.contains(&format!("<td>All</td><td>{}</td>", report["offered"])));
     assert_eq!(page.matches("<svg").count(), 3);
     assert!(page.contains("&lt;script&gt;.html"));
@@ -107,9 +76,9 @@ fn writes_an_html_report_with_plots_and_escaped_text() {
 
 #[test]
 fn steady_load_is_answered_and_leaves_no_files() {
-    let run = Run::new();
+    let workspace = Workspace::new();
 
-    let report = run.run_bench(&format!("--scenario steady {SMALL_LOAD}"));
+    let report = workspace.run_bench(&format!("--scenario steady {SMALL_LOAD}"));
 
     let [offered, accepted, rejected, _] = get_counts(&report);
     assert!((1_000..1_400).contains(&offered), "{report}");
@@ -117,27 +86,27 @@ fn steady_load_is_answered_and_leaves_no_files() {
     assert_eq!(report["journaled_requests"], accepted + rejected);
     assert_eq!(report["longest_outage_ms"], 0.0);
     assert!(report["max_rss_mb"].as_f64() > Some(0.0));
-    assert_eq!(run.list_files(), ["report.json"]);
+    assert_eq!(workspace.list_files(), ["report.json"]);
 }
 
 #[test]
 fn auction_scenario_opens_every_instrument_once_while_a_node_is_killed() {
-    let run = Run::new();
+    let workspace = Workspace::new();
 
-    run.run_bench(
+    workspace.run_bench(
         "--scenario auction --scale 0.02 --seconds 2 --fault 1.01:kill:owner=S0000 --dir kept \
          --set price_bands=true --set self_trade_prevention=cancel-resting",
     );
 
-    let phases = format_output(&run.run_lotus("journal export --dir kept --kind phases"));
+    let phases = workspace.run_command("journal export --dir kept --kind phases");
     assert_eq!(phases.matches(",continuous,").count(), 4000);
     assert!(phases.contains(",opening-uncross,"));
 }
 
 #[test]
 fn script_has_exact_outcomes_and_trades() {
-    let run = Run::new();
-    run.write_script(
+    let workspace = Workspace::new();
+    workspace.write_script(
         "0,0,0,new,1,,ACME,S,1000,10,day\n\
          0,0,0,replace,1,2,ACME,S,1100,10,\n\
          0,0,0,new,3,,ACME,S,1000,0,day\n\
@@ -151,7 +120,7 @@ fn script_has_exact_outcomes_and_trades() {
          2000000000,7,1,cancel,2,,BOLT,B,,,\n",
     );
 
-    let report = run.run_bench("--script script.csv --dir cluster");
+    let report = workspace.run_bench("--script script.csv --dir cluster");
 
     // Each of the three requests that the disconnect left in doubt is either applied or voided.
     let [offered, accepted, rejected, refused] = get_counts(&report);
@@ -163,13 +132,13 @@ fn script_has_exact_outcomes_and_trades() {
         (&report["seconds"][2]["accepted"], &report["seconds"][2]["rejected"]),
         (&1.into(), &1.into())
     );
-    let trades = run.run_lotus("journal export --dir cluster --kind trades").stdout;
-    assert_eq!(String::from_utf8(trades).unwrap().lines().nth(1), Some("BOLT,3,500,3,7,1,7,2"));
+    let trades = workspace.run_command("journal export --dir cluster --kind trades");
+    assert_eq!(trades.lines().nth(1), Some("BOLT,3,500,3,7,1,7,2"));
 }
 
 #[test]
 fn open_has_one_second_at_five_times_the_rate() {
-    let report = Run::new().run_bench(&format!("--scenario open {SMALL_LOAD} --preload"));
+    let report = Workspace::new().run_bench(&format!("--scenario open {SMALL_LOAD} --preload"));
 
     let [first, second] = [0, 1].map(|index| report["seconds"][index]["offered"].as_u64().unwrap());
     assert!(first < 750 && second > 2_750, "{first} and {second} requests");
@@ -179,7 +148,7 @@ fn open_has_one_second_at_five_times_the_rate() {
 
 #[test]
 fn overload_reports_the_flooder_separately() {
-    let report = Run::new().run_bench("--scenario overload --scale 0.002 --seconds 1");
+    let report = Workspace::new().run_bench("--scenario overload --scale 0.002 --seconds 1");
 
     let get_offered = |subset: &str| report["subsets"][subset]["offered"].as_u64().unwrap();
     assert!(get_offered("flooder") > 7_000, "{report}");
@@ -188,7 +157,7 @@ fn overload_reports_the_flooder_separately() {
 
 #[test]
 fn bad_neighbours_leave_the_history_intact() {
-    let report = Run::new().run_bench(
+    let report = Workspace::new().run_bench(
         "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber",
     );
 
@@ -198,7 +167,7 @@ fn bad_neighbours_leave_the_history_intact() {
 
 #[test]
 fn history_survives_a_wiped_owner_and_a_stalled_subscriber_with_tls() {
-    let report = Run::new().run_bench(
+    let report = Workspace::new().run_bench(
         "--scenario hot --scale 0.005 --seconds 3 --stalled-subscriber --set force_tls=true \
          --fault 0.5:wipe:owner=S0000:0.5",
     );
@@ -254,14 +223,13 @@ fn history_survives_delays_a_slow_disk_and_a_crashed_instrument() {
 
 #[test]
 fn unplanned_node_exit_is_a_violation() {
-    let (run, _guard) = (Run::new(), lock_cluster());
-    let mut command = run
+    let (workspace, _guard) = (Workspace::new(), lock_cluster());
+    let mut command = workspace
         .create_command("bench --scenario hot --nodes 3 --scale 0.005 --seconds 5 --dir cluster");
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines();
-    assert!(progress.any(|line| line.unwrap().starts_with("Applying the load")));
+    wait_for_line(&mut child.stderr, "Applying the load");
 
-    let cluster = LocalCluster::open(&run.directory.path().join("cluster")).unwrap();
+    let cluster = workspace.open_cluster();
     cluster.kill_nodes(&[2]).unwrap();
 
     let output = child.wait_with_output().unwrap();
@@ -273,52 +241,39 @@ fn unplanned_node_exit_is_a_violation() {
     );
 }
 
-/// Stops a detached cluster, also when its test fails.
-struct DetachedCluster(LocalCluster);
-
-impl Drop for DetachedCluster {
-    fn drop(&mut self) {
-        self.0.stop().ok();
-    }
-}
-
 #[test]
 fn running_cluster_takes_faults_and_repeated_loads() {
-    let (run, _guard) = (Run::new(), lock_cluster());
-    let run_command = |arguments: &str| {
-        let output = run.run_lotus(arguments);
-        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
-    };
-    run_command("up --dir cluster --nodes 3 --enable-faults --set order_deadline=500ms --detach");
-    let cluster =
-        DetachedCluster(LocalCluster::open(&run.directory.path().join("cluster")).unwrap());
+    let (workspace, _guard) = (Workspace::new(), lock_cluster());
+    workspace.run_command(
+        "up --dir cluster --nodes 3 --enable-faults --set order_deadline=500ms --detach",
+    );
+    let cluster = workspace.open_cluster();
     let bench = "bench --cluster cluster --scenario steady --scale 0.005 --seconds 1";
 
-    run_command(bench);
-    run_command("fault --dir cluster cut:zone=1 0.1:kill:node=2");
-    assert_eq!(cluster.0.list_running_nodes().unwrap(), [0, 1]);
-    run_command("fault --dir cluster --clear");
-    run_command(&format!("{bench} --fault 0.5:kill:owner=AAPL"));
+    workspace.run_command(bench);
+    workspace.run_command("fault --dir cluster cut:zone=1 0.1:kill:node=2");
+    assert_eq!(cluster.list_running_nodes().unwrap(), [0, 1]);
+    workspace.run_command("fault --dir cluster --clear");
+    workspace.run_command(&format!("{bench} --fault 0.5:kill:owner=AAPL"));
 
-    assert_eq!(cluster.0.list_running_nodes().unwrap(), [0, 1, 2]);
+    assert_eq!(cluster.list_running_nodes().unwrap(), [0, 1, 2]);
 }
 
 /// Two client directories with disjoint logins stand for other machines: they have no pid files and
 /// no data until it is copied there.
 #[test]
 fn recordings_of_remote_clients_pass_with_the_final_data_and_fail_with_older_data() {
-    let (run, _guard) = (Run::new(), lock_cluster());
-    let get_path = |name: &str| run.directory.path().join(name);
+    let (workspace, _guard) = (Workspace::new(), lock_cluster());
+    let get_path = |name: &str| workspace.get_path(name);
     let assert_output = |output: Output, expected_code: i32, expected: &str| {
         let actual = format_output(&output);
         assert_eq!(output.status.code(), Some(expected_code), "{actual}");
         assert!(actual.contains(expected), "{actual}");
     };
     let up = "up --dir cluster --nodes 3 --enable-faults --set order_deadline=500ms --detach";
-    assert_output(run.run_lotus(up), 0, "");
-    let cluster = LocalCluster::open(&get_path("cluster")).unwrap();
-    let cluster = DetachedCluster(cluster.with_executable(env!("CARGO_BIN_EXE_lotus")));
-    cluster.0.get_node_ids().for_each(|node| cluster.0.save_node_data(node).unwrap());
+    workspace.run_command(up);
+    let cluster = workspace.open_cluster();
+    cluster.get_node_ids().for_each(|node| cluster.save_node_data(node).unwrap());
     let logins = fs::read_to_string(get_path("cluster/logins.csv")).unwrap();
     let logins: Vec<_> = logins.lines().collect();
     let mut clients = [("a", &logins[1..5]), ("b", &logins[5..])].map(|(name, own_logins)| {
@@ -330,32 +285,33 @@ fn recordings_of_remote_clients_pass_with_the_final_data_and_fail_with_older_dat
         }
         let text = format!("{}\n{}\n", logins[0], own_logins.join("\n"));
         fs::write(get_path(name).join("logins.csv"), text).unwrap();
-        let mut command = run.create_command(&format!(
+        let mut command = workspace.create_command(&format!(
             "bench --cluster {name} --scenario steady {SMALL_LOAD} --probe --record {name}.recording"
         ));
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        let mut progress = BufReader::new(child.stderr.as_mut().unwrap()).lines();
-        assert!(progress.any(|line| line.unwrap().starts_with("Applying the load")));
+wait_for_line(&mut child.stderr, "Applying the load");
         child
     });
 
     // Requests must be acknowledged before the kill, because the restart may outlast the load.
     let count_entries = || -> u64 {
-        let status = ClusterStatus::fetch(cluster.0.get_config(), Duration::from_secs(60));
+        let status = ClusterStatus::fetch(cluster.get_config(), Duration::from_secs(60));
         status.partitions.iter().map(|partition| partition.commit_index).sum()
     };
     let initial_count = count_entries();
     while count_entries() < initial_count + 200 && clients[1].try_wait().unwrap().is_none() {}
-    cluster.0.kill_nodes(&[0, 1, 2]).unwrap();
-    cluster.0.start().unwrap();
+    cluster.kill_nodes(&[0, 1, 2]).unwrap();
+    cluster.start().unwrap();
     for client in clients {
         assert_output(client.wait_with_output().unwrap(), 0, "recorded but not checked");
     }
-    cluster.0.stop().unwrap();
+    cluster.stop().unwrap();
 
-    let check = |files: &str| run.run_lotus(&format!("journal check --dir a {files}"));
+    let check = |files: &str| {
+        workspace.create_command(&format!("journal check --dir a {files}")).output().unwrap()
+    };
     let gather_data = |source: &str| {
-        for node in cluster.0.get_node_ids() {
+        for node in cluster.get_node_ids() {
             let target = get_path(&format!("a/node-{node}"));
             fs::remove_dir_all(&target).ok();
             fs::create_dir(&target).unwrap();
@@ -380,8 +336,8 @@ fn recordings_of_remote_clients_pass_with_the_final_data_and_fail_with_older_dat
 
 #[test]
 fn usage_errors_start_nothing() {
-    let run = Run::new();
-    run.write_script("5,0,0,new,1,,A,B,1,1,day\n4,0,0,new,2,,A,B,1,1,day\n");
+    let workspace = Workspace::new();
+    workspace.write_script("5,0,0,new,1,,A,B,1,1,day\n4,0,0,new,2,,A,B,1,1,day\n");
     for (arguments, expected) in [
         ("--scenario steady --fault 1:wipe:all", "majority"),
         ("--scenario steady --seconds 2 --fault 2:kill:all", "the load ends at 2s"),
@@ -391,12 +347,8 @@ fn usage_errors_start_nothing() {
         ("--scenario steady --script script.csv", "cannot be used with"),
         ("--script script.csv", "script.csv:3: time_ns 4"),
     ] {
-        let output = run.run_lotus(&format!("bench --report report.json {arguments}"));
-
-        let actual = format_output(&output);
-        assert_eq!(output.status.code(), Some(2), "{arguments}: {actual}");
-        assert!(actual.contains(expected), "{arguments}: {actual}");
-        assert_eq!(run.list_files(), ["script.csv"]);
+        workspace.assert_failure(&format!("bench --report report.json {arguments}"), 2, expected);
+        assert_eq!(workspace.list_files(), ["script.csv"]);
     }
 }
 
@@ -405,7 +357,7 @@ fn fix_sessions_get_every_outcome_through_the_loss_of_a_gateway() {
     let arguments =
         format!("--scenario steady --protocol fix {SMALL_LOAD} --fault 0.5:kill:node=0:1");
 
-    let report = Run::new().run_bench(&arguments);
+    let report = Workspace::new().run_bench(&arguments);
 
     assert!(report["accepted"].as_u64() > Some(0), "{report}");
     assert!(report["counters"]["session_disconnects"].as_u64() > Some(0), "{report}");
@@ -414,7 +366,8 @@ fn fix_sessions_get_every_outcome_through_the_loss_of_a_gateway() {
 #[test]
 fn times_and_checks_market_data_over_both_transports() {
     for feed in ["itch-mold", "native-soup"] {
-        let report = Run::new().run_bench(&format!("--scenario hot {SMALL_LOAD} --feed {feed}"));
+        let report =
+            Workspace::new().run_bench(&format!("--scenario hot {SMALL_LOAD} --feed {feed}"));
         assert_eq!(report["feed_p99_ms"].is_number(), report["p99_ms"].is_number(), "{report}");
     }
 }

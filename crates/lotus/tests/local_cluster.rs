@@ -1,105 +1,30 @@
 //! `up`, `down`, `status`, `init` and `demo`, with real node processes.
 
+mod common;
+
+use common::{ChildGuard, Workspace, wait_for_line};
 use lotus_control::LocalCluster;
+use lotus_testing::wait_until;
 use serde_json::Value;
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
-use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
-use tempfile::TempDir;
+use std::process::{Command, Stdio};
 
-const LOTUS: &str = env!("CARGO_BIN_EXE_lotus");
 /// Small files, and deadlines that a busy machine meets.
 const OPTIONS: &str = "--partitions 3 --set journal_segment_size=1MiB --set order_deadline=5s \
                        --set failure_timeout=1s --set election_timeout=2s";
 
-/// A working directory whose subdirectory `cluster` is stopped on drop.
-struct Workspace(TempDir);
-
 impl Workspace {
-    fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
-    }
-
-    fn get_path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
-    }
-
-    fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(LOTUS);
-        command
-            .args(arguments.split_whitespace())
-            .current_dir(&self.0)
-            .env("TMPDIR", self.0.path());
-        command
-    }
-
-    /// Returns the standard output of a command that must succeed.
-    fn run_command(&self, arguments: &str) -> String {
-        let Output { status, stdout, stderr } = self.create_command(arguments).output().unwrap();
-        let (stdout, stderr) =
-            (String::from_utf8(stdout).unwrap(), String::from_utf8_lossy(&stderr));
-        assert!(status.success(), "lotus {arguments}: {status}\n{stdout}\n{stderr}");
-        stdout
-    }
-
-    fn assert_failure(&self, arguments: &str, expected_code: i32, expected_message: &str) {
-        let output = self.create_command(arguments).output().unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert_eq!(output.status.code(), Some(expected_code), "lotus {arguments}: {message}");
-        assert!(message.contains(expected_message), "lotus {arguments}: {message}");
-    }
-
     /// Starts a command and returns once it has printed `marker`.
     fn spawn_until(&self, arguments: &str, marker: &str) -> ChildGuard {
         let mut child =
             ChildGuard(self.create_command(arguments).stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(child.0.stdout.as_mut().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains(marker)), "lotus {arguments} exited");
+        wait_for_line(&mut child.0.stdout, marker);
         child
-    }
-
-    fn open_cluster(&self) -> LocalCluster {
-        LocalCluster::open(&self.get_path("cluster")).unwrap()
     }
 
     fn fetch_status(&self) -> Value {
         serde_json::from_str(&self.run_command("status --dir cluster --json")).unwrap()
-    }
-}
-
-impl Drop for Workspace {
-    fn drop(&mut self) {
-        if let Ok(cluster) = LocalCluster::open(&self.get_path("cluster")) {
-            cluster.stop().unwrap();
-        }
-    }
-}
-
-struct ChildGuard(Child);
-
-impl ChildGuard {
-    /// Sends SIGINT and returns whether the process then succeeded.
-    fn interrupt(&mut self) -> bool {
-        let pid = rustix::process::Pid::from_child(&self.0);
-        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
-        self.0.wait().unwrap().success()
-    }
-}
-
-impl Drop for ChildGuard {
-    fn drop(&mut self) {
-        self.0.kill().and(self.0.wait()).unwrap();
-    }
-}
-
-fn wait_until(condition: impl Fn() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < Duration::from_secs(120), "the condition never held");
-        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -268,7 +193,7 @@ fn demo_shows_trades_and_removes_its_directory_on_interrupt() {
 
     let output = std::io::read_to_string(demo.0.stdout.take().unwrap()).unwrap();
     assert!(output.contains("The book of AAPL") && output.contains("latency: p50"), "{output}");
-    assert_eq!(fs::read_dir(&workspace.0).unwrap().count(), 0);
+    assert_eq!(workspace.list_files(), [""; 0]);
 }
 
 #[test]

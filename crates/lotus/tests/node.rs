@@ -1,21 +1,22 @@
 //! `lotus node` as a real process: its exit status and its admin API.
 
+mod common;
+
+use common::{ChildGuard, create_command};
 use lotus_config::{ReferenceData, Settings, generate_secret, get_node_file};
 use lotus_control::{AdminClient, CrashTarget, LocalCluster, LocalClusterOptions, NodeFault};
 use lotus_runtime::ProcessTree;
+use lotus_testing::{TIMEOUT, wait_until};
 use lotus_types::{Instrument, Price, Quantity};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Child, Stdio};
 use tempfile::TempDir;
-
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The only node of a development cluster that lists `ACME`.
 struct TestNode {
-    child: Option<Child>,
+    child: Option<ChildGuard>,
     cluster: LocalCluster,
     directory: TempDir,
 }
@@ -40,16 +41,16 @@ impl TestNode {
         Self { child: None, cluster, directory }
     }
 
-    fn spawn_process(&mut self) -> u32 {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-        command.args(["node", "--config"]).arg(get_node_file(self.directory.path(), 0));
-        self.child.insert(command.stderr(Stdio::piped()).spawn().unwrap()).id()
+    fn spawn_process(&mut self, options: &str) -> &mut Child {
+        let mut command = create_command(&format!("node {options} --config"));
+        command.arg(get_node_file(self.directory.path(), 0)).stderr(Stdio::piped());
+        &mut self.child.insert(ChildGuard(command.spawn().unwrap())).0
     }
 
     /// Starts the process and waits until it trades.
     fn start(fault_injection: bool) -> (Self, AdminClient) {
         let mut node = Self::create(fault_injection);
-        node.spawn_process();
+        node.spawn_process("");
         let client = node.cluster.get_admin_client(0).with_timeout(TIMEOUT);
         wait_until(|| {
             let status = client.get_json::<Value>("/status");
@@ -59,31 +60,15 @@ impl TestNode {
     }
 
     fn has_exited(&mut self) -> bool {
-        self.child.as_mut().unwrap().try_wait().unwrap().is_some()
+        self.child.as_mut().unwrap().0.try_wait().unwrap().is_some()
     }
 
     /// Returns the exit code and the standard error of the process.
     fn wait_for_exit(&mut self) -> (Option<i32>, String) {
         wait_until(|| self.has_exited());
-        let output = self.child.take().unwrap().wait_with_output().unwrap();
-        (output.status.code(), String::from_utf8(output.stderr).unwrap())
-    }
-}
-
-impl Drop for TestNode {
-    fn drop(&mut self) {
-        if let Some(mut child) = self.child.take() {
-            child.kill().and(child.wait()).unwrap();
-        }
-    }
-}
-
-#[track_caller]
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(2));
+        let ChildGuard(child) = &mut self.child.take().unwrap();
+        let log = std::io::read_to_string(child.stderr.take().unwrap()).unwrap();
+        (child.wait().unwrap().code(), log)
     }
 }
 
@@ -107,9 +92,9 @@ fn exits_successfully_on_sigterm_and_sigint() {
     for signal in [rustix::process::Signal::TERM, rustix::process::Signal::INT] {
         let (mut node, client) = TestNode::start(false);
         let child = node.child.as_ref().unwrap();
-        assert_eq!(client.get_json::<Value>("/status").unwrap()["pid"], child.id());
+        assert_eq!(client.get_json::<Value>("/status").unwrap()["pid"], child.0.id());
 
-        rustix::process::kill_process(rustix::process::Pid::from_child(child), signal).unwrap();
+        child.send_signal(signal);
 
         let (code, log) = node.wait_for_exit();
         assert!(code == Some(0) && log.contains("stopping on a signal"), "{code:?}: {log}");
@@ -123,7 +108,7 @@ fn fails_with_the_address_when_any_port_is_taken() {
     for (key, address) in node.cluster.get_config().nodes[0].list_addresses() {
         let _occupant = TcpListener::bind(address).unwrap();
 
-        node.spawn_process();
+        node.spawn_process("");
 
         let (code, log) = node.wait_for_exit();
         let expected = format!("cannot listen on {address}");
@@ -191,10 +176,7 @@ fn restarts_a_crashed_instrument_and_names_an_unknown_target() {
 #[test]
 fn logs_one_json_object_per_line() {
     let mut node = TestNode::create(false);
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    command.args(["node", "--log-format", "json", "--log-level", "info", "--config"]);
-    command.arg(get_node_file(node.directory.path(), 0)).stderr(Stdio::piped());
-    let log = node.child.insert(command.spawn().unwrap()).stderr.take().unwrap();
+    let log = node.spawn_process("--log-format json --log-level info").stderr.take().unwrap();
     let mut records =
         BufReader::new(log).lines().map(|line| line.unwrap().parse::<Value>().unwrap());
     let record = records.find(|record| record["fields"]["pid"].is_u64()).unwrap();

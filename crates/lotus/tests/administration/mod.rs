@@ -1,6 +1,7 @@
 //! Healing, joining, draining, removing and restarting nodes, under load and with the history checked.
 
-use super::{DetachedCluster, Run, format_output, lock_cluster};
+use crate::common::{LOTUS, Workspace, format_output};
+use crate::lock_cluster;
 use lotus_cluster::NodeId;
 use lotus_control::{ClusterStatus, LocalCluster};
 use std::collections::BTreeSet;
@@ -12,13 +13,13 @@ use std::time::{Duration, Instant};
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 struct Cluster {
-    run: Run,
+    workspace: Workspace,
     _guard: MutexGuard<'static, ()>,
 }
 
 impl Cluster {
     fn start(options: &str) -> Self {
-        let cluster = Self { _guard: lock_cluster(), run: Run::new() };
+        let cluster = Self { _guard: lock_cluster(), workspace: Workspace::new() };
         cluster.run_command(&format!(
             "up --dir cluster --partitions 4 --enable-faults --detach --set order_deadline=500ms \
              --set journal_segment_size=1MiB --set leader_return_delay=100ms {options}"
@@ -26,28 +27,8 @@ impl Cluster {
         cluster
     }
 
-    fn open_processes(&self) -> LocalCluster {
-        let processes = LocalCluster::open(&self.run.directory.path().join("cluster")).unwrap();
-        processes.with_executable(env!("CARGO_BIN_EXE_lotus"))
-    }
-
-    /// Returns the output of a command that must succeed.
-    #[track_caller]
-    fn run_command(&self, arguments: &str) -> String {
-        let output = self.run.run_lotus(arguments);
-        assert!(output.status.success(), "{arguments}:\n{}", format_output(&output));
-        format_output(&output)
-    }
-
-    #[track_caller]
-    fn assert_refusal(&self, arguments: &str, expected: &str) {
-        let output = self.run.run_lotus(arguments);
-        let actual = format_output(&output);
-        assert!(!output.status.success() && actual.contains(expected), "{arguments}:\n{actual}");
-    }
-
     fn fetch_status(&self) -> ClusterStatus {
-        ClusterStatus::fetch(self.open_processes().get_config(), Duration::from_secs(5))
+        ClusterStatus::fetch(self.open_cluster().get_config(), Duration::from_secs(5))
     }
 
     #[track_caller]
@@ -61,7 +42,7 @@ impl Cluster {
 
     /// Starts `operate` together with a load, whose history must have no violation.
     fn run_under_load(&self, load: &str, operate: impl FnOnce()) {
-        let mut command = self.run.create_command(&format!("bench --cluster cluster {load}"));
+        let mut command = self.create_command(&format!("bench --cluster cluster {load}"));
         let mut bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
         let mut log: Vec<_> =
@@ -73,9 +54,11 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        drop(DetachedCluster(self.open_processes()));
+impl std::ops::Deref for Cluster {
+    type Target = Workspace;
+
+    fn deref(&self) -> &Workspace {
+        &self.workspace
     }
 }
 
@@ -110,11 +93,11 @@ fn heals_a_lost_node_and_then_survives_the_loss_of_its_partner() {
 #[test]
 fn replaces_a_node_and_restarts_without_it() {
     let cluster = Cluster::start("--nodes 3");
-    cluster.assert_refusal("admin remove --dir cluster 1", "add a node to its zone first");
+    cluster.assert_failure("admin remove --dir cluster 1", 1, "add a node to its zone first");
 
     cluster.run_under_load(&format_load(4), || {
         assert!(cluster.run_command("admin drain --dir cluster 2").contains("keeps its replicas"));
-        let client = cluster.open_processes().get_admin_client(2);
+        let client = cluster.open_cluster().get_admin_client(2);
         let error = format!("{:#}", client.get_json::<()>("/ready").unwrap_err());
         assert!(error.contains("the node is draining"), "{error}");
         cluster.wait_until(|status| status.nodes[2].status["gateway"]["session_count"] == 0);
@@ -123,14 +106,14 @@ fn replaces_a_node_and_restarts_without_it() {
     });
 
     cluster.wait_until(|status| status.nodes[1].error.is_some() && count_replicas(status, 3) == 5);
-    cluster.assert_refusal("admin undrain --dir cluster 1", "has no node 1");
+    cluster.assert_failure("admin undrain --dir cluster 1", 2, "has no node 1");
     cluster.run_command("down --dir cluster");
     cluster.run_command("up --dir cluster --detach");
-    assert_eq!(cluster.open_processes().list_running_nodes().unwrap(), [0, 2, 3]);
+    assert_eq!(cluster.open_cluster().list_running_nodes().unwrap(), [0, 2, 3]);
     cluster.run_command("fault --dir cluster kill:zone=1:0.1");
     cluster.run_command("down --dir cluster");
     // The removed node's data is not needed, even with another zone missing.
-    [1, 2].into_iter().for_each(|node| cluster.open_processes().wipe_node(node).unwrap());
+    [1, 2].into_iter().for_each(|node| cluster.open_cluster().wipe_node(node).unwrap());
     let commands = cluster.run_command("journal export --dir cluster --kind commands");
     assert!(commands.lines().count() > 100, "{commands}");
 }
@@ -138,18 +121,18 @@ fn replaces_a_node_and_restarts_without_it() {
 #[test]
 fn joins_through_a_seed_over_tls_and_leaves_again() {
     let cluster = Cluster::start("--nodes 3 --set force_tls=true");
-    let seed = cluster.open_processes().get_config().nodes[1].admin_address;
+    let seed = cluster.open_cluster().get_config().nodes[1].admin_address;
     let (addresses, _reservation) = lotus_control::reserve_addresses().unwrap();
     let join = format!(
         "join --dir machine --seed {seed} --ca-file cluster/tls/ca.pem --host 127.0.0.1 \
          --base-port {} --zone 2 --secret-file cluster",
         addresses[0].port()
     );
-    cluster.assert_refusal(&format!("{join}/peer.secret"), "401");
+    cluster.assert_failure(&format!("{join}/peer.secret"), 1, "401");
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
-    let machine = LocalCluster::open(&cluster.run.directory.path().join("machine")).unwrap();
-    let machine = machine.with_executable(env!("CARGO_BIN_EXE_lotus"));
+    let machine = LocalCluster::open(&cluster.get_path("machine")).unwrap();
+    let machine = machine.with_executable(LOTUS);
     machine.start_node(3).unwrap();
 
     cluster.run_under_load(&format_load(3), || {
@@ -176,7 +159,7 @@ fn restarts_every_node_in_turn_but_none_while_another_is_down() {
 
     assert_eq!(list_incarnations().union(&old_incarnations).count(), 6);
     let restart = "admin rolling-restart --dir cluster --node 0";
-    cluster.assert_refusal(&format!("{restart} --command false"), "--command failed for node 0");
-    cluster.open_processes().stop_nodes(&[2]).unwrap();
-    cluster.assert_refusal(restart, "refusing to restart node 0");
+    cluster.assert_failure(&format!("{restart} --command false"), 1, "--command failed for node 0");
+    cluster.open_cluster().stop_nodes(&[2]).unwrap();
+    cluster.assert_failure(restart, 1, "refusing to restart node 0");
 }

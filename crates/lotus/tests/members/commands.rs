@@ -1,5 +1,6 @@
 //! `lotus order`, `lotus feed` and `lotus book`.
 
+use crate::common::{capture_output, run_lotus};
 use crate::venue::*;
 use serde_json::{Value, json};
 use std::os::unix::fs::PermissionsExt;
@@ -7,22 +8,30 @@ use std::process::Command;
 use std::time::Instant;
 
 fn create_command(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    command.args(arguments.split(' ')).args(["--timeout", "60"]).env_remove("LOTUS_SECRET");
-    command
+    crate::common::create_command(&format!("{arguments} --timeout 60"))
 }
 
 /// Returns the standard output, or the standard error of a command that printed nothing.
 fn run_command(command: &mut Command, expected_status: i32) -> String {
-    let output = command.output().unwrap();
-    assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
-    String::from_utf8(if output.stdout.is_empty() { output.stderr } else { output.stdout }).unwrap()
+    let [output, error] = capture_output(command, expected_status);
+    if output.is_empty() { error } else { output }
 }
 
 impl Venue {
     pub fn run_command(&self, arguments: &str, expected_status: i32) -> String {
         let directory = self.directory.path();
         run_command(create_command(arguments).arg("--dir").arg(directory), expected_status)
+    }
+
+    pub fn assert_output(&self, arguments: &str, expected_status: i32, expected_text: &str) {
+        let text = self.run_command(arguments, expected_status);
+        assert!(text.contains(expected_text), "{arguments}: {text:?} lacks {expected_text:?}");
+    }
+
+    /// Runs a command that has no `--timeout`, or needs its default. See [`run_lotus`].
+    #[track_caller]
+    pub fn run_operator_command(&self, arguments: &str, expected_status: i32) -> String {
+        run_lotus(arguments, self.directory.path(), expected_status)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The web console. `lotus-console/browser-tests` has the scripts that drive Chromium.
 
+use crate::common::{LOTUS, create_command};
 use crate::venue::*;
 use lotus_control::{AdminClient, CrashTarget, NodeFault};
 use lotus_testing::{Tool, get_repository_path, run_tool};
@@ -21,9 +22,7 @@ fn log_in(venue: &Venue) -> String {
 
 #[test]
 fn browser_trades_and_fails_every_node_of_the_demo() {
-    run_tool(
-        create_browser_command("demo.js").env("LOTUS_EXECUTABLE", env!("CARGO_BIN_EXE_lotus")),
-    );
+    run_tool(create_browser_command("demo.js").env("LOTUS_EXECUTABLE", LOTUS));
 }
 
 #[test]
@@ -53,8 +52,7 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
 #[test]
 fn console_command_prints_a_link_that_outlives_a_node() {
     let venue = Venue::start();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    let mut console = Tool::start(command.args(["console", "--dir"]).arg(venue.directory.path()));
+    let mut console = Tool::start(create_command("console --dir").arg(venue.directory.path()));
     let line = console.read_line();
     let link = line.strip_prefix("Console: http://").unwrap();
     let (address, token) = link.split_once("/console/#token=").unwrap();

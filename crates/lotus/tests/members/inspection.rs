@@ -1,18 +1,15 @@
 //! `lotus journal trace`, `lotus journal book`, `lotus doctor` and `--json`.
 
-use crate::storage::run_lotus;
+use crate::common::{capture_output, create_command, run_lotus};
 use crate::venue::*;
 use serde_json::{Value, json};
-use std::process::Command;
 
 /// Returns the lines of standard output, each of which must be JSON.
 fn run_json(venue: &Venue, arguments: &str, expected_status: i32) -> Vec<Value> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    command.args(arguments.split(' ')).args(["--json", "--dir"]).arg(venue.directory.path());
-    let output = command.output().unwrap();
-    assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {output:?}");
-    assert!(!output.stderr.contains(&b'\r'), "{arguments} drew progress on a pipe");
-    String::from_utf8(output.stdout).unwrap().lines().map(|line| line.parse().unwrap()).collect()
+    let mut command = create_command(&format!("{arguments} --json --dir"));
+    let [output, error] = capture_output(command.arg(venue.directory.path()), expected_status);
+    assert!(!error.contains('\r'), "{arguments} drew progress on a pipe");
+    output.lines().map(|line| line.parse().unwrap()).collect()
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! What members see of a real three-node cluster, through the library, raw sockets and commands.
 
 mod commands;
+#[path = "../common/mod.rs"]
+mod common;
 mod console;
 mod feed;
 mod fix;

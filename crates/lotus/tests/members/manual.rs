@@ -1,12 +1,10 @@
 //! Runs the commands and examples of the README and the manual, as they are written there.
 
+use crate::common::{Workspace, capture_output};
 use crate::venue::*;
 use lotus_config::Settings;
-use lotus_control::LocalCluster;
 use lotus_testing::{Tool, create_python_command, get_repository_path};
 use std::fs;
-use std::process::Command;
-use tempfile::TempDir;
 
 fn read_page(path: &str) -> String {
     fs::read_to_string(get_repository_path(path)).unwrap()
@@ -17,33 +15,18 @@ fn list_code_blocks(path: &str, language: &str) -> Vec<String> {
     text.split("```").filter_map(|block| block.strip_prefix(&prefix)).map(String::from).collect()
 }
 
-/// A reader's working directory. Dropping it stops the cluster that the commands started.
-struct WorkingDirectory(TempDir);
-
-impl WorkingDirectory {
-    /// Runs every line of the page's shell examples that starts with `lotus`. Returns the output.
-    fn run_page(&self, path: &str) -> String {
-        let run_line = |line: &str| {
-            let arguments = line.strip_prefix("lotus ")?.split('#').next()?.split_whitespace();
-            let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-            let output = command.args(arguments).current_dir(&self.0).output().unwrap();
-            assert!(output.status.success(), "{line}: {output:?}");
-            Some(String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-        };
-        list_code_blocks(path, "sh").concat().lines().filter_map(run_line).collect()
-    }
-}
-
-impl Drop for WorkingDirectory {
-    fn drop(&mut self) {
-        if let Ok(cluster) = LocalCluster::open(&self.0.path().join("cluster")) {
-            cluster.stop().unwrap();
-        }
-    }
+/// Runs every line of the page's shell examples that starts with `lotus`. Returns the output.
+fn run_page(path: &str) -> String {
+    let workspace = Workspace::new();
+    let run_line = |line: &str| {
+        let arguments = line.strip_prefix("lotus ")?.split('#').next()?;
+        Some(capture_output(&mut workspace.create_command(arguments), 0).concat())
+    };
+    list_code_blocks(path, "sh").concat().lines().filter_map(run_line).collect()
 }
 
 fn assert_page_prints(path: &str, expected_parts: &[&str]) {
-    let output = WorkingDirectory(tempfile::tempdir().unwrap()).run_page(path);
+    let output = run_page(path);
     let actual = output.split_whitespace().collect::<Vec<_>>().join(" ");
     for expected in expected_parts {
         assert!(actual.contains(expected), "expected {expected:?} in {output}");

@@ -6,9 +6,9 @@ use lotus_cluster::NodeState;
 use lotus_control::{ClusterStatus, CrashTarget, NodeAdministration, NodeFault};
 use lotus_runtime::TimelineEvent;
 use lotus_testing::{get_repository_path, run_tool};
+use lotus_testing::{retry_until_ok, wait_until};
 use lotus_types::Side;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 fn scrape_node(venue: &Venue, node: usize) -> String {
     let response = venue.send_http(node, "GET /metrics", &[&venue.format_admin_header()]);
@@ -25,31 +25,20 @@ pub fn sum_series(venue: &Venue, nodes: &[usize], series: &str) -> u64 {
     nodes.iter().map(read_value).sum()
 }
 
-fn wait_for<T>(mut find: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(value) = find() {
-            return value;
-        }
-        assert!(start.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
 fn wait_for_leader(venue: &Venue) -> u16 {
     let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
-    wait_for(|| {
-        ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT).partitions[partition].leader
-    })
+    let get_leader = |status: &ClusterStatus| status.partitions[partition].leader;
+    get_leader(&venue.wait_for_status(|status| get_leader(status).is_some())).unwrap()
 }
 
 fn wait_for_event(venue: &Venue, nodes: &[usize], kind: &str, cause: &str) -> TimelineEvent {
     let fetch_events = |&node: &usize| -> Vec<TimelineEvent> {
         venue.cluster.get_admin_client(node as u16).get_json("/events").unwrap()
     };
-    wait_for(|| {
+    retry_until_ok(|| {
         let mut events = nodes.iter().flat_map(fetch_events);
-        events.find(|event| event.kind == kind && event.cause.contains(cause))
+        let event = events.find(|event| event.kind == kind && event.cause.contains(cause));
+        event.ok_or(format!("no {kind} event has the cause {cause:?}"))
     })
 }
 
@@ -111,7 +100,7 @@ fn timeline_explains_a_restart_a_handover_and_a_failover() {
     venue.cluster.stop_nodes(&[leader]).unwrap();
     venue.cluster.start_node(leader).unwrap();
     venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
-    wait_for(|| (venue.send_http(leader.into(), "GET /ready", &[]).status == 200).then_some(()));
+    wait_until(|| venue.send_http(leader.into(), "GET /ready", &[]).status == 200);
     wait_for_event(&venue, &all_nodes, "handover", "handed over");
 
     let leader = wait_for_leader(&venue);
@@ -124,9 +113,8 @@ fn timeline_explains_a_restart_a_handover_and_a_failover() {
 #[test]
 fn draining_or_isolated_node_is_healthy_but_not_ready() {
     let venue = Venue::start();
-    let wait_for_readiness = |status| {
-        wait_for(|| (venue.send_http(0, "GET /ready", &[]).status == status).then_some(()))
-    };
+    let wait_for_readiness =
+        |status| wait_until(|| venue.send_http(0, "GET /ready", &[]).status == status);
     wait_for_readiness(200);
     let mut administration = NodeAdministration::new(venue.cluster.get_config().clone());
     for (state, status) in [(NodeState::Draining, 503), (NodeState::Active, 200)] {

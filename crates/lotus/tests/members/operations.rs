@@ -2,40 +2,11 @@
 
 use crate::venue::*;
 use lotus_config::Durability;
-use lotus_control::{ClusterStatus, NodeFault};
+use lotus_control::NodeFault;
 use lotus_types::{PartitionId, Symbol};
 use std::fs;
-use std::process::Command;
-use std::time::{Duration, Instant};
-
-const RETRIES: &str = "--retries 1000";
 
 impl Venue {
-    /// Returns the standard output and then the standard error.
-    pub fn run_operator_command(&self, arguments: &str, expected_status: i32) -> String {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-        command.args(arguments.split(' ')).arg("--dir").arg(self.directory.path());
-        let output = command.output().unwrap();
-        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
-        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-    }
-
-    pub fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
-        let start = Instant::now();
-        loop {
-            let status = ClusterStatus::fetch(self.cluster.get_config(), TIMEOUT);
-            if condition(&status) {
-                return status;
-            }
-            assert!(start.elapsed() < TIMEOUT, "{:?}", status.partitions);
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    }
-
-    pub fn wait_until_replicated(&self) -> ClusterStatus {
-        self.wait_for_status(|status| status.is_trading && status.is_replicated())
-    }
-
     /// A replica can also be forced while a link is still coming up, so this waits until every
     /// running node has answered every probe.
     fn wait_until_operator_is_needed(&self) {

@@ -17,11 +17,6 @@ impl Venue {
         format!("--session {session} {secret}")
     }
 
-    pub fn assert_output(&self, arguments: &str, expected_status: i32, expected_text: &str) {
-        let text = self.run_command(arguments, expected_status);
-        assert!(text.contains(expected_text), "{arguments}: {text:?} lacks {expected_text:?}");
-    }
-
     pub fn count_orders(&self) -> usize {
         let snapshot = self.connect_subscriber().fetch_snapshot(SYMBOL, TIMEOUT).unwrap();
         snapshot.instruments[0].orders.len()
@@ -82,9 +77,7 @@ fn confines_mass_cancels_kill_switches_and_status_to_the_own_firm() {
     venue.assert_output("admin mass-cancel --all", 0, "Canceled 2 orders");
 
     venue.cluster.stop().unwrap();
-    let mut export = std::process::Command::new(env!("CARGO_BIN_EXE_lotus"));
-    export.args(["journal", "export", "--kind", "commands", "--dir"]).arg(venue.directory.path());
-    let rows = String::from_utf8(export.output().unwrap().stdout).unwrap();
+    let rows = venue.run_operator_command("journal export --kind commands", 0);
     let counts = [",new,", ",cancel,", ",mass_cancel,"].map(|action| rows.matches(action).count());
     assert_eq!(counts, [11, 8, 7], "{rows}");
 }

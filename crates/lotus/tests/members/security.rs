@@ -1,8 +1,10 @@
 //! TLS, connection limits, the isolation of firms, and secrets.
 
+use crate::common::{LOTUS, create_command};
 use crate::venue::*;
 use lotus_client::*;
 use lotus_config::ClusterConfig;
+use lotus_testing::list_files;
 use lotus_tls::{TlsClient, TlsStream};
 use lotus_types::*;
 use memchr::memmem;
@@ -11,7 +13,6 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ fn start_tls_venue() -> Venue {
 /// Restarts the nodes from a shell that has run `setup`.
 fn restart_with_shell_setup(mut venue: Venue, setup: &str) -> Venue {
     let script_file = venue.directory.path().join("start-node");
-    let script = format!("#!/bin/sh\n{setup}\nexec '{}' \"$@\"\n", env!("CARGO_BIN_EXE_lotus"));
+    let script = format!("#!/bin/sh\n{setup}\nexec '{LOTUS}' \"$@\"\n");
     // A child writes it, because a descriptor that another test's fork inherits makes `exec` fail.
     let mut shell = Command::new("sh");
     shell.args(["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, &script]).arg(&script_file);
@@ -47,18 +48,6 @@ fn exchange_bytes(tls: &TlsOptions, address: SocketAddr, request: &[u8]) -> Vec<
     let result = stream.read_to_end(&mut response);
     assert!(!result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "{address} is open");
     response
-}
-
-/// Returns standard output and standard error together.
-fn capture_output(arguments: &str, directory: &Path) -> Vec<u8> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    let output = command.args(arguments.split(' ')).current_dir(directory).output().unwrap();
-    [output.stdout, output.stderr].concat()
-}
-
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
 
 #[test]
@@ -212,8 +201,10 @@ fn secrets_appear_only_in_their_own_private_files() {
         (name.to_owned(), exchange_bytes(&config.get_tls_options(), address, request.as_bytes()))
     };
     let mut outputs: Vec<_> = list_listeners(config).into_iter().map(send_request).collect();
-    let run_command =
-        |arguments: &str| (arguments.to_owned(), capture_output(arguments, directory));
+    let run_command = |arguments: &str| {
+        let output = create_command(arguments).current_dir(directory).output().unwrap();
+        (arguments.to_owned(), [output.stdout, output.stderr].concat())
+    };
     outputs.push(run_command(&format!("book AAPL --dir . --session 0 --secret-file {digits}")));
     outputs.extend(["status --dir . --json", "check --config cluster.toml"].map(run_command));
     let pid = venue.cluster.find_pid(0).unwrap().unwrap();

@@ -1,13 +1,18 @@
-//! The cluster of one test, and helpers to trade on it.
+//! The cluster of one test, and functions that trade on it.
 
 use lotus_client::*;
 use lotus_config::{Firm, Login, ReferenceData, Settings, generate_secret};
+use lotus_control::ClusterStatus;
 use lotus_control::{LocalCluster, LocalClusterOptions};
+use lotus_testing::retry_until_ok;
 use lotus_types::*;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tempfile::TempDir;
 
-pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub use lotus_testing::TIMEOUT;
+
+/// Makes `lotus order` outlast a failover or a recovery.
+pub const RETRIES: &str = "--retries 1000";
 pub const SYMBOL: Symbol = Symbol(*b"AAPL\0\0\0\0");
 pub const PARTITION_COUNT: u16 = 3;
 /// Sessions 0 to 3 belong to the firms with the same ids.
@@ -61,6 +66,18 @@ impl Venue {
         Self { cluster, logins, directory }
     }
 
+    #[track_caller]
+    pub fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        retry_until_ok(|| {
+            let status = ClusterStatus::fetch(self.cluster.get_config(), TIMEOUT);
+            if condition(&status) { Ok(status) } else { Err(format!("{:?}", status.partitions)) }
+        })
+    }
+
+    pub fn wait_until_replicated(&self) -> ClusterStatus {
+        self.wait_for_status(|status| status.is_trading && status.is_replicated())
+    }
+
     pub fn get_credentials(&self, session: usize) -> Credentials {
         Credentials { session: self.logins[session].session, secret: self.logins[session].secret }
     }
@@ -98,15 +115,11 @@ pub fn create_order(order_id: u64, side: Side, quantity: u64, price: &str) -> Ac
 
 /// Submits `action` until it is journaled, and returns its report.
 pub fn submit_action(client: &mut Client, action: Action) -> Report {
-    let start = Instant::now();
-    loop {
-        match client.submit(SYMBOL, action, TIMEOUT).unwrap() {
-            Outcome::Report(report) => return report,
-            Outcome::Invalid(reason) => panic!("{action:?} is invalid: {reason}"),
-            outcome => assert!(start.elapsed() < TIMEOUT, "{action:?} got {outcome:?}"),
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    retry_until_ok(|| match client.submit(SYMBOL, action, TIMEOUT).unwrap() {
+        Outcome::Report(report) => Ok(report),
+        Outcome::Invalid(reason) => panic!("{action:?} is invalid: {reason}"),
+        outcome => Err(format!("{action:?} got {outcome:?}")),
+    })
 }
 
 /// Returns the next report that is not the outcome of a `submit`.

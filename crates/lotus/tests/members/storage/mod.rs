@@ -4,6 +4,7 @@ mod backup;
 mod repair;
 mod system_calls;
 
+use crate::common::run_lotus;
 use crate::venue::*;
 use lotus_client::Outcome;
 use lotus_config::{ClusterConfig, Settings, update_settings};
@@ -11,16 +12,6 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
-
-const RETRIES: &str = "--retries 1000";
-
-/// Returns the standard output and then the standard error.
-pub fn run_lotus(arguments: &str, directory: &Path, expected_status: i32) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-    let output = command.args(arguments.split(' ')).arg("--dir").arg(directory).output().unwrap();
-    assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {output:?}");
-    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-}
 
 /// Verifies the journals in `directory`, and returns the quantity of each trade.
 fn list_trade_quantities(directory: &Path) -> Vec<u64> {
