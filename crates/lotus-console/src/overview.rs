@@ -4,7 +4,6 @@ use crate::Console;
 use crate::history::History;
 use lotus_cluster::{ClusterId, NodeState};
 use lotus_control::{ClusterStatus, NodeReport};
-use lotus_venue::NodeStatus;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
@@ -12,12 +11,12 @@ use std::time::UNIX_EPOCH;
 pub(crate) fn create_overview(
     console: &Console,
     cluster: &ClusterStatus,
-    statuses: &BTreeMap<u16, NodeStatus>,
+
     history: &History,
     symbols: &BTreeMap<u16, Vec<String>>,
 ) -> Value {
     let describe_node = |node: &NodeReport| {
-        let status = statuses.get(&node.id);
+        let status = node.parsed_status.as_ref();
         json!({
             "id": node.id,
             "zone": node.zone,

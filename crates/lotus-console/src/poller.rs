@@ -6,7 +6,6 @@ use crate::{Console, lock_mutex};
 use axum::body::Bytes;
 use lotus_control::{AdminClient, ClusterStatus, NodeSample};
 use lotus_venue::NodeStatus;
-use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -77,11 +76,9 @@ impl Console {
 
     fn poll_cluster(&self, history: &mut History, symbols: &mut Arc<Symbols>) -> Snapshot {
         let cluster = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
-        let (mut statuses, mut node_clients) = (BTreeMap::new(), BTreeMap::new());
-        for node in &cluster.nodes {
-            let Ok(status) = NodeStatus::deserialize(&node.status) else { continue };
+        let mut node_clients = BTreeMap::new();
+        for (node, _) in cluster.iterate_answers() {
             let client = AdminClient::for_cluster(&self.config, node.admin_address);
-            statuses.insert(node.id, status);
             node_clients.insert(node.id, client.with_timeout(QUERY_TIMEOUT));
         }
         let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -89,12 +86,12 @@ impl Console {
         let leaders: BTreeMap<_, _> = (cluster.partitions.iter())
             .filter_map(|partition| Some((partition.id.0, partition.leader?)))
             .collect();
-        for (node, status) in &statuses {
-            let is_led = |partition| leaders.get(&partition) == Some(node);
+        for (node, status) in cluster.iterate_answers() {
+            let is_led = |partition| leaders.get(&partition) == Some(&node.id);
             // After a failure, the next round tries again.
-            let _ = refresh_symbols(symbols, &node_clients[node], status, is_led);
+            let _ = refresh_symbols(symbols, &node_clients[&node.id], status, is_led);
         }
-        let overview = create_overview(self, &cluster, &statuses, history, symbols);
+        let overview = create_overview(self, &cluster, history, symbols);
         let overview = overview.to_string().into();
         Snapshot { overview, symbols: symbols.clone(), node_clients, leaders }
     }
@@ -104,15 +101,11 @@ fn fetch_samples(
     clients: &BTreeMap<u16, AdminClient>,
     history: &History,
 ) -> Vec<(u16, NodeSample)> {
-    std::thread::scope(|scope| {
-        let spawn_fetch = |(&node, client): (&u16, &AdminClient)| {
-            let client = client.clone().with_timeout(STATUS_TIMEOUT);
-            let cursor = history.get_cursor(node);
-            scope.spawn(move || Some((node, client.post_json("/sample", &cursor).ok()?)))
-        };
-        let threads: Vec<_> = clients.iter().map(spawn_fetch).collect();
-        threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
-    })
+    let fetch_sample = |(&node, client): (&u16, &AdminClient)| {
+        let client = client.clone().with_timeout(STATUS_TIMEOUT);
+        Some((node, client.post_json("/sample", &history.get_cursor(node)).ok()?))
+    };
+    lotus_control::map_concurrently(clients, fetch_sample).into_iter().flatten().collect()
 }
 
 /// Fetches the symbols of each partition that the node leads and whose count has changed.

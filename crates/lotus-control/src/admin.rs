@@ -7,7 +7,6 @@ use lotus_tls::TlsOptions;
 use lotus_types::{PartitionId, Secret};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -97,10 +96,8 @@ impl AdminClient {
 
     fn request_override(&self, partition: PartitionId, is_majority_lost: bool) -> Result<bool> {
         let path = format!("/partitions/{partition}/force-recovery");
-        let request =
-            serde_json::to_vec(&ForceRecoveryRequest { accept_data_loss: true, is_majority_lost })?;
-        let body = self.send_request("POST", &path, request)?;
-        Ok(serde_json::from_slice::<ForceRecoveryResponse>(&body)?.is_forced)
+        let request = ForceRecoveryRequest { accept_data_loss: true, is_majority_lost };
+        Ok(self.post_json::<ForceRecoveryResponse>(&path, &request)?.is_forced)
     }
 
     fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {
@@ -130,33 +127,6 @@ impl AdminClient {
             Ok(body)
         };
         exchange().with_context(|| format!("{method} {path} at {} failed", self.address))
-    }
-}
-
-/// Calls all nodes concurrently, and returns the answers by node id. Fails only if there is none.
-pub(crate) fn call_all_nodes<T: Send>(
-    config: &ClusterConfig,
-    timeout: Duration,
-    call: impl Fn(&AdminClient) -> Result<T> + Sync,
-) -> Result<BTreeMap<u16, T>> {
-    let call_node =
-        |address| call(&AdminClient::for_cluster(config, address).with_timeout(timeout));
-    let nodes = crate::discover_nodes(config);
-    let (mut answers, mut last_error) = (BTreeMap::new(), None);
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (nodes.iter())
-            .map(|node| (node.id, scope.spawn(|| call_node(node.admin_address))))
-            .collect();
-        for (node, thread) in threads {
-            match thread.join().expect("a call panicked") {
-                Ok(answer) => _ = answers.insert(node, answer),
-                Err(error) => last_error = Some(error),
-            }
-        }
-    });
-    match last_error {
-        Some(error) if answers.is_empty() => Err(error.context("no node answers")),
-        _ => Ok(answers),
     }
 }
 

@@ -197,10 +197,5 @@ fn run_in_parallel<T: Send>(
     items: impl IntoIterator<Item = T>,
     run: impl Fn(T) -> Result<()> + Sync,
 ) -> Result<()> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| run(item))).collect();
-        threads.into_iter().try_for_each(|thread| {
-            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    })
+    crate::map_concurrently(items, run).into_iter().collect()
 }

@@ -31,22 +31,18 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
     };
     let (mut stores, mut errors, mut empty_nodes) = (Vec::new(), Vec::new(), Vec::new());
     let mut missing_nodes = Vec::new();
-    std::thread::scope(|scope| {
-        let nodes = config.iterate_members().filter(|node| node.has_role(Role::Matching));
-        let readers: Vec<_> =
-            nodes.map(|node| (node, scope.spawn(move || read_node(node)))).collect();
-        for (node, reader) in readers {
-            match reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
-                Ok(store) if !store.list_groups().is_empty() => {
-                    stores.push((node.id, store));
-                    continue;
-                }
-                Ok(_) => empty_nodes.push(node.id),
-                Err(error) => errors.push(anyhow!("node {}: {error}", node.id)),
+    let nodes = config.iterate_members().filter(|node| node.has_role(Role::Matching));
+    for (node, result) in crate::map_concurrently(nodes, |node| (node, read_node(node))) {
+        match result {
+            Ok(store) if !store.list_groups().is_empty() => {
+                stores.push((node.id, store));
+                continue;
             }
-            missing_nodes.push(node);
+            Ok(_) => empty_nodes.push(node.id),
+            Err(error) => errors.push(anyhow!("node {}: {error}", node.id)),
         }
-    });
+        missing_nodes.push(node);
+    }
     if let Some(layout) = Layout::read_newest(stores.iter().map(|(_, store)| store)) {
         let has_replicas = |node| layout.iterate_hosted_groups(node).next().is_some();
         let mut unlisted_nodes = layout.placement.iterate_nodes().skip(config.nodes.len());

@@ -3,10 +3,12 @@
 
 mod admin;
 mod backup;
+mod broadcast;
 mod cpus;
 mod create;
 mod fault;
 mod inspection;
+mod interrupt;
 mod journals;
 mod local_cluster;
 mod market;
@@ -14,7 +16,10 @@ mod nodes;
 mod ports;
 mod process;
 mod protection;
+mod reference;
 mod status;
+mod threads;
+mod trades;
 mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
@@ -28,15 +33,18 @@ pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use inspection::{
     InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, NodeSample, SampleCursor, TradeView,
 };
+pub use interrupt::Interrupt;
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
-pub use local_cluster::LocalCluster;
+pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     MarketResponse, execute_market_request, fetch_market_status, wait_for_market_status,
 };
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
 pub use ports::reserve_addresses;
-pub use protection::{
-    ChangeResponse, RecordPage, ReferenceVersions, apply_reference_changes,
-    execute_operator_action, fetch_firm_risks, fetch_reference_records, visit_trades,
+pub use protection::{execute_operator_action, fetch_firm_risks};
+pub use reference::{
+    ChangeResponse, RecordPage, ReferenceVersions, apply_reference_changes, fetch_reference_records,
 };
-pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary};
+pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse};
+pub use threads::map_concurrently;
+pub use trades::visit_trades;

@@ -25,6 +25,16 @@ const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
+/// Loads the cluster file of the cluster directory `directory`.
+pub fn load_cluster_config(directory: &Path) -> Result<ClusterConfig> {
+    ensure!(
+        LocalCluster::exists(directory),
+        "{} contains no {CLUSTER_FILE_NAME}; `lotus up --dir DIR` creates a cluster",
+        directory.display()
+    );
+    Ok(ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME))?)
+}
+
 /// Controls the node processes of a cluster directory. It can be shared between threads.
 ///
 /// Until [`detach`](Self::detach), the nodes that this value started are killed when it is dropped
@@ -50,12 +60,7 @@ impl LocalCluster {
 
     /// Opens the cluster in `directory`, whose nodes may be running.
     pub fn open(directory: &Path) -> Result<Self> {
-        ensure!(
-            Self::exists(directory),
-            "{} contains no {CLUSTER_FILE_NAME}; `lotus up --dir DIR` creates a cluster",
-            directory.display()
-        );
-        let config = ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME))?;
+        let config = load_cluster_config(directory)?;
         // Binding fails if another process controls this cluster and holds the reservations.
         let addresses = config.nodes.iter().map(|node| node.peer_address);
         let loopback_addresses = addresses.filter(|address| address.ip().is_loopback());

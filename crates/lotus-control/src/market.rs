@@ -1,7 +1,7 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::AdminClient;
-use crate::admin::call_all_nodes;
+use crate::broadcast::call_all_nodes;
 use anyhow::{Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_types::PartitionId;

@@ -69,11 +69,10 @@ impl NodeAdministration {
     /// Returns a client of a node that answered, preferably an active one that reaches the control
     /// leader.
     fn select_client(&self) -> Result<AdminClient> {
-        let nodes = self.status.nodes.iter().filter(|node| node.error.is_none());
-        let node = nodes.min_by_key(|node| {
-            (node.status["control"]["leader"].is_null(), node.state != NodeState::Active)
+        let answer = self.status.iterate_answers().min_by_key(|(node, status)| {
+            (status.control.leader.is_none(), node.state != NodeState::Active)
         });
-        let node = node.context("no node of the cluster answers")?;
+        let (node, _) = answer.context("no node of the cluster answers")?;
         Ok(AdminClient::for_cluster(&self.config, node.admin_address))
     }
 

@@ -2,7 +2,7 @@
 
 use super::output::{print_result, run_with_progress};
 use anyhow::Result;
-use lotus_control::{LocalCluster, back_up_cluster};
+use lotus_control::{back_up_cluster, load_cluster_config};
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -18,10 +18,8 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { directory, backup_directory }: Arguments) -> Result<()> {
-    let cluster = LocalCluster::open(&directory)?;
-    run_with_progress("Copying the journals", || {
-        back_up_cluster(cluster.get_config(), &backup_directory)
-    })?;
+    let config = &load_cluster_config(&directory)?;
+    run_with_progress("Copying the journals", || back_up_cluster(config, &backup_directory))?;
     let path = backup_directory.display();
     let text = format!("The backup is complete. To check it:\n  lotus journal verify --dir {path}");
     print_result(text, json!({ "directory": path.to_string() }))

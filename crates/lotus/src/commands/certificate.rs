@@ -3,7 +3,7 @@
 use super::UsageError;
 use super::output::print_result;
 use anyhow::Result;
-use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use lotus_control::load_cluster_config;
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -23,7 +23,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { directory, node, hosts }: Arguments) -> Result<()> {
-    let config = ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME))?;
+    let config = load_cluster_config(&directory)?;
     let entries = config.nodes.iter().filter(|entry| entry.id == node);
     let addresses = entries.flat_map(|entry| entry.list_addresses());
     let mut ips: BTreeSet<_> = addresses.map(|(_, address)| address.ip()).collect();

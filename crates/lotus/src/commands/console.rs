@@ -2,9 +2,9 @@
 
 use super::node::serve_http;
 use anyhow::{Context, Result};
-use lotus_bench::Interrupt;
-use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use lotus_config::ClusterConfig;
 use lotus_console::{Console, DemoControls};
+use lotus_control::{Interrupt, load_cluster_config};
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -30,7 +30,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory, port }: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
-    let config = ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME))?;
+    let config = load_cluster_config(&directory)?;
     writeln!(io::stdout(), "Console: {}", start_console(config, port.unwrap_or(0), None)?)?;
     while interrupt.check().is_ok() {
         std::thread::sleep(INTERRUPT_INTERVAL);

@@ -3,11 +3,12 @@
 use super::UsageError;
 use anyhow::Context;
 use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions, TlsOptions};
-use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use lotus_config::ClusterConfig;
+use lotus_control::load_cluster_config;
 use lotus_types::{SessionId, Side, Symbol};
 use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 const SECRET_VARIABLE: &str = "LOTUS_SECRET";
@@ -42,8 +43,7 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Loads the cluster file of `--dir`, if that was given.
     pub fn load_config(&self) -> anyhow::Result<Option<ClusterConfig>> {
-        let load = |directory: &Path| ClusterConfig::load(&directory.join(CLUSTER_FILE_NAME));
-        Ok(self.directory.as_deref().map(load).transpose()?)
+        self.directory.as_deref().map(load_cluster_config).transpose()
     }
 
     /// Returns where and how to log in. `list_addresses` selects the port in a cluster file.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lotus_cluster::NodeState;
-use lotus_control::{ClusterStatus, LocalCluster, NodeReport, PartitionSummary};
+use lotus_control::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
@@ -22,8 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let status =
-        ClusterStatus::fetch(LocalCluster::open(&arguments.directory)?.get_config(), TIMEOUT);
+    let status = ClusterStatus::fetch(&load_cluster_config(&arguments.directory)?, TIMEOUT);
     let is_running = status.nodes.iter().any(|node| node.error.is_none());
     let mut output = BufWriter::new(io::stdout().lock());
     if arguments.json {

@@ -5,7 +5,7 @@ use crate::commands::member::parse_seconds;
 use crate::commands::output::{print_result, run_with_progress};
 use anyhow::{Context, Result};
 use lotus_control::{
-    LocalCluster, execute_market_request, fetch_market_status, wait_for_market_status,
+    execute_market_request, fetch_market_status, load_cluster_config, wait_for_market_status,
 };
 use lotus_types::{Symbol, TradingPhase};
 use lotus_venue::{Interruption, MarketRequest, MarketStatus};
@@ -72,9 +72,9 @@ pub enum PhaseArgument {
 pub fn run(command: Command) -> Result<()> {
     let (text, statuses) = match command {
         Command::Market { directory } => {
-            let cluster = LocalCluster::open(&directory)?;
-            let statuses = fetch_market_status(cluster.get_config())?;
-            (format_market(&statuses, cluster.get_config().partition_count), statuses)
+            let config = &load_cluster_config(&directory)?;
+            let statuses = fetch_market_status(config)?;
+            (format_market(&statuses, config.partition_count), statuses)
         }
         Command::Phase { phase, target } => {
             let phase = match phase {
@@ -104,17 +104,17 @@ pub fn run(command: Command) -> Result<()> {
 
 impl Target {
     fn execute_request(&self, request: MarketRequest) -> Result<Vec<MarketStatus>> {
-        let cluster = LocalCluster::open(&self.directory)?;
+        let config = &self.load_config()?;
         run_with_progress("Waiting for the partitions", || {
-            execute_market_request(cluster.get_config(), request, self.timeout)
+            execute_market_request(config, request, self.timeout)
         })
     }
 }
 
 /// Ends the earliest day that any partition is in, which completes an interrupted end of day.
 fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
-    let cluster = LocalCluster::open(&target.directory)?;
-    let statuses = wait_for_market_status(cluster.get_config(), target.timeout)
+    let config = &target.load_config()?;
+    let statuses = wait_for_market_status(config, target.timeout)
         .context("cannot read the day number, so nothing was changed")?;
     let day_number = statuses.iter().map(|status| status.day_number).min().unwrap_or_default();
     let statuses = target.execute_request(MarketRequest::EndDay { day_number })?;

@@ -6,7 +6,9 @@ use crate::commands::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::{NodeId, NodeState};
 use lotus_config::{NodeConfig, Role, get_node_file};
-use lotus_control::{ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary};
+use lotus_control::{
+    ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, load_cluster_config,
+};
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -100,7 +102,7 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 pub fn open_cluster(directory: &Path) -> Result<NodeAdministration> {
-    Ok(NodeAdministration::new(LocalCluster::open(directory)?.get_config().clone()))
+    Ok(NodeAdministration::new(load_cluster_config(directory)?))
 }
 
 fn open_node(arguments: &NodeArguments) -> Result<(NodeAdministration, NodeConfig)> {

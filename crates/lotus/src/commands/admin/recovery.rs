@@ -8,7 +8,8 @@ use crate::commands::output::{open_text_output, print_json};
 use crate::commands::status::write_waits;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::CONTROL_GROUP;
-use lotus_control::{AdminClient, ClusterStatus, LocalCluster, PartitionSummary};
+use lotus_config::ClusterConfig;
+use lotus_control::{AdminClient, ClusterStatus, PartitionSummary, load_cluster_config};
 use lotus_types::PartitionId;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -52,16 +53,16 @@ pub struct ForceRecoveryArguments {
 }
 
 pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
-    let cluster = LocalCluster::open(&arguments.directory)?;
-    let count = cluster.get_config().partition_count;
+    let config = &load_cluster_config(&arguments.directory)?;
+    let count = config.partition_count;
     if let Some(id) = arguments.partitions.iter().find(|id| **id >= count) {
         bail!(UsageError(format!("--partition {id} is not below the partition count {count}")));
     }
     if arguments.majority_lost {
-        return force_survivors(&cluster, arguments);
+        return force_survivors(config, arguments);
     }
-    let status = ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT);
-    let mut control_replicas = list_replicas(&status)?;
+    let status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    let mut control_replicas = list_replicas(&status);
     control_replicas.retain(|(group, _, replica)| {
         *group == CONTROL_GROUP && replica.can_force_recovery && arguments.partitions.is_empty()
     });
@@ -76,7 +77,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     }
     confirm_data_loss(&mut output, arguments)?;
     for (_, node, _) in control_replicas {
-        if create_client(&cluster, node)?.force_recovery(PartitionId(CONTROL_GROUP.0))? {
+        if create_client(config, node)?.force_recovery(PartitionId(CONTROL_GROUP.0))? {
             writeln!(output, "Forced the recovery of the control group on node {node}.")?;
         }
     }
@@ -86,7 +87,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let mut forced = BTreeSet::new();
     let start = Instant::now();
     loop {
-        let mut partitions = ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT).partitions;
+        let mut partitions = ClusterStatus::fetch(config, STATUS_TIMEOUT).partitions;
         partitions.retain(|partition| ids.contains(&partition.id.0) && partition.leader.is_none());
         let Some(first) = partitions.first() else {
             print_json(json!({ "recovered_groups": ids }))?;
@@ -96,7 +97,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             for replica in replicas.iter().filter(|replica| replica.can_force_recovery) {
                 let node = replica.node;
                 if !forced.contains(&(*id, node))
-                    && create_client(&cluster, node)?.force_recovery(*id)?
+                    && create_client(config, node)?.force_recovery(*id)?
                 {
                     forced.insert((*id, node));
                     writeln!(output, "Forced the recovery of partition {id} on node {node}.")?;
@@ -115,8 +116,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
 }
 
 /// `node` need not be in the local cluster file.
-fn create_client(cluster: &LocalCluster, node: u16) -> Result<AdminClient> {
-    let config = cluster.get_config();
+fn create_client(config: &ClusterConfig, node: u16) -> Result<AdminClient> {
     let found = lotus_control::discover_nodes(config).into_iter().find(|other| other.id == node);
     let found = found.with_context(|| format!("node {node} is not a member"))?;
     Ok(AdminClient::for_cluster(config, found.admin_address))
@@ -130,10 +130,9 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
     Ok(())
 }
 
-fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -> Result<()> {
-    let fetch_replicas =
-        || list_replicas(&ClusterStatus::fetch(cluster.get_config(), STATUS_TIMEOUT));
-    let (mut survivors, ids) = (find_survivors(fetch_replicas()?), &arguments.partitions);
+fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -> Result<()> {
+    let fetch_replicas = || list_replicas(&ClusterStatus::fetch(config, STATUS_TIMEOUT));
+    let (mut survivors, ids) = (find_survivors(fetch_replicas()), &arguments.partitions);
     survivors.retain(|survivor| ids.is_empty() || ids.contains(&survivor.group.0));
     ensure!(
         !survivors.is_empty(),
@@ -146,7 +145,7 @@ fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -
     let ids: Vec<_> = survivors.iter().map(|survivor| survivor.group.0).collect();
     for Survivor { group, node, .. } in &survivors {
         ensure!(
-            create_client(cluster, *node)?.force_sole_voter(PartitionId(group.0))?,
+            create_client(config, *node)?.force_sole_voter(PartitionId(group.0))?,
             "node {node} refused, because the state of group {group} has changed; run this again"
         );
     }
@@ -158,7 +157,7 @@ fn force_survivors(cluster: &LocalCluster, arguments: &ForceRecoveryArguments) -
             "node {node} does not lead group {group} after {seconds} s"
         );
         std::thread::sleep(POLL_INTERVAL);
-        for (group, _, replica) in fetch_replicas()? {
+        for (group, _, replica) in fetch_replicas() {
             survivors.retain(|survivor| survivor.group != group || !replica.is_serving);
         }
     }

@@ -44,7 +44,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         check_redundancy(&cluster.status, id)?;
         wait_until(&mut cluster, timeout_seconds, |status| check_readiness(status, id))?;
         let get_incarnation = |status: &ClusterStatus| {
-            status.nodes.get(usize::from(id))?.status["membership"]["incarnation"].as_u64()
+            Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
         let incarnation = get_incarnation(&cluster.status);
         restart_node(&cluster.config, node, command.as_deref())?;

@@ -2,7 +2,7 @@
 
 use crate::commands::member::parse_seconds;
 use lotus_config::ClusterConfig;
-use lotus_control::LocalCluster;
+use lotus_control::load_cluster_config;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,6 +18,6 @@ pub struct Target {
 
 impl Target {
     pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
-        Ok(LocalCluster::open(&self.directory)?.get_config().clone())
+        load_cluster_config(&self.directory)
     }
 }

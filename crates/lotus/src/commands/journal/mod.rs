@@ -6,9 +6,9 @@ mod trace;
 
 use super::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};
-use lotus_bench::{Interrupt, check_recording_files};
+use lotus_bench::check_recording_files;
 use lotus_config::ClusterConfig;
-use lotus_control::{LocalCluster, OpenedJournals, open_journal_copies, open_journals};
+use lotus_control::{Interrupt, LocalCluster, OpenedJournals, open_journal_copies, open_journals};
 use lotus_types::PartitionId;
 use lotus_venue::audit::VerifySummary;
 use serde_json::json;

@@ -9,8 +9,8 @@ mod restart;
 pub(super) use http_server::serve_http;
 
 use anyhow::{Context, Result, bail};
-use lotus_bench::Interrupt;
 use lotus_config::ClusterConfig;
+use lotus_control::Interrupt;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
 use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
 use lotus_runtime::{ExitReason, System};

@@ -1,6 +1,5 @@
 //! Chooses the replica from which a group continues after it has lost a majority.
 
-use anyhow::Result;
 use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus};
 use lotus_control::ClusterStatus;
 use lotus_venue::NodeStatus;
@@ -18,16 +17,16 @@ pub(super) struct Survivor {
 }
 
 /// Returns every replica on the nodes that answered, including those of the control group.
-pub(super) fn list_replicas(status: &ClusterStatus) -> Result<Vec<Replica>> {
+pub(super) fn list_replicas(status: &ClusterStatus) -> Vec<Replica> {
     let mut replicas = Vec::new();
-    for node in status.nodes.iter().filter(|node| node.error.is_none()) {
-        let NodeStatus { partitions, control, .. } = serde_json::from_value(node.status.clone())?;
+    for (node, status) in status.iterate_answers() {
+        let NodeStatus { partitions, control, .. } = status.clone();
         for partition in partitions {
             replicas.push((GroupId(partition.partition.0), node.id, partition.replica));
         }
         replicas.extend(control.replica.map(|replica| (CONTROL_GROUP, node.id, replica)));
     }
-    Ok(replicas)
+    replicas
 }
 
 pub(super) fn find_survivors(mut replicas: Vec<Replica>) -> Vec<Survivor> {

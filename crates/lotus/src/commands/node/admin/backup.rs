@@ -1,6 +1,6 @@
 //! `POST /partitions/{partition}/backup`, which answers once the copy is durable.
 
-use super::{Api, ApiError};
+use super::{Answer, Api};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
@@ -21,7 +21,7 @@ async fn write_backup(
     State(api): State<Api>,
     Path(partition): Path<u16>,
     Json(BackupRequest { directory, min_index }): Json<BackupRequest>,
-) -> Result<Json<()>, ApiError> {
+) -> Answer<()> {
     if !directory.is_absolute() || !directory.is_dir() {
         let message = format!("{directory:?} is not the absolute path of a directory on this node");
         return Err((StatusCode::UNPROCESSABLE_ENTITY, message));

@@ -1,7 +1,7 @@
 //! What the web console reads from each node.
 
 use super::status::EVENT_PAGE_LENGTH;
-use super::{Api, ApiError, RunningNode};
+use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
@@ -32,7 +32,7 @@ async fn take_sample(
     State(api): State<Api>,
     Json(cursor): Json<SampleCursor>,
     start_id: u64,
-) -> Result<Json<NodeSample>, ApiError> {
+) -> Answer<NodeSample> {
     let after_number = if cursor.start_id == start_id { cursor.event_number } else { 0 };
     let copy_values = move |running: &mut RunningNode| {
         let system = running.get_system();
@@ -55,20 +55,14 @@ async fn take_sample(
     }))
 }
 
-async fn list_children(
-    State(api): State<Api>,
-    Json(query): Json<ChildQuery>,
-) -> Result<Json<ChildPage>, ApiError> {
+async fn list_children(State(api): State<Api>, Json(query): Json<ChildQuery>) -> Answer<ChildPage> {
     let read_page = move |running: &mut RunningNode| {
         running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
     };
     api.execute(read_page).await?.map(Json).ok_or_else(|| create_not_found("supervisor"))
 }
 
-async fn list_symbols(
-    State(api): State<Api>,
-    Path(id): Path<u16>,
-) -> Result<Json<Vec<String>>, ApiError> {
+async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec<String>> {
     let mut symbols = Vec::new();
     loop {
         let offset = symbols.len();
@@ -85,7 +79,7 @@ async fn read_instrument(
     State(api): State<Api>,
     Json(InstrumentQuery { symbol, after_feed_number }): Json<InstrumentQuery>,
     partition_count: u16,
-) -> Result<Json<InstrumentView>, ApiError> {
+) -> Answer<InstrumentView> {
     let symbol = super::faults::parse_symbol(&symbol)?;
     let id = symbol.get_partition(partition_count);
     let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;

@@ -1,6 +1,6 @@
 //! `GET /market` and `POST /market`.
 
-use super::{Api, ApiError, RunningNode};
+use super::{Answer, Api, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -11,7 +11,7 @@ pub(super) fn create_routes() -> Router<Api> {
     Router::new().route("/market", get(get_market).post(submit_request))
 }
 
-async fn get_market(State(api): State<Api>) -> Result<Json<MarketResponse>, ApiError> {
+async fn get_market(State(api): State<Api>) -> Answer<MarketResponse> {
     let partitions = api.execute(|running| running.node.get_market_status()).await?;
     Ok(Json(MarketResponse { partitions, rejection: None }))
 }
@@ -19,7 +19,7 @@ async fn get_market(State(api): State<Api>) -> Result<Json<MarketResponse>, ApiE
 async fn submit_request(
     State(api): State<Api>,
     Json(request): Json<MarketRequest>,
-) -> Result<Json<MarketResponse>, ApiError> {
+) -> Answer<MarketResponse> {
     tracing::info!(?request, "an operator sent a market request");
     let submit = move |running: &mut RunningNode| MarketResponse {
         rejection: running.node.submit_market_request(request).err().map(|error| error.to_string()),

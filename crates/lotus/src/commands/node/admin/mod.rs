@@ -10,7 +10,9 @@ mod metrics;
 mod nodes;
 mod protection;
 mod recovery;
+mod reference;
 mod status;
+mod trades;
 
 use super::RunningNode;
 use super::http_server::{has_bearer_token, serve_http};
@@ -38,6 +40,8 @@ pub(super) type SchedulerRequest = Box<dyn FnOnce(&mut RunningNode) + Send>;
 
 /// The status code and plain text of an error response.
 type ApiError = (StatusCode, String);
+
+type Answer<T> = Result<axum::Json<T>, ApiError>;
 
 #[derive(Clone)]
 struct Api {
@@ -97,7 +101,9 @@ pub(super) fn start_server(
         .merge(protection::create_routes())
         .merge(nodes::create_routes(config))
         .merge(recovery::create_routes())
+        .merge(reference::create_routes())
         .merge(status::create_routes())
+        .merge(trades::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
         .merge(health::create_routes())

@@ -1,7 +1,7 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `POST /nodes/{node}/state` and `POST /restart`.
 
-use super::{Api, ApiError};
+use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
@@ -27,12 +27,12 @@ fn create_refusal(cause: impl ToString) -> ApiError {
     (StatusCode::UNPROCESSABLE_ENTITY, cause.to_string())
 }
 
-async fn get_layout(State(api): State<Api>) -> Result<Json<Layout>, ApiError> {
+async fn get_layout(State(api): State<Api>) -> Answer<Layout> {
     let layout = api.execute(|running| running.node.get_control().get_layout()).await?;
     Ok(Json(Arc::unwrap_or_clone(layout)))
 }
 
-async fn get_cluster_files(Extension(config): Config) -> Result<Json<ClusterFiles>, ApiError> {
+async fn get_cluster_files(Extension(config): Config) -> Answer<ClusterFiles> {
     tracing::warn!("sending the cluster's configuration and secrets to a joining machine");
     let files = config.collect_files();
     files.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
@@ -43,7 +43,7 @@ async fn add_node(
     State(api): State<Api>,
     Extension(config): Config,
     Json(node): Json<NodeConfig>,
-) -> Result<Json<ClusterFiles>, ApiError> {
+) -> Answer<ClusterFiles> {
     let node = NodeConfig { joined: true, removed: false, ..node };
     let mut nodes = merge_nodes(&config, &get_layout(State(api.clone())).await?.0);
     nodes.push(node.clone());
@@ -63,7 +63,7 @@ async fn set_node_state(
     Extension(config): Config,
     Path(id): Path<u16>,
     Json(state): Json<NodeState>,
-) -> Result<Json<Layout>, ApiError> {
+) -> Answer<Layout> {
     let Json(layout) = get_layout(State(api.clone())).await?;
     let mut nodes = layout.placement.iterate_nodes().zip(merge_nodes(&config, &layout));
     let has_other_gateway = nodes.any(|(other, node)| {
@@ -77,6 +77,6 @@ async fn set_node_state(
     get_layout(State(api)).await
 }
 
-async fn restart_node(State(api): State<Api>) -> Result<Json<()>, ApiError> {
+async fn restart_node(State(api): State<Api>) -> Answer<()> {
     api.execute(|running| running.is_restart_requested = true).await.map(Json)
 }

@@ -1,6 +1,6 @@
 //! `POST /partitions/{partition}/force-recovery`. The number 65535 names the control group.
 
-use super::{Api, ApiError, RunningNode};
+use super::{Answer, Api, RunningNode};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
@@ -16,7 +16,7 @@ async fn force_recovery(
     State(api): State<Api>,
     Path(partition): Path<u16>,
     Json(request): Json<ForceRecoveryRequest>,
-) -> Result<Json<ForceRecoveryResponse>, ApiError> {
+) -> Answer<ForceRecoveryResponse> {
     if !request.accept_data_loss {
         let message = "accept_data_loss must be true, because acknowledged orders can be lost";
         return Err((StatusCode::UNPROCESSABLE_ENTITY, message.to_owned()));

@@ -1,12 +1,11 @@
 //! `GET /status`, `GET /events` and `GET /processes`.
 
-use super::{Api, ApiError, RunningNode};
+use super::{Answer, Api, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
+use lotus_control::StatusResponse;
 use lotus_runtime::{ProcessTree, TimelineEvent};
-use lotus_venue::NodeStatus;
-use serde::Serialize;
 use std::sync::Arc;
 
 /// The most events that the scheduler lists between two turns.
@@ -19,16 +18,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/events", get(get_events))
 }
 
-#[derive(Serialize)]
-struct StatusResponse {
-    pid: u32,
-    /// `None` where `/proc` is unavailable.
-    rss_bytes: Option<u64>,
-    #[serde(flatten)]
-    status: NodeStatus,
-}
-
-async fn get_status(State(api): State<Api>) -> Result<Json<StatusResponse>, ApiError> {
+async fn get_status(State(api): State<Api>) -> Answer<StatusResponse> {
     let status = api.execute(|running| running.node.get_status()).await?;
     Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), status }))
 }
@@ -39,7 +29,7 @@ pub(super) fn read_rss_bytes() -> Option<u64> {
     Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
 }
 
-async fn get_events(State(api): State<Api>) -> Result<Json<Vec<TimelineEvent>>, ApiError> {
+async fn get_events(State(api): State<Api>) -> Answer<Vec<TimelineEvent>> {
     let mut events = Vec::<TimelineEvent>::new();
     loop {
         let number = events.last().map_or(0, |event| event.number);
@@ -54,7 +44,7 @@ async fn get_events(State(api): State<Api>) -> Result<Json<Vec<TimelineEvent>>, 
     }
 }
 
-async fn get_processes(State(api): State<Api>) -> Result<Json<ProcessTree>, ApiError> {
+async fn get_processes(State(api): State<Api>) -> Answer<ProcessTree> {
     let get_tree =
         |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
     api.execute(get_tree).await.map(Json)
