@@ -2,8 +2,11 @@
 //!
 //! `lotus --help` lists the subcommands and the exit statuses.
 
+mod arguments;
 mod commands;
 mod help;
+mod http_server;
+mod output;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use std::io::{self, ErrorKind};
@@ -66,7 +69,7 @@ fn create_parser() -> clap::Command {
 
 fn main() -> ExitCode {
     let matches = create_parser().get_matches();
-    commands::output::set_json(help::has_json_flag(&matches));
+    output::set_json(help::has_json_flag(&matches));
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     run_command(command).unwrap_or_else(|error| {
         // The reader of standard output has what it needs, as in `lotus feed | head`. A socket

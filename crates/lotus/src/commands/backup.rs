@@ -1,6 +1,6 @@
 //! `lotus backup`.
 
-use super::output::{print_result, run_with_progress};
+use crate::output::{print_result, run_with_progress};
 use anyhow::Result;
 use lotus_control::{back_up_cluster, load_cluster_config};
 use serde_json::json;

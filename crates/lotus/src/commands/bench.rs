@@ -1,7 +1,7 @@
 //! `lotus bench`.
 
 use super::UsageError;
-use super::output::print_result;
+use crate::output::print_result;
 use anyhow::Context;
 use lotus_bench::{BenchOptions, Benchmark};
 use lotus_control::Interrupt;

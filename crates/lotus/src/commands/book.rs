@@ -1,7 +1,7 @@
 //! `lotus book`.
 
-use super::member::ConnectionArguments;
-use super::output::print_result;
+use crate::arguments::ConnectionArguments;
+use crate::output::print_result;
 use lotus_client::{Level, OrderBook};
 use lotus_types::{Instrument, Side, Symbol, TradingPhase};
 use serde::Serialize;

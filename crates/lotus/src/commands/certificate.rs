@@ -1,7 +1,7 @@
 //! `lotus certificate`.
 
 use super::UsageError;
-use super::output::print_result;
+use crate::output::print_result;
 use anyhow::Result;
 use lotus_control::load_cluster_config;
 use serde_json::json;

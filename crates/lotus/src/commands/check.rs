@@ -1,6 +1,6 @@
 //! `lotus check`.
 
-use super::output::print_result;
+use crate::output::print_result;
 use lotus_config::{ClusterConfig, ReferenceData};
 use serde_json::json;
 use std::path::PathBuf;

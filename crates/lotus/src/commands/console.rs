@@ -1,7 +1,7 @@
 //! `lotus console`.
 
-use super::node::serve_http;
-use anyhow::{Context, Result};
+use crate::http_server::HttpListener;
+use anyhow::Result;
 use lotus_config::ClusterConfig;
 use lotus_console::{Console, DemoControls};
 use lotus_control::{Interrupt, load_cluster_config};
@@ -10,7 +10,6 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::net::TcpListener;
 
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,14 +43,11 @@ pub(super) fn start_console(
     port: u16,
     demo: Option<Arc<dyn DemoControls>>,
 ) -> Result<String> {
-    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = executor.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)));
-    let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-    let address = listener.local_addr()?;
+    let listener = HttpListener::bind((Ipv4Addr::LOCALHOST, port).into())?;
+    let address = listener.get_address()?;
     let console = Console::new(config, address, demo);
     let (router, token) = (console.create_router(), console.create_session());
-    let serve = move || executor.block_on(serve_http(listener, router, None, token));
-    std::thread::Builder::new().name("http".to_owned()).spawn(serve)?;
+    listener.start_server(router, None, token)?;
     // A browser does not send the fragment to any server.
     Ok(format!("http://{address}/console/#token={}", token.expose_hex()))
 }

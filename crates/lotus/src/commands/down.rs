@@ -1,6 +1,6 @@
 //! `lotus down`.
 
-use super::output::{print_result, run_with_progress};
+use crate::output::{print_result, run_with_progress};
 use lotus_control::LocalCluster;
 use serde_json::json;
 use std::path::PathBuf;

@@ -1,8 +1,7 @@
 //! `lotus drop-copy`.
 
-use super::member::ConnectionArguments;
-use super::report::describe_report;
-use super::stream::StreamArguments;
+use crate::arguments::{ConnectionArguments, StreamArguments};
+use crate::output::describe_report;
 use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{DropCopy, PartitionId};

@@ -1,8 +1,8 @@
 //! `lotus init`.
 
 use super::UsageError;
-use super::creation::CreationArguments;
-use super::output::{open_text_output, print_json};
+use crate::arguments::CreationArguments;
+use crate::output::{open_text_output, print_json};
 use anyhow::{Context, Result};
 use lotus_config::{NODE_PORT_COUNT, NodeAddresses, get_node_file};
 use serde_json::json;

@@ -9,7 +9,6 @@ pub mod certificate;
 pub mod check;
 pub mod completions;
 pub mod console;
-mod creation;
 pub mod demo;
 pub mod doctor;
 pub mod down;
@@ -19,16 +18,11 @@ pub mod feed;
 pub mod init;
 pub mod join;
 pub mod journal;
-mod mass_cancel;
-mod member;
 pub mod node;
 pub mod order;
-pub mod output;
-mod report;
 pub mod restore;
 pub mod sim;
 pub mod status;
-mod stream;
 pub mod up;
 
 /// A mistake in the arguments that clap cannot detect. The process exits with status 2.

@@ -1,6 +1,6 @@
 //! `lotus restore`.
 
-use super::output::{open_text_output, print_json, run_with_progress};
+use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::Result;
 use lotus_control::{BACKUP_RECORDS_FILE, restore_cluster};
 use serde_json::json;

@@ -1,7 +1,7 @@
 //! `lotus sim`.
 
 use super::UsageError;
-use super::output::{print_result, start_progress};
+use crate::output::{print_result, start_progress};
 use lotus_cluster::replica::simulation::{SimulationOptions, run_seed};
 use serde_json::json;
 use std::num::{NonZeroU64, NonZeroUsize};

@@ -1,8 +1,8 @@
 //! `lotus up`.
 
 use super::UsageError;
-use super::creation::{CreationArguments, START_TIMEOUT};
-use super::output::{open_text_output, print_json, run_with_progress};
+use crate::arguments::{CreationArguments, START_TIMEOUT};
+use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_control::{Interrupt, LocalCluster};
 use serde_json::json;

@@ -1,7 +1,7 @@
 //! The instruments, firms and logins that are in effect, and the subcommands that list them.
 
 use super::Target;
-use crate::commands::output::print_result;
+use crate::output::print_result;
 use anyhow::{Context, Result};
 use lotus_config::{ClusterConfig, escape_cell};
 use lotus_control::{fetch_firm_risks, fetch_reference_records};

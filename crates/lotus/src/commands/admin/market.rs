@@ -1,8 +1,8 @@
 //! The subcommands of `lotus admin` that show and drive the trading day.
 
 use super::Target;
-use crate::commands::member::parse_seconds;
-use crate::commands::output::{print_result, run_with_progress};
+use crate::arguments::parse_seconds;
+use crate::output::{print_result, run_with_progress};
 use anyhow::{Context, Result};
 use lotus_control::{
     execute_market_request, fetch_market_status, load_cluster_config, wait_for_market_status,

@@ -2,7 +2,7 @@
 
 use crate::commands::UsageError;
 use crate::commands::init::{create_addresses, resolve_host};
-use crate::commands::output::{open_text_output, print_json, print_result};
+use crate::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::{NodeId, NodeState};
 use lotus_config::{NodeConfig, Role, get_node_file};

@@ -2,8 +2,8 @@
 
 use super::Target;
 use super::directory::Directory;
-use crate::commands::mass_cancel::SwitchOperation;
-use crate::commands::output::print_result;
+use crate::arguments::SwitchOperation;
+use crate::output::print_result;
 use anyhow::{Result, ensure};
 use lotus_control::execute_operator_action;
 use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};

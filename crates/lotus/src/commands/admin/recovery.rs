@@ -4,8 +4,8 @@ mod survivors;
 
 use self::survivors::{Survivor, find_survivors, list_replicas};
 use crate::commands::UsageError;
-use crate::commands::output::{open_text_output, print_json};
 use crate::commands::status::write_waits;
+use crate::output::{open_text_output, print_json};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_cluster::CONTROL_GROUP;
 use lotus_config::ClusterConfig;

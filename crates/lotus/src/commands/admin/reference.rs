@@ -2,7 +2,7 @@
 
 use super::Target;
 use super::directory::Directory;
-use crate::commands::output::print_result;
+use crate::output::print_result;
 use anyhow::{Result, ensure};
 use lotus_config::{generate_secret, read_secret, write_secret};
 use lotus_control::{apply_reference_changes, fetch_reference_records, read_json};

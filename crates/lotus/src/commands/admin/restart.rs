@@ -1,7 +1,7 @@
 //! `lotus admin rolling-restart`.
 
 use super::nodes::{find_member, open_cluster, wait_until};
-use crate::commands::output::print_result;
+use crate::output::print_result;
 use anyhow::{Context, Result, ensure};
 use lotus_cluster::REPLICATION_FACTOR;
 use lotus_config::{ClusterConfig, NodeConfig};

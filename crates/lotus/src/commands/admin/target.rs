@@ -1,6 +1,6 @@
 //! The arguments that select a cluster.
 
-use crate::commands::member::parse_seconds;
+use crate::arguments::parse_seconds;
 use lotus_config::ClusterConfig;
 use lotus_control::load_cluster_config;
 use std::path::PathBuf;

@@ -2,8 +2,7 @@
 
 use super::Target;
 use super::directory::Directory;
-use crate::commands::member::format_side;
-use crate::commands::output::{print_result, start_progress};
+use crate::output::{format_side, print_result, start_progress};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_control::{fetch_market_status, visit_trades};

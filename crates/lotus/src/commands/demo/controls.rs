@@ -1,6 +1,6 @@
 //! The console's fault buttons and order ticket.
 
-use crate::commands::report::describe_report;
+use crate::output::describe_report;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_client::{Client, Outcome, SessionEvent};
 use lotus_console::{DemoControls, DemoFault, DemoStatus, OrderTicket};

@@ -5,8 +5,7 @@ mod display;
 mod trader;
 
 use super::console::start_console;
-use super::creation::{START_TIMEOUT, create_samples};
-use super::member::parse_seconds;
+use crate::arguments::{START_TIMEOUT, create_samples, parse_seconds};
 use anyhow::{Context, Result, bail, ensure};
 use controls::Controls;
 use display::Display;

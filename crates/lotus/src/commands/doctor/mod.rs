@@ -3,8 +3,8 @@
 mod assessment;
 mod probes;
 
-use super::member::parse_seconds;
-use super::output::{print_result, run_with_progress};
+use crate::arguments::parse_seconds;
+use crate::output::{print_result, run_with_progress};
 use anyhow::{Context, Result};
 use assessment::{Measurements, NodeRoundTrip, assess_machine};
 use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, SettingOverride};

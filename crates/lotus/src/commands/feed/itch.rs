@@ -1,8 +1,8 @@
 //! `lotus feed` over SoupBinTCP and MoldUDP64.
 
-use super::{Arguments, write_message};
+use super::{Arguments, write_feed_message};
+use crate::arguments::StreamArguments;
 use crate::commands::UsageError;
-use crate::commands::stream::StreamArguments;
 use anyhow::{Context, Result, bail};
 use lotus_client::{
     MoldOptions, SoupOptions, StreamEvent, StreamPosition, StreamSubscriber, Transport,
@@ -261,7 +261,7 @@ impl<'a> MessageWriter<'a> {
                     );
                 };
                 if self.count_message(self.is_selected(message.symbol)) {
-                    write_message(
+                    write_feed_message(
                         &mut self.output,
                         position.session.partition,
                         &message,

@@ -1,7 +1,7 @@
 //! `lotus journal book`.
 
 use crate::commands::book::print_book;
-use crate::commands::output::run_with_progress;
+use crate::output::run_with_progress;
 use anyhow::{Context, Result, ensure};
 use lotus_client::{InstrumentSnapshot, OrderBook, RestingOrder};
 use lotus_control::OpenedJournals;

@@ -4,7 +4,7 @@ mod book;
 mod export;
 mod trace;
 
-use super::output::{print_result, run_with_progress, start_progress};
+use crate::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};
 use lotus_bench::check_recording_files;
 use lotus_config::ClusterConfig;

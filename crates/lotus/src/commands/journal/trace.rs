@@ -1,7 +1,6 @@
 //! `lotus journal trace`.
 
-use crate::commands::output::{print_result, run_with_progress};
-use crate::commands::report::describe_report;
+use crate::output::{describe_report, print_result, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_types::{JournalRecord, OrderId, Report, ReportKind, SessionId, Symbol};
 use serde_json::json;

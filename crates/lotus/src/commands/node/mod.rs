@@ -1,12 +1,9 @@
 //! `lotus node`: runs one node on the real driver.
 
 mod admin;
-mod http_server;
 mod logging;
 mod options;
 mod restart;
-
-pub(super) use http_server::serve_http;
 
 use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;

@@ -15,8 +15,8 @@ mod status;
 mod trades;
 
 use super::RunningNode;
-use super::http_server::{has_bearer_token, serve_http};
-use anyhow::{Context, Result};
+use crate::http_server::{HttpListener, has_bearer_token};
+use anyhow::Result;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{StatusCode, header};
@@ -27,7 +27,6 @@ use lotus_config::ClusterConfig;
 use lotus_driver::NodeTls;
 use lotus_types::Secret;
 use std::time::Duration;
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
 /// Further requests are answered with 503 while this many wait for the scheduler.
@@ -112,14 +111,9 @@ pub(super) fn start_server(
     let address = config.nodes[usize::from(node_id)].admin_address;
     let router =
         lotus_console::Console::new(config.clone(), address, None).create_router().merge(router);
-    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = executor.block_on(TcpListener::bind(address));
-    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     let tls = tls.filter(|tls| tls.client.get_scope().contains(address));
     let tls = tls.map(|tls| tls.server.clone());
-    let secret = config.admin_secret;
-    let serve = move || executor.block_on(serve_http(listener, router, tls, secret));
-    std::thread::Builder::new().name("admin".to_owned()).spawn(serve)?;
+    HttpListener::bind(address)?.start_server(router, tls, config.admin_secret)?;
     Ok(receiver)
 }
 

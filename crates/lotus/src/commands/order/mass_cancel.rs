@@ -1,6 +1,8 @@
 //! The subcommands of `lotus order` that act on many orders.
 
-use super::order::{EXIT_UNKNOWN, SideArgument};
+use super::EXIT_UNKNOWN;
+use super::request::SideArgument;
+use crate::arguments::SwitchOperation;
 use lotus_client::ClientError;
 use lotus_types::{CancelScope, ProtectionAction, Symbol};
 use serde_json::json;
@@ -26,14 +28,6 @@ pub enum Command {
         #[arg(ignore_case = true)]
         operation: SwitchOperation,
     },
-}
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum SwitchOperation {
-    /// Cancel all of the firm's orders and reject its new ones
-    Engage,
-    /// Accept orders again, unless the other party's switch is engaged
-    Release,
 }
 
 impl Command {

@@ -1,11 +1,12 @@
 //! What the member commands share: how they find the venue, log in and print.
 
-use super::UsageError;
+use super::parse_seconds;
+use crate::commands::UsageError;
 use anyhow::Context;
 use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions, TlsOptions};
 use lotus_config::ClusterConfig;
 use lotus_control::load_cluster_config;
-use lotus_types::{SessionId, Side, Symbol};
+use lotus_types::{SessionId, Symbol};
 use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -120,16 +121,5 @@ impl ConnectionArguments {
                 .with_context(|| format!("{SECRET_VARIABLE} is invalid"))?,
         };
         Ok(Credentials { session: SessionId(session), secret })
-    }
-}
-
-pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
-}
-
-pub fn format_side(side: Side) -> &'static str {
-    match side {
-        Side::Buy => "buy",
-        Side::Sell => "sell",
     }
 }

@@ -1,5 +1,6 @@
-//! The connections of the admin API: TLS, timeouts and a limit on their number.
+//! The connections of the admin API and the console: TLS, timeouts and a limit on their number.
 
+use anyhow::Context;
 use axum::Router;
 use axum::http::{HeaderMap, Request};
 use hyper::server::conn::http1;
@@ -10,7 +11,8 @@ use lotus_driver::{ConnectionGroups, count_reserved_descriptors, get_source_host
 use lotus_tls::TlsServer;
 use lotus_types::Secret;
 use std::cell::RefCell;
-use std::net::IpAddr;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +29,7 @@ const MAX_HEADER_LENGTH: usize = 64 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Returns whether `headers` have `secret` as their bearer token. Secrets compare in constant time.
-pub(super) fn has_bearer_token(headers: &HeaderMap, secret: Secret) -> bool {
+pub fn has_bearer_token(headers: &HeaderMap, secret: Secret) -> bool {
     lotus_console::parse_bearer_token(headers) == Some(secret)
 }
 
@@ -38,21 +40,43 @@ struct Server {
     unauthenticated_tasks: RefCell<ConnectionGroups<IpAddr, AbortHandle>>,
 }
 
-/// Serves `router` without end. A connection that has not presented `secret` can be closed to admit
-/// another. The router must check the secret of each request itself.
-pub async fn serve_http(
+/// A bound listener, and the executor that will serve it.
+pub struct HttpListener {
+    executor: tokio::runtime::Runtime,
     listener: TcpListener,
-    router: Router,
-    tls: Option<TlsServer>,
-    secret: Secret,
-) {
-    let server = Rc::new(Server {
-        router: TowerToHyperService::new(router),
-        tls: tls.map(|server| server.get_config().into()),
-        secret,
-        unauthenticated_tasks: RefCell::default(),
-    });
-    LocalSet::new().run_until(server.accept_connections(listener)).await;
+}
+
+impl HttpListener {
+    pub fn bind(address: SocketAddr) -> anyhow::Result<Self> {
+        let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = executor.block_on(TcpListener::bind(address));
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { executor, listener })
+    }
+
+    pub fn get_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves `router` on a new thread until the process exits. A connection that has not presented
+    /// `secret` can be closed to admit another. The router must check each request's secret itself.
+    pub fn start_server(
+        self,
+        router: Router,
+        tls: Option<TlsServer>,
+        secret: Secret,
+    ) -> io::Result<()> {
+        let serve = move || {
+            let server = Rc::new(Server {
+                router: TowerToHyperService::new(router),
+                tls: tls.map(|server| server.get_config().into()),
+                secret,
+                unauthenticated_tasks: RefCell::default(),
+            });
+            LocalSet::new().block_on(&self.executor, server.accept_connections(self.listener));
+        };
+        std::thread::Builder::new().name("http".to_owned()).spawn(serve).map(drop)
+    }
 }
 
 impl Server {

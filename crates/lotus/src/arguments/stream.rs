@@ -1,6 +1,6 @@
 //! What `lotus feed` and `lotus drop-copy` share.
 
-use super::member::parse_seconds;
+use crate::arguments::parse_seconds;
 use lotus_client::{Start, Subscriber, SubscriberEvent};
 use lotus_types::PartitionId;
 use std::io::{self, BufWriter, StdoutLock, Write};

@@ -1,7 +1,14 @@
 //! Results on standard output, as text or JSON, and progress on standard error.
 
+mod feed;
+mod report;
+
+pub use feed::write_feed_message;
+pub use report::{describe_failure, describe_rejection, describe_report};
+
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lotus_types::Side;
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -54,4 +61,11 @@ pub fn start_progress(message: &'static str, step_count: Option<u64>) -> Progres
 pub fn run_with_progress<T>(message: &'static str, operation: impl FnOnce() -> T) -> T {
     let _progress = start_progress(message, None);
     operation()
+}
+
+pub fn format_side(side: Side) -> &'static str {
+    match side {
+        Side::Buy => "buy",
+        Side::Sell => "sell",
+    }
 }

@@ -1,6 +1,6 @@
 //! How the member commands print reports.
 
-use super::member::format_side;
+use crate::output::format_side;
 use lotus_types::{CancelReason, Liquidity, OrderId, Price, RejectReason, Report, ReportKind};
 use serde_json::{Value, json};
 

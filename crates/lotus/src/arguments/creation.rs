@@ -1,6 +1,6 @@
 //! What the commands that create a cluster share: their options and the sample reference data.
 
-use super::UsageError;
+use crate::commands::UsageError;
 use anyhow::Result;
 use lotus_config::{Firm, Login, ReferenceData, SettingOverride, Settings, generate_secret};
 use lotus_control::LocalClusterOptions;
