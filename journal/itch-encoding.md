@@ -36,7 +36,20 @@ resting order of the partition in one command; it was left unsliced because the 
 
 ## Values that do not fit
 
-Omitting an order above 200,000.0000 needs its price at every later event, which a removal does not carry.
-Rejecting it would restrict venues that never use ITCH. Values saturate instead, and a bit of the tracking
-number says so. Timestamps count from midnight UTC, because the schedule's time zone is configuration and
+At first such values saturated and set a bit of the tracking number. No stock book builder reads that bit, so one
+offer above 200,000 made every subscriber's book wrong.
+
+| Option | Result |
+|---|---|
+| Omit the order from ITCH | it needs the price at every later event, which a removal does not carry, and the order can still trade |
+| Reject it in every venue | the Bitstamp recording has 330 of 156,889 orders above 200,000 (up to 483,980,000) and 73 above 2^32 units |
+| A range for each instrument | a subscriber would see part of the market and take it for all of it |
+| Reject it, unless the venue has no ITCH (`extended_range`) | chosen |
+
+The range is part of the logged trading rules, and the first rules fix it. Lowering it would leave orders that ITCH
+cannot restate, and raising it in a rolling restart would silence a feed whose subscribers still get heartbeats.
+Locate codes are checked when the configuration is read, when the operator lists, and again when the listing is
+applied, because two concurrent listings can both pass the second check.
+
+Timestamps count from midnight UTC, because the schedule's time zone is configuration and
 not in the log.

@@ -42,32 +42,32 @@ impl Benchmark {
     /// Reads the script and validates the options. It starts nothing, so any error is a usage error.
     pub fn new(options: BenchOptions) -> Result<Self> {
         let running_cluster = options.cluster.as_deref().map(LocalCluster::open).transpose()?;
-        let (settings, zones, partition_count, existing): (_, Vec<_>, _, _) = match &running_cluster
-        {
-            Some(cluster) => {
-                let config = cluster.get_config();
-                let zones = config.nodes.iter().map(|node| node.zone).collect();
-                let existing = Some(config.load_reference_data()?);
-                (config.settings.clone(), zones, config.partition_count, existing)
-            }
-            None => {
-                let node_count = options.nodes;
-                ensure!(
-                    (1..=MAX_NODE_COUNT).contains(&node_count),
-                    "--nodes {node_count} is not between 1 and {MAX_NODE_COUNT}"
-                );
-                let mut settings = Settings {
-                    fault_injection: !options.faults.is_empty(),
-                    development: node_count < ZONE_COUNT,
-                    ..Settings::default()
-                };
-                settings.disable_protection();
-                options.feed.inspect(|feed| feed.configure_lines(&mut settings));
-                settings.apply_overrides(&options.settings)?;
-                let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
-                (settings, zones, options.get_partition_count(), None)
-            }
-        };
+        let (mut settings, zones, partition_count, existing): (_, Vec<_>, _, _) =
+            match &running_cluster {
+                Some(cluster) => {
+                    let config = cluster.get_config();
+                    let zones = config.nodes.iter().map(|node| node.zone).collect();
+                    let existing = Some(config.load_reference_data()?);
+                    (config.settings.clone(), zones, config.partition_count, existing)
+                }
+                None => {
+                    let node_count = options.nodes;
+                    ensure!(
+                        (1..=MAX_NODE_COUNT).contains(&node_count),
+                        "--nodes {node_count} is not between 1 and {MAX_NODE_COUNT}"
+                    );
+                    let mut settings = Settings {
+                        fault_injection: !options.faults.is_empty(),
+                        development: node_count < ZONE_COUNT,
+                        ..Settings::default()
+                    };
+                    settings.disable_protection();
+                    options.feed.inspect(|feed| feed.configure_lines(&mut settings));
+                    settings.apply_overrides(&options.settings)?;
+                    let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
+                    (settings, zones, options.get_partition_count(), None)
+                }
+            };
         ensure!(
             options.faults.is_empty() || settings.fault_injection,
             "--fault needs a cluster with the setting fault_injection=true"
@@ -79,6 +79,17 @@ impl Benchmark {
             );
         }
         let plan = Plan::new(&options, zones.len(), partition_count, existing)?;
+        if running_cluster.is_none()
+            && options.settings.iter().all(|setting| setting.key != "extended_range")
+            && plan.load.needs_extended_range()
+        {
+            eprintln!("Setting extended_range=true: the script has values that ITCH cannot hold");
+            settings.extended_range = true;
+        }
+        ensure!(
+            !(settings.extended_range && options.feed.is_some_and(|feed| feed.is_itch())),
+            "an ITCH --feed needs the setting extended_range=false"
+        );
         validate_faults(&options.faults, &zones, &plan.reference_data.instruments)?;
         check_memory(&plan)?;
         Ok(Self { options, plan, settings, running_cluster })

@@ -228,10 +228,11 @@ impl Book {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
         };
         let Instrument { tick_size, lot_size, .. } = self.state.instrument;
-        if !is_valid(quantity.0, Quantity::MAX.0, lot_size.0) {
+        let (max_price, max_quantity) = self.state.rules.get_order_maximums();
+        if !is_valid(quantity.0, max_quantity.0, lot_size.0) {
             return Err(RejectReason::InvalidQuantity);
         }
-        if limit.is_some_and(|price| !is_valid(price.0, Price::MAX.0, tick_size.0)) {
+        if limit.is_some_and(|price| !is_valid(price.0, max_price.0, tick_size.0)) {
             return Err(RejectReason::InvalidPrice);
         }
         if self.store.find_slot(key).is_some() {

@@ -36,11 +36,11 @@ struct BookPair {
 
 impl BookPair {
     fn new() -> Self {
-        Self {
-            book: Book::new(INSTRUMENT, 1),
-            reference: ReferenceBook::new(INSTRUMENT),
-            timestamp: 0,
-        }
+        let (book, reference) = (Book::new(INSTRUMENT, 1), ReferenceBook::new(INSTRUMENT));
+        let mut pair = Self { book, reference, timestamp: 0 };
+        let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
+        pair.run_step(Step::Control(BookControl::SetRules(rules)));
+        pair
     }
 
     fn run_step(&mut self, step: Step) {
@@ -198,6 +198,7 @@ fn generate_control() -> impl Strategy<Value = BookControl> {
             volatility_band_bps: widths[2],
             volatility_window_ms: window,
             reopening_auction_ms: 0,
+            has_extended_range: window % 4 != 0,
         })
     });
     let phases =

@@ -90,6 +90,7 @@ const CONTROLS: TradingRules = TradingRules {
     volatility_band_bps: 1000,
     volatility_window_ms: 300_000,
     reopening_auction_ms: 0,
+    has_extended_range: false,
 };
 const TRADE_AT_100: [Order; 2] = [(0, Buy, 100, 1), (1, Sell, 100, 1)];
 

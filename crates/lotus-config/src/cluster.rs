@@ -156,6 +156,8 @@ impl ClusterConfig {
     /// Reads and validates the instruments, firms and logins.
     pub fn load_reference_data(&self) -> Result<ReferenceData, ConfigError> {
         let instruments = reference::read_instruments(&self.instruments_file)?;
+        reference::check_locates(&instruments, self.partition_count)
+            .map_err(|cause| ConfigError::new(&self.instruments_file, cause))?;
         let firms = reference::read_firms(&self.firms_file)?;
         check_permissions(&self.logins_file)?;
         let logins = reference::read_logins(&self.logins_file, &firms, || None)?;

@@ -77,6 +77,8 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let path = directory.join(CLUSTER_FILE_NAME);
     validate_cluster(partition_count, &nodes, settings)
         .map_err(|(_, cause)| ConfigError::new(&path, cause))?;
+    crate::reference::check_locates(&reference_data.instruments, partition_count)
+        .map_err(|cause| ConfigError::new(&path, cause))?;
 
     let format_secret = || format!("{}\n", generate_secret().expose_hex()).into_bytes();
     let cluster_id = hex::encode(generate_bytes::<16>());
@@ -119,6 +121,9 @@ pub fn update_settings(
     settings: &Settings,
 ) -> Result<ClusterConfig, ConfigError> {
     let path = &config.path;
+    if settings.extended_range != config.settings.extended_range {
+        return Err(ConfigError::new(path, "extended_range is fixed when the cluster is created"));
+    }
     let mut document = read_document(path)?;
     let table = document.entry("settings").or_insert_with(toml_edit::table);
     for (key, value) in settings.collect_changes(&config.settings) {

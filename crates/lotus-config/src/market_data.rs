@@ -71,6 +71,9 @@ pub(crate) fn validate_lines(
     if settings.rerequest_rate == 0 {
         return Err("rerequest_rate must be at least 1; rerequest_sources = [] permits none".into());
     }
+    if settings.extended_range && !settings.list_first_destinations(true).is_empty() {
+        return Err("a venue with extended_range has no ITCH feed; remove its ITCH lines".into());
+    }
     let lines = settings.list_lines();
     for (key, line) in lines {
         if line.len() > MAX_LINE_DESTINATION_COUNT {

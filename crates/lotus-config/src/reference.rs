@@ -1,7 +1,7 @@
 //! Instruments, firms and logins, and their CSV files.
 
 use crate::{ConfigError, Row, TableReader};
-use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId};
+use lotus_types::{FirmId, Instrument, Quantity, Secret, SessionId};
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::hash::Hash;
@@ -50,20 +50,28 @@ pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
     read_unique_rows(path, &INSTRUMENT_COLUMNS, |row| {
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
-        if !(Price(1)..=Price::MAX).contains(&tick_size) {
-            let (value, maximum) = (tick_size.format_decimal(), Price::MAX.format_decimal());
-            return Err(row.create_error(format!("tick_size {value} is not in 0.0001..={maximum}")));
-        }
-        if !(Quantity(1)..=Quantity::MAX).contains(&lot_size) {
-            let cause = format!("lot_size {lot_size} is not in 1..={}", Quantity::MAX);
-            return Err(row.create_error(cause));
-        }
+        let instrument = Instrument { symbol, tick_size, lot_size };
+        instrument.check_sizes().map_err(|cause| row.create_error(cause))?;
         if row.get_bytes(0).eq_ignore_ascii_case(b"total") && lot_size.0 == lot_size_sum {
             return Err(row.create_error("the row is the sum of the rows above; remove it, or move it to the top if it is an instrument"));
         }
         lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
-        Ok((symbol, Instrument { symbol, tick_size, lot_size }))
+        Ok((symbol, instrument))
     })
+}
+
+/// Checks that each of `instruments` gets an ITCH locate code.
+pub(crate) fn check_locates(
+    instruments: &[Instrument],
+    partition_count: u16,
+) -> Result<(), String> {
+    let mut listed_counts = vec![0; partition_count.into()];
+    for instrument in instruments {
+        let index = usize::from(instrument.symbol.get_partition(partition_count).0);
+        instrument.check_locate(listed_counts[index], partition_count)?;
+        listed_counts[index] += 1;
+    }
+    Ok(())
 }
 
 /// Reads a CSV file with the columns `firm` and `name`.

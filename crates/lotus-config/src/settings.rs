@@ -53,6 +53,10 @@ pub struct Settings {
     pub firm_rate: u32,
     /// The default of [`RateLimits::mass_cancel_rate`].
     pub mass_cancel_rate: u32,
+    /// Raises the limits of prices and quantities from those of ITCH to 10^15. It is off because
+    /// the venue then has no ITCH feed; turn it on, when the cluster is created, for instruments
+    /// such as cryptocurrencies (`journal/itch-encoding.md`).
+    pub extended_range: bool,
     /// Applies to orders that do not choose a mode.
     pub self_trade_prevention: SelfTradePrevention,
     /// Whether `price_band`, `market_protection` and `volatility_band` apply.
@@ -162,6 +166,7 @@ impl Default for Settings {
             session_rate: 10_000,
             firm_rate: 50_000,
             mass_cancel_rate: 250,
+            extended_range: false,
             self_trade_prevention: SelfTradePrevention::CancelIncoming,
             price_bands: true,
             price_band: 2000,
@@ -245,6 +250,7 @@ impl Settings {
             volatility_band_bps: select(self.volatility_band),
             volatility_window_ms: self.volatility_window.as_millis() as u32,
             reopening_auction_ms: self.reopening_auction.as_millis() as u32,
+            has_extended_range: self.extended_range,
         }
     }
 

@@ -257,3 +257,19 @@ fn rejects_market_data_lines_that_cannot_work() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn refuses_an_instrument_without_an_itch_locate_code() {
+    let mut data = create_reference_data(1);
+    let first = data.instruments[0];
+    let symbols = (0..).map(|index| format!("S{index}").parse::<lotus_types::Symbol>().unwrap());
+    let symbols = symbols.filter(|symbol| symbol.get_partition(12).0 == 11).take(5462);
+    data.instruments = symbols.map(|symbol| Instrument { symbol, ..first }).collect();
+    let directory = tempfile::tempdir().unwrap();
+
+    let error = create_cluster(directory.path(), &data).unwrap_err().to_string();
+
+    assert!(error.contains("partition 11 already has 5461 instruments"), "{error}");
+    data.instruments.pop();
+    create_cluster(directory.path(), &data).unwrap().load_reference_data().unwrap();
+}

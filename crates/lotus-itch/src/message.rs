@@ -10,7 +10,7 @@ use serde::{Serialize, Serializer};
 pub struct Message {
     /// The instrument's number in the directory, or 0 for none.
     pub locate: u16,
-    /// See [`SEQUENCE_MASK`](Self::SEQUENCE_MASK) and [`SATURATED_FLAG`](Self::SATURATED_FLAG).
+    /// The low bits of the event's instrument sequence number, or 0 without an event.
     pub tracking_number: u16,
     /// Nanoseconds since midnight. The wire holds 48 bits.
     pub timestamp: u64,
@@ -20,13 +20,6 @@ pub struct Message {
 }
 
 impl Message {
-    /// The highest price of ITCH, 200,000.0000.
-    pub const MAX_PRICE: u32 = 2_000_000_000;
-    /// The bits of `tracking_number` that hold the low bits of the instrument's sequence number.
-    pub const SEQUENCE_MASK: u16 = 0x7fff;
-    /// Set in `tracking_number` if a value exceeded its field, which holds its maximum instead.
-    pub const SATURATED_FLAG: u16 = 0x8000;
-
     /// Appends the message without a length prefix.
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.push(self.body.get_type());

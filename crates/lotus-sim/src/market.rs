@@ -49,6 +49,7 @@ pub(crate) fn generate_market_options(random: &mut Random) -> MarketOptions {
         volatility_band_bps: random.choose(&[0, 0, 150, 300]),
         volatility_window_ms: random.choose(&[20, 300_000]),
         reopening_auction_ms: random.choose(&[0, 20, 150]),
+        has_extended_range: false,
     };
     let (day_count, mut time) = (random.choose(&[0, 0, 1, 3]), 0);
     let transitions = OVERNIGHT.repeat(day_count).into_iter().map(|transition| {

@@ -1,6 +1,6 @@
 //! Trading phases, and the parameters and operations with which the venue controls a book.
 
-use crate::{SelfTradePrevention, Timestamp};
+use crate::{Price, Quantity, SelfTradePrevention, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -86,6 +86,19 @@ pub struct TradingRules {
     pub volatility_window_ms: u32,
     /// Length of the auction after a volatility halt or an operator's resume.
     pub reopening_auction_ms: u32,
+    /// Whether orders may exceed what ITCH can represent. The partition then has no ITCH feed.
+    pub has_extended_range: bool,
+}
+
+impl TradingRules {
+    /// Returns the highest price and the highest quantity of an order.
+    #[inline]
+    pub fn get_order_maximums(&self) -> (Price, Quantity) {
+        match self.has_extended_range {
+            true => (Price::MAX, Quantity::MAX),
+            false => (Price::ITCH_MAX, Quantity::ITCH_MAX),
+        }
+    }
 }
 
 /// An operation of the venue on one book.

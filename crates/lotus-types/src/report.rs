@@ -193,7 +193,9 @@ pub enum CancelReason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RejectReason {
     /// The price check failed.
-    #[error("the price is zero, above the limit or not a multiple of the tick size")]
+    #[error(
+        "the price is zero, not a multiple of the tick size, or above the limit (200000 by default)"
+    )]
     InvalidPrice,
     /// The quantity check failed.
     #[error("the quantity is zero, above the limit or not a multiple of the lot size")]

@@ -16,6 +16,34 @@ pub struct Instrument {
     pub lot_size: Quantity,
 }
 
+impl Instrument {
+    /// Checks the tick and lot size, and describes the first that is out of range.
+    pub fn check_sizes(&self) -> Result<(), String> {
+        let Self { tick_size, lot_size, .. } = *self;
+        if !(Price(1)..=Price::MAX).contains(&tick_size) {
+            let (value, maximum) = (tick_size.format_decimal(), Price::MAX.format_decimal());
+            return Err(format!("tick_size {value} is not in 0.0001..={maximum}"));
+        } else if !(Quantity(1)..=Quantity::ITCH_MAX).contains(&lot_size) {
+            return Err(format!("lot_size {lot_size} is not in 1..={}", Quantity::ITCH_MAX));
+        }
+        Ok(())
+    }
+
+    /// Checks that the instrument's partition, which lists `listed_count` others, has an ITCH locate
+    /// code for it. The partitions share the 65,535 codes equally.
+    pub fn check_locate(&self, listed_count: usize, partition_count: u16) -> Result<(), String> {
+        let (symbol, max_count) = (self.symbol, usize::from(u16::MAX / partition_count));
+        if listed_count < max_count {
+            return Ok(());
+        }
+        Err(format!(
+            "no ITCH locate code is left for {symbol}: partition {} already has {max_count} \
+             instruments, the limit with partition_count {partition_count}",
+            symbol.get_partition(partition_count)
+        ))
+    }
+}
+
 /// Side of the book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Side {

@@ -49,8 +49,10 @@ define_scalars! {
 pub struct ParsePriceError(String);
 
 impl Price {
-    /// Highest valid price.
+    /// Highest price of the extended range.
     pub const MAX: Self = Self(1_000_000_000_000_000);
+    /// Highest price of ITCH, 200,000.0000.
+    pub const ITCH_MAX: Self = Self(2_000_000_000);
     /// Price units in one currency unit.
     pub const SCALE: u64 = 10_000;
 
@@ -101,8 +103,10 @@ fn format_fixed_point(units: u64, scale: u64) -> String {
 }
 
 impl Quantity {
-    /// Highest valid quantity.
+    /// Highest quantity of the extended range.
     pub const MAX: Self = Self(1_000_000_000_000_000);
+    /// Highest order quantity and lot size of ITCH.
+    pub const ITCH_MAX: Self = Self(u32::MAX as u64);
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@ use crate::encoding::{append_encoded, decode_sequence};
 use crate::frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
 use crate::history::Replay;
 use crate::ledger::{
-    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Login, MarketCommand,
-    OutputSink, RequestCommand, RoutedReport,
+    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Listing, Login,
+    MarketCommand, OutputSink, RequestCommand, RoutedReport,
 };
 use lotus_cluster::NodeId;
 use lotus_journal::Entry;
@@ -159,7 +159,7 @@ pub fn check_log(entries: &[&[u8]]) -> bool {
 pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let (session, gateway) = (SESSION, NodeId(0));
     let setup = [
-        Command::List(instrument),
+        Command::List(Listing { instrument, partition_count: 1 }),
         Command::Fence { gateway, nonce: 7 },
         Command::Attach(Attach {
             session,

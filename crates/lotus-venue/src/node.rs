@@ -74,15 +74,23 @@ impl Node {
             login_count: logins.get_count(),
         };
         let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
+        let all_instruments = instruments.clone();
         let start_partition = move |supervisor: &Supervisor, id| {
-            let mut instruments = instruments.clone();
+            let mut instruments = all_instruments.clone();
             instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
             Partition::start(supervisor, &shared_replicas, id, instruments, options.clone())
         };
         let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
         control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
-        let reference = Reference::load(control.clone(), cluster_id, firms, logins);
+        let reference = Reference::load(
+            control.clone(),
+            cluster_id,
+            partition_count,
+            &instruments,
+            firms,
+            logins,
+        );
         let logins = reference.logins.clone();
         let gateway = order_address.map(|address| {
             Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())

@@ -17,7 +17,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use lotus_config::{Login, ReferenceData};
-use lotus_types::Symbol;
+use lotus_types::{Action, Price, Quantity, Symbol};
 use roster::Roster;
 use std::time::Duration;
 
@@ -38,6 +38,28 @@ pub(crate) struct Load {
     pub generators: Vec<GeneratorPlan>,
     /// Mean requests per second in the busiest second. A flood counts as one generator's rate at most.
     pub peak_rate: f64,
+}
+
+impl Load {
+    /// Returns whether a scripted order is valid only with the setting `extended_range`.
+    pub fn needs_extended_range(&self) -> bool {
+        let is_extended = |price: Price, quantity: Quantity| {
+            (price > Price::ITCH_MAX || quantity > Quantity::ITCH_MAX)
+                && (price <= Price::MAX && quantity <= Quantity::MAX)
+        };
+        let is_extended_step = |step: &Step| match step.operation {
+            Operation::Send { action: Action::New { price, quantity, .. }, .. } => {
+                is_extended(price.unwrap_or_default(), quantity)
+            }
+            Operation::Send { action: Action::Replace { price, quantity, .. }, .. } => {
+                is_extended(price, quantity)
+            }
+            _ => false,
+        };
+        self.generators.iter().any(|plan| {
+            matches!(&plan.workload, WorkloadPlan::Steps(steps) if steps.iter().any(is_extended_step))
+        })
+    }
 }
 
 /// Everything that is decided before the cluster starts.

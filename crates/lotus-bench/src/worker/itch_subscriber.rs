@@ -136,8 +136,7 @@ impl ItchSubscriber {
         let Some((symbol_index, last_sequence)) = self.instruments.get_mut(&message.locate) else {
             return;
         };
-        let distance =
-            message.tracking_number.wrapping_sub(*last_sequence as u16) & Message::SEQUENCE_MASK;
+        let distance = message.tracking_number.wrapping_sub(*last_sequence as u16);
         let first_sequence = *last_sequence + 1;
         *last_sequence += u32::from(distance);
         let Some(time_ns) = time.checked_sub(self.start_time) else { return };
@@ -239,7 +238,7 @@ impl Worker for ItchSubscriber {
                 .map_or(0, |&value| value as u32);
             // The tracking number cannot show that a whole period of it passed without a message.
             ensure!(
-                acknowledged.saturating_sub(last_sequence) <= Message::SEQUENCE_MASK.into(),
+                acknowledged.saturating_sub(last_sequence) <= u16::MAX.into(),
                 "ITCH cannot be timed: an instrument had no message for 32,768 events"
             );
             for sequence in last_sequence + 1..=acknowledged {

@@ -150,7 +150,7 @@ fn measure_stalls(seed: u64) {
         order_id: OrderId(0),
         side: Side::Buy,
         price: Some(Price(1_900_000_000)),
-        quantity: Quantity::MAX,
+        quantity: Quantity::ITCH_MAX,
         time_in_force: TimeInForce::FillOrKill,
         options: OrderOptions::NONE,
     };

@@ -67,9 +67,10 @@ impl ReferenceBook {
         };
         let Instrument { tick_size, lot_size, .. } = self.instrument;
         let ReferenceOrder { price, open_quantity: quantity, options, .. } = *order;
-        require(is_valid(quantity.0, Quantity::MAX.0, lot_size.0), RejectReason::InvalidQuantity)?;
+        let (max_price, max_quantity) = self.get_rules().get_order_maximums();
+        require(is_valid(quantity.0, max_quantity.0, lot_size.0), RejectReason::InvalidQuantity)?;
         require(
-            is_market || is_valid(price.0, Price::MAX.0, tick_size.0),
+            is_market || is_valid(price.0, max_price.0, tick_size.0),
             RejectReason::InvalidPrice,
         )?;
         let is_unique = self.get_order(order.session, order.order_id).is_none();

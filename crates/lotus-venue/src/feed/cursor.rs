@@ -157,8 +157,8 @@ impl Cursor {
         Ok(Wait::History)
     }
 
-    /// Returns the session of `day`, or for 0 the current one, unless the replica is rebuilding or
-    /// has not reached it. From now on the replica keeps this encoding's new messages in memory.
+    /// Returns the session of `day`, or for 0 the current one, unless the replica is rebuilding,
+    /// has not reached it or has no ITCH feed. From now on it keeps this encoding's new messages.
     pub fn open_session(&mut self, day: u32) -> Option<Session> {
         let Self { partition, encoding, lease, .. } = self;
         let (content, day, positions, next_position) = partition.access_ledger(|ledger| {
@@ -169,6 +169,8 @@ impl Cursor {
                     1..u64::MAX,
                     ledger.feed_number + 1,
                 ));
+            } else if ledger.trading_day.rules.has_extended_range {
+                return None;
             }
             let (itch, capacity) = (&mut ledger.itch, partition.options.ring_capacity);
             let (channel, next_position) = (partition.get_itch_channel(), itch.get_next_position());

@@ -39,14 +39,20 @@ pub(crate) enum Command {
         gateway: NodeId,
         nonce: u64,
     },
-    /// Lists an instrument, or changes its tick and lot size.
-    List(Instrument),
+    List(Listing),
     /// Fault injection: panics in the instrument's owner on every replica.
     Poison(InstrumentIndex),
     /// Reads or writes a session's checkpoint for the gateway.
     Checkpoint(NodeId, CheckpointRequest),
     Protection(ProtectionCommand),
     Market(MarketCommand),
+}
+
+/// Lists an instrument if a locate code is left, or changes its tick and lot size.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub instrument: Instrument,
+    pub partition_count: u16,
 }
 
 /// A member request. It takes effect only if both epochs are current when it is applied.

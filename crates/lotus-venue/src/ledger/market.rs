@@ -62,7 +62,11 @@ impl Ledger {
         let previous_phase = self.trading_day.get_market_phase();
         match command {
             MarketCommand::SetRules(rules) => {
+                let rules = self.restrict_rules(rules);
                 self.trading_day.rules = rules;
+                if rules.has_extended_range {
+                    self.itch.stop_recording();
+                }
                 for instrument in 0..self.instruments.len() as InstrumentIndex {
                     self.apply_control(instrument, BookControl::SetRules(rules), step)?;
                 }
@@ -93,6 +97,14 @@ impl Ledger {
             step.sink.handle_market_phase(step.timestamp, phase);
         }
         Ok(())
+    }
+
+    /// Returns what setting `rules` would put into effect. The first rules fix the range, because
+    /// resting orders may exceed a lower one, and a higher one would end the ITCH feed.
+    pub fn restrict_rules(&self, rules: TradingRules) -> TradingRules {
+        let current @ TradingRules { has_extended_range, .. } = self.trading_day.rules;
+        let is_first = current == TradingRules::default() && self.feed_number == 0;
+        if is_first { rules } else { TradingRules { has_extended_range, ..rules } }
     }
 
     /// Gives a newly listed instrument the rules. It follows the market phase like any other.

@@ -20,7 +20,9 @@ mod trading_day;
 
 pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
 pub use command::CommandPosition;
-pub(crate) use command::{Attach, Command, EntryHeader, InstrumentIndex, Login, RequestCommand};
+pub(crate) use command::{
+    Attach, Command, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
+};
 pub(crate) use itch::{ItchChannel, ItchLease};
 pub(crate) use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
@@ -160,7 +162,7 @@ impl Ledger {
                 self.checkpoints.apply_request(gateway, request, step.sink);
             }
             Command::Market(command) => self.apply_market_command(command, step)?,
-            Command::List(instrument) => self.apply_listing(instrument, step)?,
+            Command::List(listing) => self.apply_listing(listing, step)?,
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {
                     step.access_book(index, |_| panic!("fault injection: poisoned command"))?;
@@ -172,9 +174,19 @@ impl Ledger {
 
     fn apply_listing(
         &mut self,
-        instrument: Instrument,
+        Listing { instrument, partition_count }: Listing,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        if partition_count == 0 {
+            return Err(ApplyError::Malformed(step.position.index));
+        }
+        // The earlier checks miss concurrent listings, and symbols that have left the configuration.
+        if self.find_instrument(instrument.symbol).is_none()
+            && let Err(cause) = instrument.check_locate(self.instruments.len(), partition_count)
+        {
+            tracing::error!(cause, "ignoring a listing");
+            return Ok(());
+        }
         let next_index = self.instruments.len() as InstrumentIndex;
         let index = *self.instrument_indexes.entry(instrument.symbol).or_insert(next_index);
         if index == next_index {

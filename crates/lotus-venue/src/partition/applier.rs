@@ -14,8 +14,8 @@ use crate::frames::{
 };
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::ledger::{
-    ApplyError, Attach, Command, CommandPosition, Ledger, ProtectionCommand, RequestCommand,
-    create_wildcard_index,
+    ApplyError, Attach, Command, CommandPosition, Ledger, Listing, ProtectionCommand,
+    RequestCommand, create_wildcard_index,
 };
 use crate::status::PartitionPhase;
 use lotus_cluster::NodeId;
@@ -269,13 +269,15 @@ impl Applier {
                         ProtectionCommand::SetDefaultLimits(limits),
                     ));
                 }
+                let partition_count = self.partition.peers.get_placement().get_group_count() as u16;
                 for instrument in &self.partition.instruments {
                     let index = ledger.find_instrument(instrument.symbol);
                     if index
                         .is_none_or(|index| ledger.get_instruments()[index as usize] != *instrument)
                         && !ledger.protection.overridden_symbols.contains(&instrument.symbol)
                     {
-                        sequencer.append_command(&Command::List(*instrument));
+                        let listing = Listing { instrument: *instrument, partition_count };
+                        sequencer.append_command(&Command::List(listing));
                     }
                 }
             });

@@ -43,6 +43,7 @@ pub(super) struct MarketController {
     next_imbalance_time: Time,
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<usize>,
+    has_logged_range: bool,
 }
 
 /// Log time never decreases, so the next entry has this timestamp or a later one.
@@ -131,9 +132,13 @@ impl MarketController {
             return self.next_batch_time;
         }
         let (wall_time, log_time) = (partition.get_wall_time().0, get_log_time(ledger, partition));
-        let mut batch = Vec::new();
-        batch
-            .extend((day.rules != options.rules).then_some(MarketCommand::SetRules(options.rules)));
+        let rules = ledger.restrict_rules(options.rules);
+        if rules != options.rules && !std::mem::replace(&mut self.has_logged_range, true) {
+            let partition = partition.id;
+            tracing::error!(%partition, "ignoring extended_range, which is fixed at creation");
+        }
+        let mut batch =
+            Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
         if let Some(calendar) = &options.calendar
             && wall_time >= self.next_transition_time.0
         {

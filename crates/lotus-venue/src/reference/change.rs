@@ -4,7 +4,7 @@ use super::{FirmLimits, FirmRecord, LoginRecord, Reference, ReferenceRecord, Sec
 use crate::encoding::append_encoded;
 use crate::node::Node;
 use lotus_cluster::{Change, RecordWrite};
-use lotus_types::{FirmId, Instrument, PartitionId, Price, Quantity, SessionId};
+use lotus_types::{FirmId, Instrument, PartitionId, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// One change. Repeating it has no further effect.
@@ -73,15 +73,14 @@ impl Reference {
 
     fn validate_record(&self, record: &ReferenceRecord) -> Result<(), String> {
         match *record {
-            ReferenceRecord::Instrument(Instrument { symbol, tick_size, lot_size }) => {
+            ReferenceRecord::Instrument(instrument @ Instrument { symbol, .. }) => {
                 if symbol.to_string().parse() != Ok(symbol) {
                     return Err(format!("\"{symbol}\" is not a symbol"));
-                } else if !(Price(1)..=Price::MAX).contains(&tick_size) {
-                    let (value, maximum) =
-                        (tick_size.format_decimal(), Price::MAX.format_decimal());
-                    return Err(format!("tick_size {value} is not in 0.0001..={maximum}"));
-                } else if !(Quantity(1)..=Quantity::MAX).contains(&lot_size) {
-                    return Err(format!("lot_size {lot_size} is not in 1..={}", Quantity::MAX));
+                }
+                instrument.check_sizes()?;
+                let symbols = self.get_partition_symbols(symbol).borrow();
+                if !symbols.contains(&symbol) {
+                    instrument.check_locate(symbols.len(), self.symbols.len() as u16)?;
                 }
             }
             ReferenceRecord::Firm(_, FirmRecord { ref name, .. }) => {

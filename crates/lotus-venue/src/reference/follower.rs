@@ -2,7 +2,7 @@
 
 use super::{BATCH_LENGTH, Reference, ReferenceRecord};
 use crate::dispatch::Dispatcher;
-use crate::ledger::{Command, ProtectionCommand};
+use crate::ledger::{Command, Listing, ProtectionCommand};
 use lotus_runtime::{
     Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, Time,
 };
@@ -65,7 +65,8 @@ impl Follower {
             let is_revoked = match record {
                 &ReferenceRecord::Instrument(instrument) => {
                     let is_own = instrument.symbol.get_partition(self.partition_count) == partition;
-                    commands.extend(is_own.then_some(ProtectionCommand::List(instrument)));
+                    let listing = Listing { instrument, partition_count: self.partition_count };
+                    commands.extend(is_own.then_some(ProtectionCommand::List(listing)));
                     false
                 }
                 ReferenceRecord::Firm(firm, record) => {

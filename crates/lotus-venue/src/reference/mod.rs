@@ -13,10 +13,10 @@ pub(crate) use logins::Grant;
 pub use logins::{LoginRecord, Logins, SecretHashes};
 
 use lotus_cluster::Control;
-use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId};
+use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 const KEY_PREFIX: &str = "reference/";
@@ -76,13 +76,17 @@ pub(crate) struct Reference {
     /// The version up to which the records are applied.
     version: Cell<u64>,
     firms: RefCell<BTreeMap<FirmId, FirmRecord>>,
+    /// The listed symbols of each partition.
+    symbols: Vec<RefCell<BTreeSet<Symbol>>>,
 }
 
 impl Reference {
-    /// Applies the records that `control` has loaded from disk to the configured firms and logins.
+    /// Applies the records that `control` has loaded from disk to the configured data.
     pub fn load(
         control: Control,
         cluster_id: [u8; 16],
+        partition_count: u16,
+        instruments: &[Instrument],
         firms: Vec<(FirmId, String)>,
         logins: Logins,
     ) -> Rc<Self> {
@@ -95,9 +99,20 @@ impl Reference {
             cluster_id,
             version: Cell::new(0),
             firms: RefCell::new(firms.collect()),
+            symbols: vec![RefCell::default(); partition_count.into()],
         };
+        instruments.iter().for_each(|instrument| reference.add_symbol(instrument.symbol));
         reference.apply_changes(usize::MAX);
         Rc::new(reference)
+    }
+
+    /// Returns the listed symbols of the partition of `symbol`.
+    fn get_partition_symbols(&self, symbol: Symbol) -> &RefCell<BTreeSet<Symbol>> {
+        &self.symbols[usize::from(symbol.get_partition(self.symbols.len() as u16).0)]
+    }
+
+    fn add_symbol(&self, symbol: Symbol) {
+        self.get_partition_symbols(symbol).borrow_mut().insert(symbol);
     }
 
     pub fn get_version(&self) -> u64 {
@@ -130,7 +145,7 @@ impl Reference {
         self.version.set(version);
         for record in records.iter().cloned() {
             match record {
-                ReferenceRecord::Instrument(_) => {}
+                ReferenceRecord::Instrument(instrument) => self.add_symbol(instrument.symbol),
                 ReferenceRecord::Firm(firm, record) => {
                     let mut revoked_firms = self.logins.revoked_firms.borrow_mut();
                     _ = if record.is_revoked {

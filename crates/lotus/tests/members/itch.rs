@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 /// The first two share a channel, and the third has another.
 const SYMBOLS: [Symbol; 3] = [SYMBOL, Symbol(*b"GOOG\0\0\0\0"), Symbol(*b"MSFT\0\0\0\0")];
 
-fn get_session(content: Content) -> SessionName {
+pub fn get_session(content: Content) -> SessionName {
     SessionName { content, partition: SYMBOL.get_partition(PARTITION_COUNT), day: 1 }
 }
 
@@ -219,7 +219,7 @@ fn prints_the_same_messages_over_every_transport() {
     assert!(itch.contains("price=995000") && !itch.contains("GOOG"), "{itch}");
 }
 
-fn log_in(venue: &Venue, secret: &Secret, session: [u8; 10], sequence: u64) -> TcpStream {
+pub fn log_in(venue: &Venue, secret: &Secret, session: [u8; 10], sequence: u64) -> TcpStream {
     let mut stream =
         TcpStream::connect(venue.cluster.get_config().list_itch_addresses()[0]).unwrap();
     let (username, password) = (Username::new(SessionId(0)).unwrap(), Password::derive(secret));

@@ -9,6 +9,7 @@ mod fix;
 mod http;
 mod inspection;
 mod itch;
+mod itch_limits;
 mod manual;
 mod monitoring;
 mod operations;

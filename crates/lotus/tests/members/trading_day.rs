@@ -6,7 +6,7 @@ use std::time::{Instant, UNIX_EPOCH};
 
 impl Venue {
     /// Runs each command, and checks its exit status and a part of its output.
-    fn run_steps(&self, steps: &[(&str, i32, &str)]) {
+    pub fn run_steps(&self, steps: &[(&str, i32, &str)]) {
         for (arguments, status, expected) in steps {
             let text = self.run_command(arguments, *status);
             assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");

@@ -64,6 +64,10 @@ impl ItchState {
         self.recorder.get_or_insert_with(create_recorder).lease.clone()
     }
 
+    pub(super) fn stop_recording(&mut self) {
+        self.recorder = None;
+    }
+
     /// Returns a recorded message.
     #[inline]
     pub fn get_message(&self, position: u64) -> Option<&Message> {

@@ -45,7 +45,6 @@ pub(super) struct Translator<'a> {
     identifiers: &'a Identifiers,
     instrument_index: usize,
     timestamp: Timestamp,
-    is_saturated: bool,
 }
 
 impl<'a> Translator<'a> {
@@ -55,46 +54,41 @@ impl<'a> Translator<'a> {
         instrument_index: usize,
         timestamp: Timestamp,
     ) -> Self {
-        Self { channel, identifiers, instrument_index, timestamp, is_saturated: false }
+        Self { channel, identifiers, instrument_index, timestamp }
     }
 
-    pub fn translate_listing(mut self, instrument: Instrument) -> Message {
+    pub fn translate_listing(self, instrument: Instrument) -> Message {
         let body = Body::Directory {
             symbol: instrument.symbol,
-            lot_size: self.convert_shares(instrument.lot_size),
+            lot_size: convert_shares(instrument.lot_size),
             round_lots_only: 'Y',
         };
         self.create_message(Sequence(0), body)
     }
 
-    pub fn translate_event(
-        mut self,
-        symbol: Symbol,
-        sequence: Sequence,
-        event: FeedEvent,
-    ) -> Message {
+    pub fn translate_event(self, symbol: Symbol, sequence: Sequence, event: FeedEvent) -> Message {
         let body = match event {
             FeedEvent::Added { side, price, quantity } => Body::Added {
                 reference: self.convert_sequence(sequence),
                 side,
-                shares: self.convert_shares(quantity),
+                shares: convert_shares(quantity),
                 symbol,
-                price: self.convert_price(price),
+                price: convert_price(price),
             },
             FeedEvent::Executed { reference, quantity, .. } => Body::Executed {
                 reference: self.convert_sequence(reference),
-                shares: self.convert_shares(quantity),
+                shares: convert_shares(quantity),
                 match_number: self.convert_sequence(sequence),
             },
             FeedEvent::Reduced { reference, canceled_quantity, .. } => Body::Reduced {
                 reference: self.convert_sequence(reference),
-                shares: self.convert_shares(canceled_quantity),
+                shares: convert_shares(canceled_quantity),
             },
             FeedEvent::Replaced { reference, price, quantity } => Body::Replaced {
                 reference: self.convert_sequence(reference),
                 new_reference: self.convert_sequence(sequence),
-                shares: self.convert_shares(quantity),
-                price: self.convert_price(price),
+                shares: convert_shares(quantity),
+                price: convert_price(price),
             },
             FeedEvent::Deleted { reference } => {
                 Body::Deleted { reference: self.convert_sequence(reference) }
@@ -110,7 +104,7 @@ impl<'a> Translator<'a> {
                 imbalance_quantity,
                 imbalance_side,
             } => {
-                let price = self.convert_price(price);
+                let price = convert_price(price);
                 Body::Imbalance {
                     paired_shares: paired_quantity.0,
                     imbalance_shares: imbalance_quantity.0,
@@ -132,16 +126,16 @@ impl<'a> Translator<'a> {
                 let trade_sequence = Sequence(sequence.0 - u64::from(side == Side::Sell));
                 Body::ExecutedWithPrice {
                     reference: self.convert_sequence(reference),
-                    shares: self.convert_shares(quantity),
+                    shares: convert_shares(quantity),
                     match_number: self.convert_sequence(trade_sequence),
                     printable: 'N',
-                    price: self.convert_price(price),
+                    price: convert_price(price),
                 }
             }
             FeedEvent::Uncrossed { auction, price, quantity } => Body::CrossTrade {
                 shares: quantity.0,
                 symbol,
-                price: self.convert_price(price),
+                price: convert_price(price),
                 match_number: self.convert_sequence(sequence),
                 cross_type: convert_auction(auction),
             },
@@ -152,11 +146,10 @@ impl<'a> Translator<'a> {
         self.create_message(sequence, body)
     }
 
-    fn create_message(mut self, sequence: Sequence, body: Body) -> Message {
+    fn create_message(self, sequence: Sequence, body: Body) -> Message {
         let locate = self.channel.interleave_number(self.instrument_index as u64 + 1);
-        let locate = self.saturate_value(locate, u16::MAX.into()) as u16;
-        let flag = if self.is_saturated { Message::SATURATED_FLAG } else { 0 };
-        let tracking_number = sequence.0 as u16 & Message::SEQUENCE_MASK | flag;
+        let locate = locate.try_into().expect("no instrument is listed without a locate code");
+        let tracking_number = sequence.0 as u16;
         Message { locate, tracking_number, timestamp: self.timestamp.0 % NANOSECONDS_PER_DAY, body }
     }
 
@@ -164,19 +157,16 @@ impl<'a> Translator<'a> {
         let identifier = self.identifiers.find_identifier(self.instrument_index, sequence);
         self.channel.interleave_number(identifier.expect("every live sequence has an identifier"))
     }
+}
 
-    fn convert_price(&mut self, price: Price) -> u32 {
-        self.saturate_value(price.0, Message::MAX_PRICE)
-    }
+fn convert_price(price: Price) -> u32 {
+    assert!(price <= Price::ITCH_MAX, "price {price} is in the extended range");
+    price.0 as u32
+}
 
-    fn convert_shares(&mut self, quantity: Quantity) -> u32 {
-        self.saturate_value(quantity.0, u32::MAX)
-    }
-
-    fn saturate_value(&mut self, value: u64, maximum: u32) -> u32 {
-        self.is_saturated |= value > maximum.into();
-        value.min(maximum.into()) as u32
-    }
+fn convert_shares(quantity: Quantity) -> u32 {
+    assert!(quantity <= Quantity::ITCH_MAX, "quantity {quantity} is in the extended range");
+    quantity.0 as u32
 }
 
 fn convert_phase(phase: TradingPhase) -> (char, &'static [u8; 4]) {
@@ -194,33 +184,5 @@ fn convert_auction(auction: Auction) -> char {
         Auction::Opening => 'O',
         Auction::Closing => 'C',
         Auction::Reopening => 'H',
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn saturates_and_flags_values_that_exceed_their_fields() {
-        let mut identifiers = Identifiers::default();
-        identifiers.add_instrument(Sequence(0), Vec::new());
-        let channel = ItchChannel { partition: PartitionId(2), partition_count: 3 };
-        let (symbol, side) = (Symbol(*b"ABCDEFGH"), Side::Buy);
-        for (price, quantity, expected_tracking_number) in [
-            (2_000_000_000, 0xffff_ffff, 5),
-            (2_000_000_001, 0xffff_ffff, 0x8005),
-            (2_000_000_000, 1 << 32, 0x8005),
-        ] {
-            let event =
-                FeedEvent::Added { side, price: Price(price), quantity: Quantity(quantity) };
-            let translator = Translator::new(channel, &identifiers, 0, Timestamp(0));
-
-            let message = translator.translate_event(symbol, Sequence(5), event);
-
-            let (shares, price) = (u32::MAX, Message::MAX_PRICE);
-            assert_eq!(message.body, Body::Added { reference: 18, side, shares, symbol, price });
-            assert_eq!((message.locate, message.tracking_number), (3, expected_tracking_number));
-        }
     }
 }

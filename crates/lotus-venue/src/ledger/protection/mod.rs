@@ -6,12 +6,14 @@ mod sweep;
 pub use limits::FirmRisk;
 pub(super) use sweep::Sweep;
 
-use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
+use super::{
+    ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, RequestCommand, Step,
+};
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, CancelReason, CancelScope, FirmId, Instrument, OperatorAction, OrderId,
-    PartitionId, ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits,
-    Sequence, SessionId, Symbol,
+    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId,
+    ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
+    SessionId, Symbol,
 };
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -50,7 +52,7 @@ pub(crate) enum ProtectionCommand {
     /// Cancels all orders of the sessions, and voids their connections' later requests.
     Revoke(Box<[SessionId]>),
     /// Lists or changes an instrument, which the configuration files no longer describe afterwards.
-    List(Instrument),
+    List(Listing),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -120,9 +122,9 @@ impl Ledger {
                     .collect();
                 self.end_sessions(ended, true, step);
             }
-            ProtectionCommand::List(instrument) => {
-                self.protection.overridden_symbols.insert(instrument.symbol);
-                self.apply_listing(instrument, step)?;
+            ProtectionCommand::List(listing) => {
+                self.protection.overridden_symbols.insert(listing.instrument.symbol);
+                self.apply_listing(listing, step)?;
             }
         }
         Ok(())

@@ -68,6 +68,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         return print_login(&create_soup_options(arguments)?);
     }
     let config = arguments.connection.load_config()?;
+    if arguments.itch.is_itch
+        && config.as_ref().is_some_and(|config| config.settings.extended_range)
+    {
+        bail!("the cluster has the setting extended_range, and therefore no ITCH feed");
+    }
     let mut waiting_channels = select_channels(arguments, config.as_ref())?;
     let starts =
         Vec::from_iter(waiting_channels.iter().map(|&channel| get_start(arguments, channel)));
