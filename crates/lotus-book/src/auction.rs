@@ -4,6 +4,7 @@ use crate::event::{Event, EventKind, OrderState};
 use crate::{Book, RestingOrder};
 use lotus_types::{Auction, BookControl, FeedEvent, Price, Quantity, Side, TradingPhase};
 use std::cmp::{Ordering, Reverse};
+use std::ops::Range;
 
 /// The open quantities, hidden parts included, that accept one price.
 #[derive(Clone, Copy, Default)]
@@ -20,6 +21,15 @@ impl Cross {
     }
 }
 
+/// A change of phase that has started.
+#[derive(Debug)]
+pub struct PhaseChange {
+    phase: TradingPhase,
+    uncross: Option<(Auction, Price)>,
+    /// The quantity that the uncross has traded so far.
+    volume: u128,
+}
+
 fn saturate_quantity(quantity: u128) -> Quantity {
     Quantity(quantity.try_into().unwrap_or(u64::MAX))
 }
@@ -29,7 +39,10 @@ impl Book {
     pub fn apply_control(&mut self, control: BookControl, events: &mut Vec<Event>) {
         match control {
             BookControl::SetRules(rules) => self.state.rules = rules,
-            BookControl::SetPhase(phase) => self.set_phase(phase, events),
+            BookControl::SetPhase(phase) => {
+                let mut change = self.start_phase_change(phase);
+                self.continue_phase_change(&mut change, usize::MAX, events);
+            }
             BookControl::PublishImbalance => self.publish_imbalance(events),
             BookControl::EndDay => {
                 let event = FeedEvent::DayEnded { closing_price: self.state.last_price };
@@ -46,21 +59,51 @@ impl Book {
         levels.flatten().flat_map(|level| self.store.iterate_queue(level.head)).take(limit).count()
     }
 
-    fn set_phase(&mut self, phase: TradingPhase, events: &mut Vec<Event>) {
-        if phase == self.state.phase {
-            return;
-        }
-        match (self.state.phase.get_auction(), phase) {
-            (Some(Auction::Reopening), TradingPhase::Continuous) => {
-                self.uncross(Auction::Reopening, events);
-            }
-            (_, TradingPhase::Continuous) => self.uncross(Auction::Opening, events),
+    /// Prepares [`BookControl::SetPhase`] as a series of steps. The book must not change otherwise
+    /// until the last of them.
+    pub fn start_phase_change(&mut self, phase: TradingPhase) -> PhaseChange {
+        let auction = match (self.state.phase.get_auction(), phase) {
+            (Some(Auction::Reopening), TradingPhase::Continuous) => Some(Auction::Reopening),
+            (_, TradingPhase::Continuous) => Some(Auction::Opening),
             (Some(Auction::Closing | Auction::Reopening), TradingPhase::Closed) => {
-                self.uncross(Auction::Closing, events);
+                Some(Auction::Closing)
             }
-            _ => {}
+            _ => None,
+        };
+        let uncross = auction.and_then(|auction| Some((auction, self.find_auction_price()?)));
+        PhaseChange { phase, uncross, volume: 0 }
+    }
+
+    /// Makes up to `max_trade_count` trades of the uncross. Returns whether `change` is complete.
+    pub fn continue_phase_change(
+        &mut self,
+        change: &mut PhaseChange,
+        max_trade_count: usize,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        if let Some((auction, price)) = change.uncross {
+            let mut trade_count = 0;
+            while let Some(buy_slot) = self.store.find_maker(Side::Sell, Some(price))
+                && let Some(sell_slot) = self.store.find_maker(Side::Buy, Some(price))
+            {
+                if trade_count == max_trade_count {
+                    return false;
+                }
+                trade_count += 1;
+                change.volume +=
+                    u128::from(self.trade_orders(buy_slot, sell_slot, price, events).0);
+            }
+            let quantity = saturate_quantity(change.volume);
+            self.emit_event(
+                EventKind::Public(FeedEvent::Uncrossed { auction, price, quantity }),
+                events,
+            );
+            self.store.shrink_if_sparse();
         }
-        self.enter_phase(phase, events);
+        if change.phase != self.state.phase {
+            self.enter_phase(change.phase, events);
+        }
+        true
     }
 
     pub(crate) fn enter_phase(&mut self, phase: TradingPhase, events: &mut Vec<Event>) {
@@ -92,28 +135,44 @@ impl Book {
         Cross { price, demand, supply }
     }
 
-    /// Returns the auction price, if the sides cross. It visits each crossing level once.
-    fn find_auction_price(&self) -> Option<Price> {
-        let (bid, offer) = (self.get_best_price(Side::Buy)?, self.get_best_price(Side::Sell)?);
-        let mut bids: Vec<_> =
-            self.store.iterate_crossing_levels(Side::Sell, Some(offer)).collect();
-        let mut offers = self.store.iterate_crossing_levels(Side::Buy, Some(bid)).peekable();
-        let (mut demand, mut supply) = (bids.iter().map(|level| level.quantity).sum(), 0);
-        // The lowest and the highest limit price with the best rank.
-        let mut best: Option<(Cross, Cross)> = None;
-        while let Some(lowest_bid) = bids.last().map(|level| level.price) {
-            let price = offers.peek().map_or(lowest_bid, |level| level.price.min(lowest_bid));
-            supply +=
-                offers.next_if(|level| level.price == price).map_or(0, |level| level.quantity);
-            let cross = Cross { price, demand, supply };
-            match &mut best {
-                Some((low, _)) if cross.get_rank() < low.get_rank() => {}
-                Some((low, high)) if cross.get_rank() == low.get_rank() => *high = cross,
-                _ => best = Some((cross, cross)),
+    /// Returns the lowest of `prices` from which on `is_reached` holds, or else their end.
+    fn find_lowest_price(
+        &mut self,
+        prices: &Range<u64>,
+        is_reached: impl Fn(Cross) -> bool,
+    ) -> u64 {
+        let Range { mut start, mut end } = *prices;
+        while start < end {
+            let middle = start.midpoint(end);
+            match is_reached(self.measure_cross(Price(middle))) {
+                true => end = middle,
+                false => start = middle + 1,
             }
-            demand -= bids.pop_if(|level| level.price == price).map_or(0, |level| level.quantity);
         }
-        let (low, high) = best?;
+        start
+    }
+
+    /// Returns the auction price, if the sides cross.
+    ///
+    /// The rank rises with the price while demand covers supply, and falls after that. So the best
+    /// limit prices are among the nearest bid and the nearest offer on each side of that point.
+    fn find_auction_price(&mut self) -> Option<Price> {
+        let prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
+        if prices.is_empty() {
+            return None;
+        }
+        let turning_price = self.find_lowest_price(&prices, |cross| cross.supply > cross.demand);
+        let supply = self.measure_cross(Price(turning_price - 1)).supply;
+        let demand = self.measure_cross(Price(turning_price)).demand;
+        let candidates = [
+            self.find_lowest_price(&prices, |cross| cross.supply >= supply),
+            self.find_lowest_price(&prices, |cross| cross.supply > supply),
+            self.find_lowest_price(&prices, |cross| cross.demand <= demand) - 1,
+            self.find_lowest_price(&prices, |cross| cross.demand < demand) - 1,
+        ]
+        .map(|price| self.measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
+        let low = candidates.iter().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
+        let high = candidates.iter().max_by_key(|cross| (cross.get_rank(), cross.price))?;
         Some(if high.demand > high.supply {
             high.price
         } else if low.supply > low.demand {
@@ -127,30 +186,27 @@ impl Book {
         })
     }
 
-    /// Trades the first bid with the first offer, at one price, while both accept that price.
-    fn uncross(&mut self, auction: Auction, events: &mut Vec<Event>) {
-        let Some(price) = self.find_auction_price() else { return };
-        let mut volume = 0;
-        while let Some(buy_slot) = self.store.find_maker(Side::Sell, Some(price))
-            && let Some(sell_slot) = self.store.find_maker(Side::Buy, Some(price))
-        {
-            let [mut buy, mut sell] = [buy_slot, sell_slot].map(|slot| self.store.get_order(slot));
-            let quantity = buy.get_displayed_quantity().min(sell.get_displayed_quantity());
-            buy.record_trade(price, quantity);
-            sell.record_trade(price, quantity);
-            volume += u128::from(quantity.0);
-            let (orders, reference) = ([&buy, &sell].map(OrderState::new), buy.reference);
-            let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: true };
-            self.emit_event(kind, events);
-            let RestingOrder { reference, side, .. } = sell;
-            let event = FeedEvent::AuctionExecuted { reference, side, price, quantity };
-            self.emit_event(EventKind::Public(event), events);
-            self.store_traded_order(buy_slot, &buy, events);
-            self.store_traded_order(sell_slot, &sell, events);
-        }
-        self.state.last_price = Some(price);
-        let event = FeedEvent::Uncrossed { auction, price, quantity: saturate_quantity(volume) };
+    /// Trades a bid with an offer at the auction `price`, and returns the quantity.
+    fn trade_orders(
+        &mut self,
+        buy_slot: u32,
+        sell_slot: u32,
+        price: Price,
+        events: &mut Vec<Event>,
+    ) -> Quantity {
+        let [mut buy, mut sell] = [buy_slot, sell_slot].map(|slot| self.store.get_order(slot));
+        let quantity = buy.get_displayed_quantity().min(sell.get_displayed_quantity());
+        buy.record_trade(price, quantity);
+        sell.record_trade(price, quantity);
+        let (orders, reference) = ([&buy, &sell].map(OrderState::new), buy.reference);
+        let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: true };
+        self.emit_event(kind, events);
+        let RestingOrder { reference, side, .. } = sell;
+        let event = FeedEvent::AuctionExecuted { reference, side, price, quantity };
         self.emit_event(EventKind::Public(event), events);
-        self.store.shrink_if_sparse();
+        self.store_traded_order(buy_slot, &buy, events);
+        self.store_traded_order(sell_slot, &sell, events);
+        self.state.last_price = Some(price);
+        quantity
     }
 }

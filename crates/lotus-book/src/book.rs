@@ -110,6 +110,14 @@ impl Book {
         self.store.iterate_orders()
     }
 
+    /// Continues [`iterate_orders`](Self::iterate_orders) at the order `start`, if there is one.
+    pub fn iterate_orders_from(
+        &self,
+        start: Option<RestingOrder>,
+    ) -> impl Iterator<Item = RestingOrder> {
+        self.store.iterate_orders_from(start)
+    }
+
     /// Applies an action and appends its events, the acknowledgement first.
     /// A rejection changes nothing and appends nothing.
     pub fn apply(

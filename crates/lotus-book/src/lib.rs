@@ -35,6 +35,7 @@ mod price_controls;
 mod removal;
 mod store;
 
+pub use auction::PhaseChange;
 pub use book::Book;
 pub use encoding::DecodeError;
 pub use event::Event;

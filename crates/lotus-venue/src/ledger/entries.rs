@@ -1,4 +1,4 @@
-//! Applies a log entry, all at once or with pauses inside its mass cancels.
+//! Applies a log entry, all at once or with pauses inside its long commands.
 
 use super::{ApplyError, Books, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
 use crate::encoding::decode_sequence;
@@ -28,7 +28,7 @@ impl Ledger {
     }
 
     /// Starts or continues the next committed entry, and returns the cost, counted in commands.
-    /// It pauses only in a mass cancel, once the cost has reached `max_cost`.
+    /// It pauses only in a continuation, once the cost has reached `max_cost`.
     pub fn apply_entry_slice(
         &mut self,
         entry: &Entry,
@@ -55,9 +55,9 @@ impl Ledger {
                         self.decoded_commands.clear();
                     }
                     loop {
-                        if self.sweep.is_some() {
-                            self.continue_sweep(&mut step, &mut cost, max_cost)?;
-                            if self.sweep.is_some() {
+                        if self.continuation.is_some() {
+                            self.continue_command(&mut step, &mut cost, max_cost)?;
+                            if self.continuation.is_some() {
                                 let remaining_length = commands.get_remaining_length();
                                 self.entry_cursor =
                                     Some(EntryCursor { position: step.position, remaining_length });

@@ -1,8 +1,9 @@
 //! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
 
+use super::itch::Restatement;
 use super::trading_day::{DayEnding, InstrumentStep};
-use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::ExpiryCursor;
+use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::{ExpiryCursor, PhaseChange};
 use lotus_types::{
     BookControl, DayBoundary, FeedEvent, RequestId, Timestamp, TradingPhase, TradingRules,
 };
@@ -10,6 +11,17 @@ use serde::{Deserialize, Serialize};
 
 /// The most day orders that one command expires. It is part of the journal format.
 pub(crate) const EXPIRIES_PER_COMMAND: usize = 128;
+/// The most trades in one step of an uncross. It is part of the journal format.
+const TRADES_PER_STEP: usize = 64;
+
+/// A change of phase that may include an uncross. Each step after the first takes its own
+/// [`CommandPosition`](super::CommandPosition), so skipping one keeps the trades before it.
+pub(super) struct Uncross {
+    instrument: InstrumentIndex,
+    phase: TradingPhase,
+    /// `None` before the first step.
+    change: Option<PhaseChange>,
+}
 
 /// The order of fields and variants is part of the journal format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,14 +61,13 @@ impl Ledger {
         command: MarketCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        self.trading_day.command_count += 1;
-        self.trading_day.revision += 1;
         if let MarketCommand::Advance(instrument)
         | MarketCommand::PublishImbalance(instrument)
         | MarketCommand::Halt(instrument)
         | MarketCommand::Resume { instrument, .. } = command
             && self.skip_market_command(instrument, step)?
         {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
             return Ok(());
         }
         let previous_phase = self.trading_day.get_market_phase();
@@ -79,7 +90,12 @@ impl Ledger {
             MarketCommand::EndDay { day_number, scheduled_time } => {
                 self.start_day_ending(day_number, scheduled_time);
             }
-            MarketCommand::FinishDay => self.finish_day(step)?,
+            MarketCommand::FinishDay => {
+                if self.trading_day.can_finish_day() {
+                    let restatement = self.itch.start_next_session(step.timestamp);
+                    self.set_continuation(Continuation::Restatement(restatement));
+                }
+            }
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
             MarketCommand::PublishImbalance(instrument) => {
                 self.apply_control(instrument, BookControl::PublishImbalance, step)?;
@@ -91,12 +107,24 @@ impl Ledger {
                 self.resume_instrument(instrument, auction_ms, step)?;
             }
         }
+        if self.continuation.is_none() {
+            self.finish_market_command(previous_phase, step);
+        }
+        Ok(())
+    }
+
+    fn finish_market_command(
+        &mut self,
+        previous_phase: TradingPhase,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        self.trading_day.command_count += 1;
+        self.trading_day.revision += 1;
         let phase = self.trading_day.get_market_phase();
         if phase != previous_phase {
             self.itch.handle_market_phase(step.timestamp, phase);
             step.sink.handle_market_phase(step.timestamp, phase);
         }
-        Ok(())
     }
 
     /// Returns what setting `rules` would put into effect. The first rules fix the range, because
@@ -220,12 +248,21 @@ impl Ledger {
         }
     }
 
-    fn finish_day(
+    /// Takes one step of `restatement`. After the last it marks the day boundary and returns true.
+    pub(super) fn continue_day_end(
         &mut self,
+        restatement: &mut Restatement,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let can_finish = self.trading_day.can_finish_day();
-        let Some(ending) = self.trading_day.ending.take_if(|_| can_finish) else { return Ok(()) };
+        cost: &mut u32,
+    ) -> Result<bool, ApplyError> {
+        if let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
+            let timestamp = step.timestamp;
+            *cost += step.access_book(instrument, |book| {
+                restatement.apply_step(&mut self.itch, book, timestamp)
+            })?;
+            return Ok(false);
+        }
+        let ending = self.trading_day.ending.take().expect("only a day's end has a restatement");
         let boundary = DayBoundary {
             day_number: ending.day_number,
             index: step.position.index,
@@ -237,7 +274,8 @@ impl Ledger {
         self.protection.risk.reset_traded_notionals();
         self.sessions.end_day();
         step.sink.handle_day_end(&boundary);
-        self.start_next_itch_session(step)
+        self.finish_market_command(TradingPhase::Closed, step);
+        Ok(true)
     }
 
     fn advance_instrument(
@@ -253,11 +291,53 @@ impl Ledger {
                 {
                     self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
                 }
-                self.set_instrument_phase(instrument, phase, step)
+                let mut uncross = Uncross { instrument, phase, change: None };
+                if !self.apply_uncross_step(&mut uncross, step)? {
+                    self.set_continuation(Continuation::Uncross(uncross));
+                }
+                Ok(())
             }
             Some(InstrumentStep::ExpireOrders) => self.expire_orders(instrument, step),
             None => Ok(()),
         }
+    }
+
+    /// Takes the next step, and returns whether the command is complete.
+    pub(super) fn continue_uncross(
+        &mut self,
+        uncross: &mut Uncross,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        cost: &mut u32,
+    ) -> Result<bool, ApplyError> {
+        let is_complete = self.skip_if_declared(uncross.instrument, step)?
+            || self.apply_uncross_step(uncross, step)?;
+        step.position.offset += 1;
+        *cost += self.events.len() as u32;
+        if is_complete {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
+        }
+        Ok(is_complete)
+    }
+
+    fn apply_uncross_step(
+        &mut self,
+        &mut Uncross { instrument, phase, ref mut change }: &mut Uncross,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let (symbol, is_first) = (self.get_symbol(instrument, step.position)?, change.is_none());
+        self.events.clear();
+        let is_complete = step.access_book(instrument, |book| {
+            let change = change.get_or_insert_with(|| book.start_phase_change(phase));
+            book.continue_phase_change(change, TRADES_PER_STEP, &mut self.events)
+        })?;
+        if is_first {
+            step.sink.handle_control(step.timestamp, symbol, BookControl::SetPhase(phase));
+        }
+        self.publish_events(symbol, RequestId(0), step);
+        if is_complete {
+            self.record_phase(instrument, phase, step.timestamp);
+        }
+        Ok(is_complete)
     }
 
     fn expire_orders(

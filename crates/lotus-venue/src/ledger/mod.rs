@@ -6,6 +6,7 @@
 
 mod checkpoints;
 mod command;
+mod continuation;
 mod entries;
 mod firm_sessions;
 mod itch;
@@ -16,6 +17,8 @@ mod output;
 mod protection;
 mod session_map;
 mod sessions;
+#[cfg(test)]
+mod tests;
 mod trading_day;
 
 pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
@@ -33,6 +36,7 @@ pub(crate) use sessions::PLANTED_BUG;
 pub(crate) use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
+use continuation::{Continuation, EVENTS_PER_STEP};
 use lotus_book::{Book, Event};
 use lotus_types::{
     Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
@@ -41,6 +45,7 @@ use lotus_types::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::SessionTable;
+use std::ops::Range;
 
 /// The books of one partition, by [`InstrumentIndex`].
 pub(crate) trait Books {
@@ -88,9 +93,8 @@ pub(crate) struct Ledger {
     checkpoints: CheckpointTable,
     pub protection: protection::ProtectionState,
     pub trading_day: TradingDay,
-    /// The mass cancel that is being applied.
     #[serde(skip)]
-    sweep: Option<Box<protection::Sweep>>,
+    continuation: Option<Box<Continuation>>,
     #[serde(skip)]
     entry_cursor: Option<entries::EntryCursor>,
     instruments: Vec<Instrument>,
@@ -252,7 +256,11 @@ impl Ledger {
             let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
             step.sink.handle_report(&report);
         }
-        self.publish_events(symbol, request_id, step);
+        if self.events.len() <= EVENTS_PER_STEP {
+            self.publish_events(symbol, request_id, step);
+        } else {
+            self.set_continuation(Continuation::Publication { symbol, request_id, next_index: 0 });
+        }
         self.detect_volatility_halt(instrument, step.timestamp);
         if is_skipped {
             self.skip_if_declared(instrument, step)?;
@@ -285,14 +293,25 @@ impl Ledger {
         Ok(instrument.ok_or(ApplyError::Malformed(position.index))?.symbol)
     }
 
+    #[inline]
     fn publish_events(
         &mut self,
         symbol: Symbol,
         request_id: RequestId,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
+        self.publish_event_range(0..self.events.len(), symbol, request_id, step);
+    }
+
+    fn publish_event_range(
+        &mut self,
+        indexes: Range<usize>,
+        symbol: Symbol,
+        request_id: RequestId,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
         let timestamp = step.timestamp;
-        for event in &self.events {
+        for event in &self.events[indexes] {
             event.for_each_report(request_id, |session, kind| {
                 if let ReportKind::Executed { price, quantity, .. } = kind
                     && self.protection.risk.has_rules()

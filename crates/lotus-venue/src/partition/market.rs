@@ -42,7 +42,7 @@ pub(super) struct MarketController {
     next_transition_time: Timestamp,
     next_imbalance_time: Time,
     /// The instrument at which the current round of imbalance messages continues.
-    imbalance_cursor: Option<usize>,
+    imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
 }
 
@@ -145,12 +145,12 @@ impl MarketController {
             self.next_transition_time =
                 plan_transitions(&**calendar, day, Timestamp(wall_time), &mut batch);
         }
+        let mut books = OwnedBooks { partition, book_count: day.instruments.len() };
         if batch.is_empty() {
-            let mut books = OwnedBooks { partition, book_count: day.instruments.len() };
             batch = plan_steps(day, &mut books, log_time);
         }
         if batch.is_empty() {
-            batch = self.plan_imbalances(day, now, options.imbalance_interval);
+            batch = self.plan_imbalances(day, &mut books, now, options.imbalance_interval);
         }
         if !batch.is_empty() {
             self.propose_commands(&batch, day, partition);
@@ -173,6 +173,7 @@ impl MarketController {
     fn plan_imbalances(
         &mut self,
         day: &TradingDay,
+        books: &mut impl Books,
         now: Time,
         interval: Duration,
     ) -> Vec<MarketCommand> {
@@ -180,11 +181,11 @@ impl MarketController {
             (self.imbalance_cursor, self.next_imbalance_time) = (Some(0), now + interval);
         }
         let Some(cursor) = self.imbalance_cursor else { return Vec::new() };
-        let mut indexes = (cursor..day.instruments.len())
-            .filter(|&index| day.instruments[index].phase.get_auction().is_some());
-        let batch = (indexes.by_ref().take(BATCH_COST / COMMAND_COST))
-            .map(|index| MarketCommand::PublishImbalance(index as InstrumentIndex))
-            .collect();
+        let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
+            .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
+        let batch = fill_batch(indexes.by_ref(), MarketCommand::PublishImbalance, |index| {
+            books.access_book(index, |book| book.count_crossing_orders(BATCH_COST))
+        });
         self.imbalance_cursor = indexes.next();
         batch
     }
@@ -250,9 +251,10 @@ fn plan_steps(day: &TradingDay, books: &mut impl Books, now: Timestamp) -> Vec<M
     let changes_phase = |&index: &InstrumentIndex| {
         matches!(day.find_step(index, now), Some(InstrumentStep::EnterPhase(_)))
     };
-    let batch = fill_batch(indexes.clone().filter(changes_phase), |index| {
-        books.access_book(index, |book| book.count_crossing_orders(BATCH_COST))
-    });
+    let batch =
+        fill_batch(indexes.clone().filter(changes_phase), MarketCommand::Advance, |index| {
+            books.access_book(index, |book| book.count_crossing_orders(BATCH_COST))
+        });
     if !batch.is_empty() {
         return batch;
     } else if day.can_finish_day() {
@@ -260,18 +262,20 @@ fn plan_steps(day: &TradingDay, books: &mut impl Books, now: Timestamp) -> Vec<M
     }
     // A book that one command cannot finish fills the batch, so the next one is never early.
     const _: () = assert!(EXPIRIES_PER_COMMAND >= BATCH_COST);
-    fill_batch(indexes.skip_while(|&index| day.find_step(index, now).is_none()), |index| {
+    let expiring = indexes.skip_while(|&index| day.find_step(index, now).is_none());
+    fill_batch(expiring, MarketCommand::Advance, |index| {
         books.access_book(index, |book| book.get_order_count())
     })
 }
 
 fn fill_batch(
     indexes: impl Iterator<Item = InstrumentIndex>,
+    create_command: fn(InstrumentIndex) -> MarketCommand,
     mut count_orders: impl FnMut(InstrumentIndex) -> Option<usize>,
 ) -> Vec<MarketCommand> {
     let (mut batch, mut cost) = (Vec::new(), 0);
     for index in indexes {
-        batch.push(MarketCommand::Advance(index));
+        batch.push(create_command(index));
         cost += COMMAND_COST + count_orders(index).unwrap_or(0);
         if cost >= BATCH_COST {
             break;

@@ -44,16 +44,24 @@ impl Identifiers {
         self.allocated_count - length + 1
     }
 
-    /// Adds the instrument with the next index.
-    pub fn add_instrument(&mut self, last_sequence: Sequence, mut references: Vec<Sequence>) {
-        references.sort_unstable();
+    /// Adds the instrument with the next index, in which `carried_count` orders rest.
+    pub fn add_instrument(&mut self, last_sequence: Sequence, carried_count: usize) {
         let instrument = InstrumentIdentifiers {
             previous_sequence: last_sequence.0,
-            first_carried_identifier: self.allocate_range(references.len() as u64),
-            carried_references: references,
+            first_carried_identifier: self.allocate_range(carried_count as u64),
+            carried_references: Vec::with_capacity(carried_count),
             block_identifiers: vec![self.allocate_range(BLOCK_ALIGNMENT)],
         };
         self.instruments.push(instrument);
+    }
+
+    /// Adds the next `references` of an instrument's carried orders, which must ascend.
+    pub fn add_carried_references(
+        &mut self,
+        instrument_index: usize,
+        references: impl Iterator<Item = Sequence>,
+    ) {
+        self.instruments[instrument_index].carried_references.extend(references);
     }
 
     /// Must be called for each `sequence` that is a multiple of [`BLOCK_ALIGNMENT`].
@@ -88,7 +96,8 @@ mod tests {
         for (index, &sequence) in sequences.iter().enumerate() {
             let carried: Vec<_> = (1..=sequence).rev().step_by(7).take(3).map(Sequence).collect();
             keys.extend(carried.iter().map(|&reference| (index, reference)));
-            identifiers.add_instrument(Sequence(sequence), carried);
+            identifiers.add_instrument(Sequence(sequence), carried.len());
+            identifiers.add_carried_references(index, carried.into_iter().rev());
         }
         for event_index in 0..100_000_usize {
             let index = (event_index % 10).min(2);

@@ -7,14 +7,16 @@
 
 mod identifiers;
 mod recorder;
+mod restatement;
 mod translation;
 
 pub(crate) use recorder::ItchLease;
+pub(super) use restatement::Restatement;
 pub(crate) use translation::ItchChannel;
 
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
 use identifiers::{BLOCK_ALIGNMENT, Identifiers};
-use lotus_book::Book;
+use lotus_book::{Book, RestingOrder};
 use lotus_itch::Message;
 use lotus_types::{FeedEvent, FeedMessage, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
 use recorder::Recorder;
@@ -96,7 +98,9 @@ impl ItchState {
             .iter()
             .enumerate()
             .for_each(|(index, book)| self.emit_listing(index, book, timestamp));
-        books.iter().enumerate().for_each(|(index, book)| self.emit_orders(index, book, timestamp));
+        for (index, book) in books.iter().enumerate() {
+            self.emit_orders(index, book.get_instrument().symbol, book.iterate_orders(), timestamp);
+        }
         self.into_messages()
     }
 
@@ -147,8 +151,7 @@ impl ItchState {
 
     /// Starts the day of the instrument with the next `index`.
     fn add_instrument(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
-        let references = book.iterate_orders().map(|order| order.reference).collect();
-        self.identifiers.add_instrument(book.get_last_sequence(), references);
+        self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
         self.emit_listing(index, book, timestamp);
     }
 
@@ -166,9 +169,14 @@ impl ItchState {
         });
     }
 
-    fn emit_orders(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
-        let symbol = book.get_instrument().symbol;
-        for order in book.iterate_orders().filter(|_| !symbol.is_reserved()) {
+    fn emit_orders(
+        &mut self,
+        index: usize,
+        symbol: Symbol,
+        orders: impl Iterator<Item = RestingOrder>,
+        timestamp: Timestamp,
+    ) {
+        for order in orders.filter(|_| !symbol.is_reserved()) {
             let quantity = order.get_displayed_quantity();
             let event = FeedEvent::Added { side: order.side, price: order.price, quantity };
             self.emit_translation(index, timestamp, |translator| {
@@ -217,29 +225,5 @@ impl Ledger {
             true => self.itch.add_instrument(index as usize, book, timestamp),
             false => self.itch.emit_listing(index as usize, book, timestamp),
         })
-    }
-
-    /// Ends the session, and starts the next with the directory and the orders that still rest.
-    /// This visits all those orders at once, while the partition's market is closed.
-    pub(super) fn start_next_itch_session(
-        &mut self,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let (itch, timestamp) = (&mut self.itch, step.timestamp);
-        if std::mem::take(&mut itch.is_system_open) {
-            itch.emit_system_event(timestamp, 'E');
-        }
-        itch.emit_system_event(timestamp, 'C');
-        itch.session_ends.push(itch.message_count);
-        itch.identifiers = Identifiers::default();
-        itch.emit_system_event(timestamp, 'O');
-        for emit in [ItchState::add_instrument, ItchState::emit_orders] {
-            for index in 0..self.instruments.len() {
-                step.access_book(index as InstrumentIndex, |book| {
-                    emit(itch, index, book, timestamp)
-                })?;
-            }
-        }
-        Ok(())
     }
 }

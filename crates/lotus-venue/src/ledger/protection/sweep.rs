@@ -1,15 +1,14 @@
 //! Cancels many orders as one atomic command, a slice at a time.
 //!
-//! No other command of the partition is applied between two slices, so the result does not depend
-//! on where they end, and no snapshot holds a sweep. Orders are canceled by instrument, in order of
-//! listing, and within an instrument by ascending reference.
+//! Orders are canceled by instrument, in order of listing, and within an instrument by ascending
+//! reference.
 //!
 //! The scan of each book and each cancel takes its own [`CommandPosition`]. If one of them panics
 //! on every replica, only that one is skipped, and the output released before it stays valid.
 //!
 //! [`CommandPosition`]: crate::ledger::CommandPosition
 
-use crate::ledger::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use crate::ledger::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::RestingOrder;
 use lotus_types::{
     CancelReason, OrderId, ReportKind, RequestId, Sequence, SessionId, Side, Symbol, TimeInForce,
@@ -70,7 +69,7 @@ impl Ledger {
     pub(super) fn start_sweep(&mut self, filter: OrderFilter, requester: Requester) {
         let count_orders = |&session| u64::from(self.sessions.get_open_order_count(session));
         let sessions = filter.sessions.as_ref();
-        self.sweep = Some(Box::new(Sweep {
+        self.set_continuation(Continuation::Sweep(Sweep {
             max_count: sessions.map_or(u64::MAX, |set| set.iter().map(count_orders).sum()),
             canceled_count: 0,
             setup_cost: sessions.map_or(0, |set| set.len() as u32 / SESSIONS_PER_COST),
@@ -81,35 +80,26 @@ impl Ledger {
         }));
     }
 
-    /// Continues the current sweep until it ends or `cost`, counted in commands, is `max_cost`.
-    #[cold]
+    /// Takes one step, and returns whether the sweep is complete.
     pub(in crate::ledger) fn continue_sweep(
         &mut self,
+        sweep: &mut Sweep,
         step: &mut Step<'_, impl Books, impl OutputSink>,
         cost: &mut u32,
-        max_cost: u32,
-    ) -> Result<(), ApplyError> {
-        let Some(mut sweep) = self.sweep.take() else { return Ok(()) };
-        *cost += std::mem::take(&mut sweep.setup_cost);
-        loop {
-            if *cost >= max_cost {
-                self.sweep = Some(sweep);
-                return Ok(());
-            }
-            if sweep.filter.instruments.is_empty() || sweep.canceled_count >= sweep.max_count {
-                break;
-            }
-            if let Some(cursor) = sweep.scan_cursor {
-                self.scan_book(&mut sweep, cursor, step)?;
-                *cost += SCAN_COST;
-            } else {
-                self.cancel_next_order(&mut sweep, step)?;
-                *cost += 1;
-            }
+    ) -> Result<bool, ApplyError> {
+        if sweep.setup_cost > 0 {
+            *cost += std::mem::take(&mut sweep.setup_cost);
+        } else if sweep.filter.instruments.is_empty() || sweep.canceled_count >= sweep.max_count {
+            self.complete_request(sweep.requester, sweep.canceled_count, step);
+            return Ok(true);
+        } else if let Some(cursor) = sweep.scan_cursor {
+            self.scan_book(sweep, cursor, step)?;
+            *cost += SCAN_COST;
+        } else {
+            self.cancel_next_order(sweep, step)?;
+            *cost += 1;
         }
-        let Sweep { requester, canceled_count, .. } = *sweep;
-        self.complete_request(requester, canceled_count, step);
-        Ok(())
+        Ok(false)
     }
 
     fn scan_book(
