@@ -108,6 +108,14 @@ impl Disk {
     }
 }
 
+#[cfg(test)]
+impl super::SimulatedNode {
+    /// Gives the stopped node a disk with `files`.
+    pub fn install_disk(&mut self, files: MemoryFileSystem) {
+        self.disk = Disk::new(files);
+    }
+}
+
 fn copy_file(
     source: &MemoryFileSystem,
     target: &MemoryFileSystem,

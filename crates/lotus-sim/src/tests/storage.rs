@@ -1,15 +1,18 @@
-//! Disks that fill up, damage that only the scrubber reads, and history after a snapshot installation.
+//! Full disks, scrubbing, history on rebuilt replicas, the cost of a restart, and backups.
 
 use super::scenarios::*;
 use crate::fault::Fault;
 use crate::node::Damage;
-use crate::plan::Plan;
+use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
 use lotus_cluster::replica::Readiness;
+use lotus_journal::{GroupId, MemoryFileSystem, create_store, read_store, restore_store};
 use lotus_types::{Action, OrderId, ReportKind, Side};
-use std::path::PathBuf;
+use lotus_venue::journal_copy::CopyName;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 pub(super) fn set_small_files(plan: &mut Plan) {
     (plan.store.archive_file_size, plan.replica.archive_batch_bytes) = (4 << 10, 1 << 10);
@@ -114,4 +117,69 @@ fn serves_the_whole_history_after_every_replica_was_rebuilt() {
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn keeps_its_restart_and_its_log_in_memory_as_small_after_ten_times_the_history() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_small_files(plan);
+        plan.store.segment_size = 16 << 10;
+        plan.replica.scrub_pause = std::time::Duration::from_hours(1);
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, Roles { third, .. }| {
+        let mut costs = Vec::new();
+        for order_ids in [1..=200, 201..=2000] {
+            for order_id in order_ids {
+                send_action(simulation, create_order(order_id, Side::Buy, 10))?;
+                let cancel = Action::Cancel { order_id: OrderId(order_id), side: Side::Buy };
+                send_action(simulation, cancel)?;
+            }
+            let status = get_status(simulation, third);
+            let old_read_bytes = simulation.nodes[third].copy_disk().get_read_bytes();
+            run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
+            simulation.wait_until_healthy()?;
+            let read_bytes = simulation.nodes[third].copy_disk().get_read_bytes() - old_read_bytes;
+            costs.push((status.last_index, read_bytes, status.last_index - status.first_index));
+        }
+        let (short, long) = (costs[0], costs[1]);
+        let message = format!("last index, bytes read and entries in memory: {costs:?}");
+        assert!(long.0 > 9 * short.0 && long.1 < 2 * short.1 && long.2 < 2 * short.2, "{message}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+/// The members and subscribers keep their positions, so the history check covers both clusters.
+#[test]
+fn restores_every_acknowledged_request_from_a_backup_after_all_disks_are_lost() {
+    let script = |simulation: &mut Simulation, Roles { leader, .. }| {
+        send_traffic(simulation, 1000)?;
+        simulation.run_for(2 * SECOND)?;
+        let (node, directory) = (&mut simulation.nodes[leader], Path::new("/backup"));
+        let backup = node.access_venue(simulation.now, |venue| venue.capture_backup(PARTITION));
+        backup.flatten().unwrap().write(directory, || {}).unwrap();
+        let nodes = Vec::from_iter(0..simulation.nodes.len());
+        let power_loss = Fault::Stop { nodes, is_power_loss: true, damage: None };
+        simulation.start_fault(&power_loss);
+
+        let Simulation { plan, nodes, .. } = simulation;
+        let name = CopyName { partition: PARTITION, partition_count: 1, node: leader as u16 };
+        let (files, path) = (Arc::new(nodes[leader].copy_disk()), directory.join(name.to_string()));
+        let copy = read_store(files, &path, plan.get_identity(leader)).unwrap();
+        let archives = [(GroupId(PARTITION.0), copy.get_archive(GroupId(PARTITION.0)))].into();
+        for (host, node) in nodes.iter_mut().enumerate() {
+            let (files, identity) = (Arc::new(MemoryFileSystem::new()), plan.get_identity(host));
+            let path = Path::new(DATA_DIRECTORY);
+            create_store(files.clone(), path, identity, &plan.list_hosted_groups(host)).unwrap();
+            restore_store(files.clone(), path, identity, &archives).unwrap();
+            files.lose_power(host as u64);
+            node.install_disk(files.copy_disk());
+        }
+        simulation.end_fault(&power_loss);
+        simulation.wait_until_healthy()?;
+        send_traffic(simulation, 500)
+    };
+    for seed in 0..4 {
+        assert_eq!(find_violations(seed, set_small_files, script), [""; 0], "seed {seed}");
+    }
 }

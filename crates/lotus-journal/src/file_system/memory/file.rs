@@ -55,6 +55,7 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut disk = self.lock_disk()?;
         let range = offset as usize..offset as usize + buffer.len();
+        disk.read_bytes += buffer.len() as u64;
         let inode = disk.get_inode(self.inode);
         if inode.unreadable_offset.is_some_and(|offset| range.contains(&offset)) {
             return Err(rustix::io::Errno::IO.into());

@@ -72,6 +72,7 @@ struct Disk {
     operations_until_failure: Option<u64>,
     has_failed: bool,
     write_back_error: Option<ErrorKind>,
+    read_bytes: u64,
 }
 
 impl Disk {
@@ -233,6 +234,11 @@ impl MemoryFileSystem {
     /// Returns the total length of all files.
     pub fn get_used_bytes(&self) -> u64 {
         self.lock_disk().get_used_bytes()
+    }
+
+    /// Returns the total length of all reads so far.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.lock_disk().read_bytes
     }
 
     /// Returns the path and length of every file, sorted by path.
