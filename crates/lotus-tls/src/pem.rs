@@ -1,8 +1,10 @@
 //! Reads PEM files.
 
+use encoding_rs_io::DecodeReaderBytes;
 use rustls::RootCertStore;
 use rustls::pki_types::pem::{Error, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
@@ -19,16 +21,21 @@ fn convert_error(path: &Path, expected_item: &str, error: Error) -> io::Error {
     }
 }
 
+/// Opens a file as UTF-8, or as its byte-order mark says.
+fn open_text(path: &Path) -> io::Result<impl io::Read> {
+    File::open(path).map(DecodeReaderBytes::new).map_err(|error| create_file_error(path, error))
+}
+
 /// Reads one or more certificates.
 pub fn read_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    CertificateDer::pem_reader_iter(open_text(path)?)
+        .collect::<Result<Vec<_>, _>>()
         .and_then(|items| if items.is_empty() { Err(Error::NoItemsFound) } else { Ok(items) })
         .map_err(|error| convert_error(path, "certificates", error))
 }
 
 pub(crate) fn read_private_key(path: &Path) -> io::Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_file(path)
+    PrivateKeyDer::from_pem_reader(open_text(path)?)
         .map_err(|error| convert_error(path, "an unencrypted private key", error))
 }
 
@@ -38,4 +45,22 @@ pub(crate) fn read_root_store(path: &Path) -> io::Result<Arc<RootCertStore>> {
         store.add(certificate).map_err(|error| create_file_error(path, error))?;
     }
     Ok(Arc::new(store))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_files_that_windows_saved_with_a_byte_order_mark() {
+        let issued = crate::Authority::generate("test").unwrap();
+        let text = format!("\u{feff}{}{}", issued.certificate, issued.key);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for bytes in [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.into_bytes()] {
+            std::fs::write(&file, bytes).unwrap();
+
+            assert_eq!(read_root_store(file.path()).unwrap().len(), 1);
+            read_private_key(file.path()).unwrap();
+        }
+    }
 }

@@ -9,7 +9,7 @@ mod http_server;
 mod output;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -67,7 +67,16 @@ fn create_parser() -> clap::Command {
     help::extend_parser(Command::command())
 }
 
-fn main() -> ExitCode {
+/// Exits without the C libraries' destructors. That of AWS-LC frees its random number generator, and
+/// a thread that is still starting a TLS handshake would then abort the process.
+fn main() {
+    let exit_code = run_command_line();
+    let status = (0..=u8::MAX).find(|&status| exit_code == ExitCode::from(status));
+    let _ = io::stdout().flush();
+    signal_hook::low_level::exit(status.unwrap_or(1).into())
+}
+
+fn run_command_line() -> ExitCode {
     let matches = create_parser().get_matches();
     output::set_json(help::has_json_flag(&matches));
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

@@ -182,3 +182,14 @@ fn logs_one_json_object_per_line() {
     let record = records.find(|record| record["fields"]["pid"].is_u64()).unwrap();
     assert_eq!(record["level"], "INFO");
 }
+
+/// With `LD_DEBUG`, the dynamic loader of glibc logs each constructor and destructor that it runs.
+#[test]
+#[cfg(target_env = "gnu")]
+fn exits_without_destructors_that_a_running_handshake_would_abort_on() {
+    let mut command = create_command("check --config missing.toml");
+
+    let [_, log] = common::capture_output(command.env("LD_DEBUG", "files"), 1);
+
+    assert!(log.contains("calling init") && !log.contains("calling fini"), "{log}");
+}
