@@ -67,6 +67,8 @@ pub struct MarketStatus {
     pub day_number: u32,
     /// Whether that day's orders are expiring.
     pub is_ending_day: bool,
+    /// Whether the market has had a phase other than closed on that day.
+    pub has_day_opened: bool,
     /// The instruments that have yet to take a step that is due, such as their uncross.
     pub pending_instrument_count: usize,
     /// The instruments that are halted or reopening.

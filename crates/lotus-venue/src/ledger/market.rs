@@ -85,6 +85,7 @@ impl Ledger {
             MarketCommand::SetPhase { phase, scheduled_time } => {
                 if phase.is_market_phase() && self.advance_schedule(scheduled_time) {
                     self.trading_day.requested_phase = phase;
+                    self.trading_day.is_awaiting_open &= phase == TradingPhase::Closed;
                 }
             }
             MarketCommand::EndDay { day_number, scheduled_time } => {
@@ -239,6 +240,7 @@ impl Ledger {
         let day = &mut self.trading_day;
         if is_new && !day.is_ending() && day_number >= day.get_day_number() {
             let phase = std::mem::replace(&mut day.requested_phase, TradingPhase::Closed);
+            day.is_awaiting_open = true;
             day.ending = Some(DayEnding {
                 day_number,
                 abandons_auctions: scheduled_time.is_some() && phase != TradingPhase::Closed,

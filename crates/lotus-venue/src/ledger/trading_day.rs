@@ -15,6 +15,8 @@ pub(crate) struct TradingDay {
     pub rules: TradingRules,
     /// The last phase that the schedule or an operator has set. It waits while a day is ending.
     pub(super) requested_phase: TradingPhase,
+    /// Whether the market has stayed closed since the last day began to end.
+    pub is_awaiting_open: bool,
     /// Time of the last transition of the schedule that has been applied.
     pub last_scheduled_time: Option<Timestamp>,
     pub(super) ending: Option<DayEnding>,

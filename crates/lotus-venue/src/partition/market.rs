@@ -300,6 +300,7 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         phase: day.get_market_phase(),
         day_number: day.get_day_number(),
         is_ending_day: day.is_ending(),
+        has_day_opened: day.is_ending() || !day.is_awaiting_open,
         pending_instrument_count: indexes.filter_map(|index| day.find_step(index, now)).count(),
         interruptions: interruptions.collect(),
     }

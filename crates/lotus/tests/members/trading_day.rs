@@ -68,6 +68,8 @@ fn runs_a_day_by_hand_and_exports_it() {
         ("admin phase closing-auction", 0, "closing-auction"),
         ("order new sell AAPL 4 10.02 --session 1 --order-id 4", 0, "accepted"),
         ("admin end-day", 0, "Trading day 1 has ended."),
+        // Repeating it, as after a timeout, ends no second day.
+        ("admin end-day", 0, "Trading day 1 has ended."),
     ]);
     venue.cluster.stop().unwrap();
     venue.cluster.start().unwrap();
