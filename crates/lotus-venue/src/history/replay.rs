@@ -139,3 +139,19 @@ impl Replay {
         Ok(Self { ledger, books, snapshot_length: bytes.len() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_snapshot_of_another_version() {
+        let mut bytes = Replay::new(0).encode_snapshot();
+        assert!(Replay::decode_snapshot(&bytes, 0).is_ok());
+        bytes[0] = 99;
+
+        let error = Replay::decode_snapshot(&bytes, 0).err().unwrap();
+
+        assert!(error.starts_with("snapshot version is 99"), "{error}");
+    }
+}

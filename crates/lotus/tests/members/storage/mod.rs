@@ -3,6 +3,7 @@
 mod backup;
 mod repair;
 mod system_calls;
+mod versions;
 
 use crate::common::run_lotus;
 use crate::venue::*;
