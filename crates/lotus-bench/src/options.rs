@@ -103,6 +103,9 @@ pub struct BenchOptions {
     /// Requests in each second's 1 ms microburst, at most half the rate [default: 2000, scaled]
     #[arg(long, value_name = "N", conflicts_with = "script")]
     pub burst_size: Option<u32>,
+    /// Sends half of the requests to one instrument of each of these partitions, in equal shares
+    #[arg(long, value_name = "N,...", value_delimiter = ',', conflicts_with_all = ["script", "cluster"])]
+    pub hot_partitions: Vec<u16>,
     /// Variations of a scenario
     #[command(flatten)]
     pub shape: crate::TrafficShape,

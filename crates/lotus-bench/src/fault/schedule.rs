@@ -190,7 +190,13 @@ impl<'a> FaultSchedule<'a> {
         let stopped_nodes: Vec<_> = (self.cluster.get_node_ids())
             .filter(|&node| compute_process_state(&started, node) != ProcessState::Running)
             .collect();
-        self.cluster.pause_nodes(&stopped_nodes)?;
+        let is_terminated = |node: &u16| {
+            let mut faults = started.iter().filter(|fault| fault.nodes.contains(node));
+            faults.any(|fault| fault.spec.fault.kind == FaultKind::Stop)
+        };
+        let (terminated_nodes, paused_nodes): (Vec<_>, Vec<_>) =
+            stopped_nodes.iter().copied().partition(is_terminated);
+        self.cluster.pause_nodes(&paused_nodes)?;
         for &node in &stopped_nodes {
             self.nodes[usize::from(node)].process = compute_process_state(&self.active, node);
         }
@@ -210,6 +216,7 @@ impl<'a> FaultSchedule<'a> {
             };
             observe(FaultEvent::Started { spec, time, nodes, partitions });
         }
+        self.cluster.stop_nodes(&terminated_nodes)?;
         let killed_nodes: Vec<_> =
             stopped_nodes.into_iter().filter(|&node| self.is_killed(node)).collect();
         self.cluster.kill_nodes(&killed_nodes)?;

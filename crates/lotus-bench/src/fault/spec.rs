@@ -9,6 +9,8 @@ use std::{fmt, str::FromStr, time::Duration};
 pub enum FaultKind {
     /// SIGKILL, then a restart with the same data.
     Kill,
+    /// SIGTERM, which hands over the node's leaderships, then a restart with the same data.
+    Stop,
     /// SIGKILL, then a restart with no data.
     Wipe,
     /// SIGKILL, then a restart with an earlier copy of the data.
@@ -108,6 +110,7 @@ impl FromStr for FaultKind {
         let parse_milliseconds = |value| parse_duration(value, 0.001, "milliseconds");
         Ok(match (text, text.split_once('=')) {
             ("kill", _) => Self::Kill,
+            ("stop", _) => Self::Stop,
             ("wipe", _) => Self::Wipe,
             ("rollback", _) => Self::Rollback,
             ("pause", _) => Self::Pause,
@@ -118,7 +121,7 @@ impl FromStr for FaultKind {
             (_, Some(("delay", value))) => Self::Delay(parse_milliseconds(value)?),
             (_, Some(("slow-disk", value))) => Self::SlowDisk(parse_milliseconds(value)?),
             _ => bail!(
-                "{text:?} is not a fault kind: expected kill, wipe, rollback, pause, cut, \
+                "{text:?} is not a fault kind: expected kill, stop, wipe, rollback, pause, cut, \
                  cut-inbound, cut-outbound, delay=MS, slow-disk=MS or crash"
             ),
         })
@@ -188,6 +191,7 @@ impl fmt::Display for Fault {
         let to_milliseconds = |duration: Duration| duration.as_micros() as f64 / 1e3;
         match self.kind {
             FaultKind::Kill => write!(formatter, "kill"),
+            FaultKind::Stop => write!(formatter, "stop"),
             FaultKind::Wipe => write!(formatter, "wipe"),
             FaultKind::Rollback => write!(formatter, "rollback"),
             FaultKind::Pause => write!(formatter, "pause"),

@@ -6,7 +6,7 @@ use crate::{
     worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
     workload::{RatePlan, SymbolPlan, SyntheticPlan},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lotus_config::Login;
 use lotus_types::Instrument;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -35,6 +35,8 @@ const DEPTH_PER_RATE: f64 = 0.25;
 struct Traffic<'a> {
     rates: RatePlan,
     instruments: &'a [Instrument],
+    /// The indexes in `instruments` that share half of the requests.
+    hot_indexes: Vec<usize>,
     /// The busy sessions come first.
     logins: &'a [Login],
     busy_count: usize,
@@ -85,6 +87,7 @@ pub(super) fn plan_scenario(
         let flood = Traffic {
             rates: RatePlan { rate, burst_size: 0.0, ..rates },
             instruments: &instruments[..1],
+            hot_indexes: Vec::new(),
             logins: &logins,
             busy_count: logins.len(),
             generator_count,
@@ -107,9 +110,11 @@ pub(super) fn plan_scenario(
         true => session_count,
         false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),
     };
+    let traded = if scenario == Scenario::Hot { &instruments[..1] } else { &instruments };
     let traffic = Traffic {
         rates,
-        instruments: if scenario == Scenario::Hot { &instruments[..1] } else { &instruments },
+        instruments: traded,
+        hot_indexes: find_hot_indexes(traded, options)?,
         logins: &roster.take_logins(session_count)?,
         busy_count,
         generator_count,
@@ -118,6 +123,18 @@ pub(super) fn plan_scenario(
     generators.extend(traffic.split(options));
     let symbols = instruments.iter().map(|instrument| instrument.symbol).collect();
     Ok(Load { duration, symbols, generators, peak_rate })
+}
+
+/// Returns the index of the first instrument of each partition in `--hot-partitions`.
+fn find_hot_indexes(instruments: &[Instrument], options: &BenchOptions) -> Result<Vec<usize>> {
+    let partition_count = options.get_partition_count();
+    let find_index = |&partition: &u16| {
+        let mut partitions = instruments.iter().map(|it| it.symbol.get_partition(partition_count));
+        partitions.position(|id| id.0 == partition).with_context(|| {
+            format!("--hot-partitions names {partition}, in which the load has no instrument")
+        })
+    };
+    options.hot_partitions.iter().map(find_index).collect()
 }
 
 pub(crate) fn get_open_second(duration: Duration) -> u64 {
@@ -131,9 +148,18 @@ fn compute_shares(count: usize, exponent: f64) -> Vec<f64> {
     weights.iter().map(|weight| weight / sum).collect()
 }
 
+/// Moves half of every share to `hot_indexes`, if there are any.
+fn concentrate_shares(shares: &mut [f64], hot_indexes: &[usize]) {
+    if !hot_indexes.is_empty() {
+        shares.iter_mut().for_each(|share| *share /= 2.0);
+        hot_indexes.iter().for_each(|&index| shares[index] += 0.5 / hot_indexes.len() as f64);
+    }
+}
+
 impl Traffic<'_> {
     fn plan_symbols(&self, options: &BenchOptions, generator_index: usize) -> Vec<SymbolPlan> {
-        let rate_shares = compute_shares(self.instruments.len(), RATE_EXPONENT);
+        let mut rate_shares = compute_shares(self.instruments.len(), RATE_EXPONENT);
+        concentrate_shares(&mut rate_shares, &self.hot_indexes);
         let depth_shares = compute_shares(self.instruments.len(), DEPTH_EXPONENT);
         let plan_symbol = |(index, instrument): (usize, &Instrument)| {
             let depth = match options.preload && !self.is_flood {
@@ -185,6 +211,13 @@ impl Traffic<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gives_hot_instruments_half_of_the_requests() {
+        let mut shares = [0.25; 4];
+        concentrate_shares(&mut shares, &[1, 3]);
+        assert_eq!(shares, [0.125, 0.375, 0.125, 0.375]);
+    }
 
     #[test]
     fn busiest_symbol_has_the_required_rate_and_depth() {
