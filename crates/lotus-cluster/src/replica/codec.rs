@@ -139,6 +139,8 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::Resync
         | Message::ReadinessRequest
         | Message::Forced { .. }
+        | Message::ReserveTerm { .. }
+        | Message::TermReserved { .. }
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
         | Message::Behind { .. } => true,

@@ -79,6 +79,8 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::Resync,
         Message::ReadinessRequest,
         Message::Forced { index: 8 },
+        Message::ReserveTerm { term: 4 },
+        Message::TermReserved { term: 4 },
         Message::Probe { nonce: 5 },
         Message::ProbeAnswer(ProbeAnswer {
             nonce: 5,

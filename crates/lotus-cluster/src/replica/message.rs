@@ -55,6 +55,14 @@ pub(super) enum Message {
     },
     /// Completes an answer, after its pieces.
     ArchiveChunk(ChunkHeader),
+    /// The sender leads the term before `term`, and is about to hand over.
+    ReserveTerm {
+        term: u64,
+    },
+    /// The sender can vote in `term` without a write.
+    TermReserved {
+        term: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,9 +13,10 @@ pub struct ReplicaOptions {
     pub election_timeout: Duration,
     /// How long the preferred leader must be caught up after a fault before leadership returns.
     pub leader_return_delay: Duration,
-    /// How long each of the two phases of a hand-over may take beyond the target's measured lag.
+    /// How long each of the three phases of a hand-over may take beyond the target's measured lag.
     pub handover_timeout: Duration,
-    /// How long a new commit index waits for an append to carry it before it is sent alone.
+    /// How long a new commit index waits for an append to carry it before it is sent alone. The
+    /// first entry after a hand-over waits as long for a write that it can share.
     pub commit_notice_delay: Duration,
     /// The size at which an append or a Recovery copy is split into another message.
     pub max_message_bytes: u64,

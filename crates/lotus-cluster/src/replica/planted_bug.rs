@@ -103,6 +103,8 @@ define_planted_bugs! {
     SkipArchiveTerm,
     /// A catch-up skips to a snapshot although that discards unarchived entries.
     SkipOwnEntries,
+    /// A catch-up waits forever for an archive that confirms its uncommitted entries.
+    KeepUnconfirmedEntries,
     /// The gaps of an archive are never filled.
     SkipBackfill,
     /// A leader changes the configuration before it has committed an entry of its term.
@@ -143,6 +145,10 @@ define_planted_bugs! {
     IgnoreDivergence,
     /// The target of a hand-over leads before its vote for itself is durable.
     LeadBeforeVoteIsDurable,
+    /// A voter relies on the reservation of a term before that is durable.
+    TrustUnsyncedReservation,
+    /// The writes of a voter do not state the term that it has reserved.
+    OmitReservedTerm,
     /// A new leader serves while entries of earlier terms are not known to be committed.
     ServeBeforeEarlierCommits,
 }

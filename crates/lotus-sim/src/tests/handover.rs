@@ -5,25 +5,33 @@ use super::scenarios::{
     list_reports, run_fault,
 };
 use crate::network::HostIndex;
-use crate::plan::Plan;
+use crate::plan::{Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::{GroupId, NodeId, ReplicaOptions};
-use lotus_types::Side;
+use lotus_types::{Instrument, Side};
 use lotus_venue::VenueOptions;
 
-const SEED_COUNT: u64 = 20;
+const SEED_COUNT: u64 = 40;
 const ORDER_INTERVAL: u64 = 50 * MICROSECOND;
 const ORDER_COUNT: u64 = 600;
 const HANDOVER_ORDER: u64 = 200;
 
-/// Sets the default limits, a round trip of about 0.1 ms, and the slowest syncs with which no order
-/// can miss its deadline: an order waits for three writes, each of which can queue behind another.
+/// Sets the default limits, a round trip of about 0.1 ms, and syncs of 0.25 to 1 ms.
 fn set_typical_timing(plan: &mut Plan) {
     (plan.venue, plan.replica) = (VenueOptions::default(), ReplicaOptions::default());
     (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
-    (plan.max_sync_latency, plan.network.window_size) = (700 * MICROSECOND, 256 << 10);
+    (plan.max_sync_latency, plan.network.window_size) = (MILLISECOND, 256 << 10);
     plan.store = lotus_journal::StoreOptions { segment_size: 4 << 20, ..Default::default() };
+}
+
+/// Adds a partition whose orders keep every disk busy, so that each write queues behind another.
+fn set_busy_disks(plan: &mut Plan) {
+    set_typical_timing(plan);
+    (plan.partition_count, plan.probe_symbols) = (2, list_probe_symbols(2));
+    let mut symbols = (0..).map(|index| format!("S{index}").parse().unwrap());
+    let symbol = symbols.find(|&symbol| plan.get_partition(symbol) == PARTITION).unwrap();
+    plan.instruments = vec![Instrument { symbol, ..plan.instruments[0] }];
 }
 
 /// Sends a steady stream of orders across `start_handover`, and returns the longest time that one
@@ -41,6 +49,7 @@ fn measure_worst_latencies(
             simulation.access_member(simulation.plan.member_count, |member, context| {
                 member.send_request(symbol, create_order(step + 1, Side::Buy, 10), context);
             });
+            simulation.plan.iterate_partitions().skip(1).for_each(|id| simulation.send_probe(id));
         }
         let accepted_count = list_reports(simulation).len() as u64;
         simulation.run_for(ORDER_INTERVAL)?;
@@ -57,20 +66,22 @@ fn check_handover(
     select_target: fn(Roles) -> HostIndex,
     start_handover: impl Fn(&mut Simulation, Roles),
 ) {
-    for seed in 0..SEED_COUNT {
+    let cases = (0..SEED_COUNT).flat_map(|seed| [(seed, false), (seed, true)]);
+    for (seed, has_busy_disks) in cases {
         let script = |simulation: &mut Simulation, roles: Roles| -> Verdict {
             let [before, after] = measure_worst_latencies(simulation, |simulation| {
                 start_handover(simulation, roles)
             })?;
-            assert!(
-                after < before + 5 * MILLISECOND,
-                "the worst latency rose from {before} to {after} ns"
-            );
+            // On idle disks the whole latency is under 5 ms, and on busy ones what the move adds.
+            let limit = 5 * MILLISECOND + if has_busy_disks { before } else { 0 };
+            assert!(after < limit, "the worst latency rose from {before} to {after} ns");
             assert_eq!(simulation.find_leader(PARTITION), Some(select_target(roles)));
             // The final checks expect the preferred leader.
             run_fault(simulation, &create_kill(&REPLICAS), MILLISECOND)
         };
-        assert_eq!(find_violations(seed, set_typical_timing, script), [""; 0], "seed {seed}");
+        let adjust_plan = if has_busy_disks { set_busy_disks } else { set_typical_timing };
+        let violations = find_violations(seed, adjust_plan, script);
+        assert_eq!(violations, [""; 0], "seed {seed}, has_busy_disks {has_busy_disks}");
     }
 }
 

@@ -7,14 +7,17 @@
 //!
 //! Skipping to a snapshot discards the log, whose unarchived entries may be one of the only two
 //! copies of committed ones. So a replica skips only once its archive has reached the end of its
-//! log, and never holds fewer committed entries than it has acknowledged.
+//! log, and never holds fewer committed entries than it has acknowledged. The exception is a log
+//! that continues into a gap of the peers' archives. Nobody can confirm its uncommitted entries, so
+//! the replica archives the others and then skips.
 
 use super::Consensus;
+use super::peer::Peer;
 use super::transfer::{Purpose, Transfer};
-use crate::NodeId;
 use crate::replica::chunk::{ArchiveQuery, ChunkContent};
 use crate::replica::message::{ChunkHeader, Message};
 use crate::replica::planted_bug::is_planted;
+use crate::{NodeId, NodeSet};
 
 pub(super) struct CatchUp {
     /// The index that the archive must reach for the peer's memory to suffice.
@@ -25,6 +28,10 @@ pub(super) struct CatchUp {
     pub first_retained_index: u64,
     /// Whether the group cannot commit without this replica.
     pub is_urgent: bool,
+    /// The sources whose archives have a gap at the requested entry.
+    pub gap_sources: NodeSet,
+    /// Whether the uncommitted entries of the log may be discarded.
+    is_tail_abandoned: bool,
 }
 
 impl Consensus {
@@ -58,6 +65,8 @@ impl Consensus {
                 source_index: 0,
                 first_retained_index: 0,
                 is_urgent,
+                gap_sources: NodeSet::default(),
+                is_tail_abandoned: false,
             };
             let next_index = self.get_log().archived_index + 1;
             self.start_transfer(Purpose::CatchUp(catch_up), next_index, Some(from));
@@ -66,7 +75,29 @@ impl Consensus {
 
     fn may_discard_log(&self) -> bool {
         let log = self.get_log();
-        log.archived_index == log.get_last_index() || is_planted!(self, SkipOwnEntries)
+        let required_index = match self.get_catch_up() {
+            Some(CatchUp { is_tail_abandoned: true, .. }) => log.hard_state.commit,
+            _ => log.get_last_index(),
+        };
+        log.archived_index >= required_index || is_planted!(self, SkipOwnEntries)
+    }
+
+    /// After every source has failed, gives up the uncommitted entries if a gap was the cause and
+    /// no other peer has a complete history. Returns whether the sources should be asked again.
+    pub(super) fn abandon_unconfirmed_tail(&mut self, catch_up: &mut CatchUp) -> bool {
+        let gap_sources = catch_up.gap_sources;
+        let may_confirm =
+            |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
+        let is_abandoned = !catch_up.is_tail_abandoned
+            && !gap_sources.is_empty()
+            && !self.peers.iter().any(may_confirm)
+            && self.get_log().archived_index < self.get_log().get_last_index()
+            && !is_planted!(self, KeepUnconfirmedEntries);
+        if is_abandoned {
+            catch_up.is_tail_abandoned = true;
+            self.request_checkpoint();
+        }
+        is_abandoned
     }
 
     /// Returns the next query for entries, or `None` if the catch-up is complete.
@@ -89,6 +120,7 @@ impl Consensus {
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
         {
             catch_up.source_index = header.archived_index;
+            catch_up.gap_sources = NodeSet::default();
             if let ChunkContent::Entries { first_index, .. } = header.content
                 && first_index > next_index
             {

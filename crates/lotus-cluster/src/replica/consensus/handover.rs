@@ -1,12 +1,12 @@
 //! Voluntary transfers of leadership.
 //!
-//! The leader stops serving, waits until the target has synced the whole log, and tells it to
+//! While it still serves, the leader has the voters [reserve](super::reservation) the next term.
+//! It then stops serving, waits until the target has synced the whole log, and tells it to
 //! campaign. Each phase has a short deadline, after which the leader serves again. Raft's own
 //! `transfer_leader` is not used because it refuses proposals for a whole election timeout.
 //!
-//! The pause lasts two syncs. The first commits the log. In the second, the target and the other
-//! voters sync their votes concurrently. The target then serves without waiting for its first
-//! entry, because it knows that everything before it is committed.
+//! The pause lasts one commit, because the election needs no write. The target then serves without
+//! waiting for its first entry, because it knows that everything before it is committed.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -15,9 +15,9 @@ use lotus_runtime::Time;
 
 use super::Consensus;
 use super::peer::Peer;
-use crate::NodeId;
 use crate::replica::Readiness;
-use crate::replica::message::get_raft_id;
+use crate::replica::message::{Message, get_raft_id};
+use crate::{NodeId, NodeSet};
 
 /// The most doublings of `leader_return_delay`.
 const MAX_RETURN_EXPONENT: u32 = 4;
@@ -51,10 +51,21 @@ impl ReturnBackoff {
 }
 
 #[derive(Clone, Copy)]
+enum Phase {
+    /// The leader serves. Its log ended at `start_index` when the attempt began.
+    Reserving {
+        start_index: u64,
+        reserved_nodes: NodeSet,
+    },
+    Draining,
+    Campaigning,
+}
+
+#[derive(Clone, Copy)]
 struct Attempt {
     target: NodeId,
     deadline: Time,
-    is_target_campaigning: bool,
+    phase: Phase,
 }
 
 /// The hand-over state of one leadership.
@@ -68,8 +79,12 @@ pub(super) struct Handover {
 }
 
 impl Handover {
-    pub fn is_active(&self) -> bool {
+    pub fn is_started(&self) -> bool {
         self.attempt.is_some()
+    }
+
+    pub fn has_paused_leader(&self) -> bool {
+        matches!(self.attempt, Some(Attempt { phase: Phase::Draining | Phase::Campaigning, .. }))
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -100,7 +115,12 @@ impl Consensus {
             return;
         };
         let target = self.find_peer(attempt.target).expect("the target is a peer");
-        if self.now >= attempt.deadline || !target.view.is_reachable() {
+        let next_deadline = self.get_phase_deadline(target);
+        let is_reachable = target.view.is_reachable();
+        if self.may_start_draining(attempt) {
+            (attempt.phase, attempt.deadline) = (Phase::Draining, next_deadline);
+        }
+        if self.now >= attempt.deadline || !is_reachable {
             let target = self.get_peer_mut(attempt.target);
             target.record_failure();
             target.standby.lag = None;
@@ -108,12 +128,11 @@ impl Consensus {
             return;
         }
         let last_index = self.get_log().get_last_index();
-        if !attempt.is_target_campaigning
+        if matches!(attempt.phase, Phase::Draining)
             && self.get_progress(attempt.target).matched == last_index
             && (self.raft.raft_log.committed == last_index || self.is_disk_stalled())
         {
-            attempt.is_target_campaigning = true;
-            attempt.deadline = self.get_phase_deadline(target);
+            (attempt.phase, attempt.deadline) = (Phase::Campaigning, next_deadline);
             self.send_heartbeat(attempt.target, false);
             self.raft.send_timeout_now(get_raft_id(attempt.target));
             self.collect_raft_output();
@@ -121,17 +140,42 @@ impl Consensus {
         self.handover.attempt = Some(attempt);
     }
 
+    /// Reservations only save time, so a target that keeps up takes over even if they are late.
+    fn may_start_draining(&self, Attempt { target, deadline, phase }: Attempt) -> bool {
+        let Phase::Reserving { start_index, mut reserved_nodes } = phase else { return false };
+        if self.is_term_reserved(self.raft.term + 1) {
+            reserved_nodes = reserved_nodes | self.node.into();
+        }
+        (reserved_nodes.contains(target) && reserved_nodes.is_quorum_of(self.membership.voters))
+            || (self.now >= deadline && self.get_progress(target).matched >= start_index)
+    }
+
+    pub(super) fn handle_term_reserved(&mut self, from: NodeId, term: u64) {
+        if let Some(Attempt { phase: Phase::Reserving { reserved_nodes, .. }, .. }) =
+            &mut self.handover.attempt
+            && term == self.raft.term + 1
+        {
+            *reserved_nodes = *reserved_nodes | from.into();
+        }
+    }
+
     fn get_phase_deadline(&self, target: &Peer) -> Time {
         self.now + self.options.handover_timeout + target.standby.lag.unwrap_or_default() * 2
     }
 
-    fn start_attempt(&self) -> Option<Attempt> {
+    fn start_attempt(&mut self) -> Option<Attempt> {
         if self.now < self.handover.retry_time {
             return None;
         }
         let target = self.find_replacement().or_else(|| self.find_returning_leader())?;
-        let deadline = self.get_phase_deadline(target);
-        Some(Attempt { target: target.node, deadline, is_target_campaigning: false })
+        let (target, deadline) = (target.node, self.get_phase_deadline(target));
+        self.reserve_next_term(None);
+        let voters = self.membership.voters & self.select_nodes(Peer::is_available);
+        for node in (voters - self.node.into()).iter() {
+            self.send(node, Message::ReserveTerm { term: self.raft.term + 1 });
+        }
+        let (start_index, reserved_nodes) = (self.get_log().get_last_index(), NodeSet::default());
+        Some(Attempt { target, deadline, phase: Phase::Reserving { start_index, reserved_nodes } })
     }
 
     fn is_prompt(&self, peer: &Peer) -> bool {

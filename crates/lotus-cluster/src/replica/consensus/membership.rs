@@ -129,7 +129,7 @@ impl Consensus {
 
     /// Makes the leader's next step towards the target, if one is possible.
     pub(super) fn advance_membership(&mut self) {
-        if !self.is_leader() || self.is_settled() || self.handover.is_active() {
+        if !self.is_leader() || self.is_settled() || self.handover.is_started() {
             return;
         }
         let is_gate_skipped = if self.raft.commit_to_current_term() {

@@ -20,6 +20,7 @@ mod probe;
 mod recovery;
 mod replication;
 mod reporting;
+mod reservation;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
@@ -36,6 +37,7 @@ use self::peer::Peer;
 pub(super) use self::peer::PeerView;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
+use self::reservation::Reservation;
 pub(super) use self::transfer::Priority;
 use self::transfer::Transfer;
 use super::chunk::{ArchiveQuery, ArchiveUpdate};
@@ -90,6 +92,7 @@ pub(super) struct Consensus {
     persistence: Persistence,
     election: Election,
     handover: Handover,
+    reservation: Option<Reservation>,
     recovery: Option<Recovery>,
     transfer: Option<Transfer>,
     backfill: Backfill,
@@ -194,6 +197,7 @@ impl Consensus {
             persistence: Persistence::new(),
             election: Election::default(),
             handover: Handover::default(),
+            reservation: None,
             recovery: None,
             transfer: None,
             backfill: Backfill::default(),
@@ -227,6 +231,8 @@ impl Consensus {
                 self.send(from, Message::Readiness(self.announced_readiness));
             }
             Message::Forced { index } => self.handle_forced(index),
+            Message::ReserveTerm { term } => self.handle_reserve_term(from, term),
+            Message::TermReserved { term } => self.handle_term_reserved(from, term),
             Message::Probe { nonce } => self.answer_probe(from, nonce),
             Message::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
             Message::CopyRequest { nonce, floor, previous } => {
@@ -259,6 +265,7 @@ impl Consensus {
         self.announce_readiness();
         self.advance_election();
         self.advance_membership();
+        self.advance_reservation();
         self.advance_handover();
         self.advance_replication();
         self.advance_persistence();
@@ -267,10 +274,15 @@ impl Consensus {
 
     /// Returns when `flush` must run again if no input arrives.
     pub fn get_next_deadline(&self) -> Time {
-        [self.election.get_deadline(), self.handover.get_deadline(), self.commit_notice_deadline]
-            .into_iter()
-            .flatten()
-            .fold(self.next_tick, Time::min)
+        [
+            self.election.get_deadline(),
+            self.handover.get_deadline(),
+            self.commit_notice_deadline,
+            self.persistence.deferral_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.next_tick, Time::min)
     }
 
     pub fn get_log(&self) -> &Log {

@@ -94,6 +94,13 @@ impl Peer {
         self.view.is_reachable() && self.readiness != Readiness::Unavailable
     }
 
+    /// Returns whether the peer can be reached, reads its disk, and has reported no gap.
+    pub fn is_healthy_source(&self) -> bool {
+        self.view.is_reachable()
+            && self.readiness > Readiness::Stalled
+            && self.readiness != Readiness::Backfilling
+    }
+
     pub fn record_failure(&mut self) {
         self.has_failed |= self.readiness == Readiness::Ready;
         self.standby.stable_since = None;

@@ -41,6 +41,8 @@ struct HeldMessage {
 #[derive(Default)]
 pub(super) struct Persistence {
     pub disk_level: DiskLevel,
+    /// When a write that waits for further entries is issued without them.
+    pub deferral_deadline: Option<Time>,
     issued_number: u64,
     durable_number: u64,
     pending_writes: VecDeque<PendingWrite>,
@@ -69,6 +71,12 @@ impl Persistence {
 
     pub fn discard_messages(&mut self, node: NodeId) {
         self.held_messages.retain(|held| held.to != node);
+    }
+
+    /// Makes the next flush issue a write, and returns its number.
+    pub fn force_write(&mut self) -> u64 {
+        self.is_write_forced = true;
+        self.issued_number + 1
     }
 
     pub fn is_durable(&self, write_number: u64) -> bool {
@@ -115,7 +123,11 @@ impl Consensus {
     }
 
     fn get_state_to_write(&self) -> HardState {
-        let state = self.get_log().hard_state;
+        let mut state = self.get_log().hard_state;
+        if let Some(reservation) = self.reservation.filter(|reserved| reserved.term >= state.term) {
+            let term = reservation.term - u64::from(is_planted!(self, OmitReservedTerm));
+            (state.term, state.vote) = (term, self.raft.id);
+        }
         HardState { vote: if self.has_lost_data { DATA_LOSS_VOTE } else { state.vote }, ..state }
     }
 
@@ -290,12 +302,31 @@ impl Consensus {
         if persistence.checkpoint_index.take_if(|index| *index <= archived_index).is_some() {
             (persistence.is_log_detached, persistence.is_write_forced) = (true, true);
         }
+        let old_deadline = self.persistence.deferral_deadline.take();
         if self.needs_write() {
-            self.issue_write();
+            let deadline = old_deadline.unwrap_or(self.now + self.options.commit_notice_delay);
+            if self.may_defer_write() && self.now < deadline {
+                self.persistence.deferral_deadline = Some(deadline);
+            } else {
+                self.issue_write();
+            }
         }
         self.release_messages();
         self.start_archive_batch();
         self.trim_log();
+    }
+
+    /// Returns whether only the empty first entry after a hand-over awaits a write. The leader
+    /// serves without it, and the first proposals would queue behind its sync.
+    fn may_defer_write(&self) -> bool {
+        let (log, term) = (self.get_log(), self.raft.term);
+        let previous_index = log.get_last_index().saturating_sub(1);
+        !self.persistence.is_write_forced
+            && !self.is_recovering()
+            && self.is_term_reserved(term)
+            && self.persistence.first_unwritten_index == Some(previous_index + 1)
+            && log.hard_state.commit == previous_index
+            && log.get_term(previous_index) == Some(term - 1)
     }
 
     fn issue_write(&mut self) {

@@ -35,7 +35,7 @@ impl Consensus {
     pub fn get_serving_term(&self) -> Option<u64> {
         self.get_claimed_term().filter(|_| {
             let log = self.get_log();
-            !self.handover.is_active()
+            !self.handover.has_paused_leader()
                 && self.has_available_quorum()
                 && !self.is_backlogged()
                 && log.count_bytes_after(log.hard_state.commit) <= self.options.max_backlog_bytes
@@ -102,8 +102,15 @@ impl Consensus {
             let body = RaftBody::convert_from_raft(message);
             if let RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, .. }) = body {
                 // The responses wait for the sync instead.
-                self.election.vote_write = self.get_covering_write();
+                let is_durable = self.is_term_reserved(term)
+                    && self.raft.raft_log.persisted == self.get_log().get_last_index();
+                self.election.vote_write = if is_durable { 0 } else { self.get_covering_write() };
                 self.election.handover_term = term;
+                self.send_raft_message(to, term, body);
+            } else if matches!(body, RaftBody::VoteResponse { is_pre_vote: false, .. })
+                && self.is_term_reserved(term)
+                && self.may_release_vote(&body)
+            {
                 self.send_raft_message(to, term, body);
             } else if body.needs_sync() {
                 self.hold_message(to, term, body);

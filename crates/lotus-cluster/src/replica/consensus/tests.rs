@@ -152,6 +152,11 @@ impl Fixture {
         self.receive(SECOND, Message::Raft { term, body });
     }
 
+    fn request_handover_vote(&mut self, from: NodeId, term: u64) {
+        let request = VoteRequest { kind: VoteKind::Handover, last: self.get_last_position() };
+        self.receive(from, Message::Raft { term, body: RaftBody::VoteRequest(request) });
+    }
+
     /// Receives entries of `terms` after the log `[1, 1]`.
     fn receive_append(&mut self, term: u64, terms: &[u64], commit: u64) {
         let (previous, entries) = (create_position(1, 2), create_entries(3, terms));
@@ -404,6 +409,34 @@ check_rules! {
         assert_eq!(fixture.consensus.get_leader(), None);
         fixture.resume_disk();
         assert_eq!(fixture.consensus.get_claimed_term(), Some(3));
+    }
+
+    TrustUnsyncedReservation => fn votes_without_a_write_only_once_the_reservation_is_durable(bug) {
+        for is_durable in [false, true] {
+            let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
+            fixture.receive_append(2, &[2], 3);
+            fixture.is_disk_hung = !is_durable;
+            fixture.receive(FIRST, Message::ReserveTerm { term: 3 });
+            fixture.is_disk_hung = true;
+            fixture.request_handover_vote(SECOND, 3);
+            assert_eq!(fixture.has_granted_vote(), is_durable);
+        }
+    }
+
+    OmitReservedTerm => fn repeats_no_vote_of_a_reserved_term_after_a_power_loss(bug) {
+        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
+        fixture.receive_append(2, &[2], 3);
+        fixture.receive(FIRST, Message::ReserveTerm { term: 3 });
+        let hard_state = fixture.writes.last().expect("a write").hard_state;
+        fixture.is_disk_hung = true;
+        fixture.request_handover_vote(SECOND, 3);
+        assert!(fixture.has_granted_vote());
+
+        let stored = StoredGroup { hard_state, ..create_disk(&[1, 1, 2], 3) };
+        let mut fixture = Fixture::start(bug, stored);
+        fixture.answer_probes(2, create_position(2, 3));
+        fixture.request_handover_vote(FIRST, 3);
+        assert!(!fixture.has_granted_vote());
     }
 
     ServeBeforeEarlierCommits => fn claims_no_leadership_while_an_inherited_entry_is_uncommitted(bug) {

@@ -11,7 +11,6 @@ use lotus_runtime::Time;
 
 use super::catch_up::CatchUp;
 use super::{Consensus, Effect};
-use crate::replica::Readiness;
 use crate::replica::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::replica::message::{ChunkHeader, Message};
 use crate::replica::options::TICKS_PER_TIMEOUT;
@@ -61,8 +60,7 @@ impl Consensus {
         let peers = self.peers.iter().filter(|peer| !failed_sources.contains(peer.node));
         let source = peers.min_by_key(|peer| {
             // Two replicas that lack the same snapshot would otherwise ask each other forever.
-            let is_healthy =
-                peer.readiness > Readiness::Stalled && peer.readiness != Readiness::Backfilling;
+            let is_healthy = peer.is_healthy_source();
             (
                 !peer.view.is_reachable(),
                 !is_healthy,
@@ -142,6 +140,12 @@ impl Consensus {
         }
         let Some(mut transfer) = self.transfer.take() else { return };
         transfer.failed_sources = transfer.failed_sources | transfer.source.into();
+        if (self.get_peer_nodes() - transfer.failed_sources).is_empty()
+            && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
+            && self.abandon_unconfirmed_tail(catch_up)
+        {
+            transfer.failed_sources = NodeSet::default();
+        }
         if let Some(source) = self.select_source(transfer.leader, transfer.failed_sources) {
             self.transfer = Some(Transfer { source, snapshot: None, request: None, ..transfer });
         }
@@ -191,7 +195,8 @@ impl Consensus {
             nonce,
             term: self.raft.term,
             first_index: self.backfill.coverage.first_index,
-            archived_index: self.get_log().archived_index,
+            // A replica that serves nothing yet must not seem to have a gap.
+            archived_index: if self.is_probing() { 0 } else { self.get_log().archived_index },
             piece_count: pieces.len(),
             content,
         };
@@ -224,7 +229,16 @@ impl Consensus {
                 ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index => {
                     self.handle_expired_range(header.first_index)
                 }
-                _ => self.leave_source(),
+                ArchiveQuery::Entries { first_index, .. } => {
+                    if let Purpose::CatchUp(catch_up) = &mut transfer.purpose
+                        && header.content == ChunkContent::Nothing
+                        && first_index < header.archived_index
+                    {
+                        catch_up.gap_sources = catch_up.gap_sources | transfer.source.into();
+                    }
+                    self.leave_source()
+                }
+                ArchiveQuery::Snapshot { .. } => self.leave_source(),
             };
         }
         transfer.failed_sources = NodeSet::default();

@@ -303,12 +303,42 @@ fn keeps_serving_when_every_replica_is_ineligible() {
 }
 
 #[test]
+fn does_not_pause_for_a_target_that_has_already_stalled() {
+    let mut scenario = Scenario::start();
+    scenario.propose(0);
+    scenario.inject(&[SetDiskHung(1, true), RequestHandover(0)]);
+    assert!(scenario.measure_longest_gap(20 * MILLISECOND) < 3 * MILLISECOND);
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT - 20 * MILLISECOND);
+}
+
+#[test]
 fn aborts_handover_when_target_stalls() {
     let mut scenario = Scenario::start();
-    scenario.inject(&[SetDiskHung(1, true), RequestHandover(0)]);
-    assert_eq!(scenario.0.find_leader(), None);
+    scenario.inject(&[RequestHandover(0)]);
+    while scenario.0.find_leader().is_some() {
+        // Keeps an entry unsynced on the target until the leader pauses.
+        scenario.propose(0);
+        scenario.advance(MILLISECOND / 20);
+    }
+    scenario.inject(&[SetDiskHung(1, true)]);
     scenario.wait_for_leader(0, 8 * MILLISECOND);
     scenario.wait_for_leader(2, ELECTION_TIMEOUT);
+}
+
+#[test]
+fn releases_an_unused_reservation_so_that_a_later_restart_causes_no_election() {
+    let mut scenario = Scenario::start();
+    let term = scenario.get_status(0).term;
+    scenario.inject(&[SetEligible(2, false)]);
+    scenario.advance(MILLISECOND);
+    scenario.propose(0);
+    scenario.inject(&[SetDiskHung(1, true), RequestHandover(0)]);
+    scenario.advance(3 * MILLISECOND);
+    assert_eq!(scenario.0.nodes[2].disk.hard_state.term, term + 1);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(2)]);
+    scenario.finish();
+    assert_eq!(scenario.get_status(2).term, term);
 }
 
 #[test]

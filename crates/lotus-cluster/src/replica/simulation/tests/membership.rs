@@ -46,6 +46,29 @@ impl Scenario {
 }
 
 check_rules! {
+    KeepUnconfirmedEntries => fn catches_up_when_its_log_continues_into_a_gap_of_every_archive(bug) {
+        let mut scenario = Scenario::start_with(|parameters| {
+            (parameters.options.planted_bug, parameters.snapshot_interval) = (bug, 200);
+        });
+        scenario.propose(0);
+        scenario.advance(MILLISECOND / 5);
+        scenario.inject(&[SetCut(0, 2, true)]);
+        scenario.advance(50 * ELECTION_TIMEOUT);
+        scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.advance(ELECTION_TIMEOUT);
+        let [backfilling, lagging] = [1, 2].map(|node| scenario.get_status(node));
+        assert_eq!((backfilling.recovery, backfilling.readiness), (None, Readiness::Backfilling));
+        assert!(lagging.commit_index < lagging.last_index, "{lagging:?}");
+
+        scenario.inject(&[Crash(0)]);
+        let old_count = scenario.0.checker.committed.len();
+        scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+            world.checker.committed.len() > old_count + 10
+        });
+        assert!(scenario.0.nodes[2].disk.archive.entries.contains_key(&lagging.commit_index));
+        scenario.finish();
+    }
+
     ProbeAllAsNonmember => fn replaces_dead_voter_and_then_restarts_without_it(bug) {
         let mut scenario = Scenario::start_with_spares(bug, 3);
         scenario.inject(&[Crash(2)]);
