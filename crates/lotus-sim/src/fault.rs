@@ -253,6 +253,9 @@ impl Simulation {
                     let is_allowed = self.plan.allows_majority_power_loss && !self.has_damaged_disk;
                     let is_power_loss = is_power_loss && (is_tolerated || is_allowed);
                     self.has_majority_power_loss |= is_power_loss && !is_tolerated;
+                    if damage.is_some() && self.is_other_zone_incomplete(node) {
+                        self.applied_faults.insert("LossDuringBackfill".to_owned());
+                    }
                     self.has_damaged_disk |= damage.is_some();
                     self.nodes[node].stop(is_power_loss, &mut self.network, now);
                     if is_power_loss && !is_synced {

@@ -10,6 +10,7 @@ mod audit;
 mod client;
 mod clock;
 mod diagnostics;
+mod disk_replacement;
 mod fault;
 mod fault_generator;
 mod fix;

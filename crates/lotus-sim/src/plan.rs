@@ -93,7 +93,7 @@ impl Plan {
             nodes: generate_nodes(random),
             spare_count: 0,
             has_administration: false,
-            control: ControlOptions::default(),
+            control: ControlOptions { snapshot_interval: 3, ..ControlOptions::default() },
             partition_count,
             instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
             probe_symbols: list_probe_symbols(partition_count),

@@ -28,6 +28,9 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     simulation.check_failover(&fault)?;
     simulation.end_fault(&fault);
     simulation.run_for(random.draw_logarithmic(MILLISECOND..=100 * MILLISECOND))?;
+    if random.draw_chance(25) {
+        simulation.replace_disks_of_group(&mut random)?;
+    }
     if !simulation.has_majority_power_loss {
         simulation.check_records()?;
     }

@@ -123,6 +123,16 @@ impl Simulation {
     pub fn wait_until(
         &mut self,
         timeout: u64,
+        condition: impl FnMut(&mut Self) -> Result<(), String>,
+    ) -> Verdict {
+        self.poll_until(timeout, POLL_INTERVAL, condition)
+    }
+
+    /// Like [`wait_until`](Self::wait_until), and evaluates `condition` after each `interval`.
+    pub fn poll_until(
+        &mut self,
+        timeout: u64,
+        interval: u64,
         mut condition: impl FnMut(&mut Self) -> Result<(), String>,
     ) -> Verdict {
         let deadline = self.now + timeout;
@@ -131,7 +141,7 @@ impl Simulation {
                 let timeout_ms = timeout / MILLISECOND;
                 return Err(vec![format!("{Position}: after waiting {timeout_ms} ms, {cause}")]);
             }
-            self.run_for(POLL_INTERVAL.min(deadline - self.now))?;
+            self.run_for(interval.min(deadline - self.now))?;
         }
         Ok(())
     }
@@ -187,12 +197,5 @@ impl Simulation {
             status.is_serving.then_some((status.term, host))
         });
         terms.max().map(|(_, host)| host)
-    }
-
-    /// Returns whether every node outside the zone of `node` has its data.
-    pub fn may_lose_data(&self, node: HostIndex) -> bool {
-        let zone_nodes = self.plan.list_zone_nodes(node);
-        let mut nodes = self.nodes.iter().enumerate();
-        nodes.all(|(host, other)| zone_nodes.contains(&host) || !other.has_lost_data())
     }
 }

@@ -31,6 +31,8 @@ pub struct ControlOptions {
     pub balance_threshold: u64,
     /// The protocol versions that this node supports.
     pub versions: VersionRange,
+    /// The entries between two snapshots of the control log; positive, and equal on all nodes.
+    pub snapshot_interval: u64,
 }
 
 impl Default for ControlOptions {
@@ -39,6 +41,7 @@ impl Default for ControlOptions {
             heal_delay: Duration::from_secs(10),
             balance_threshold: 10_000,
             versions: SUPPORTED_VERSIONS,
+            snapshot_interval: 256,
         }
     }
 }

@@ -4,7 +4,7 @@ use super::handle::Startup;
 use super::planner::{GroupReport, Report};
 use super::{Change, Control, Submission};
 use crate::replica::Readiness;
-use crate::{CONTROL_GROUP, Group, GroupId, Replicas};
+use crate::{CONTROL_GROUP, Group, GroupId, NodeState, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -148,6 +148,13 @@ impl Hosting {
 
     pub fn create_report(&self) -> Report {
         let local_node = self.control.0.peers.get_local_node();
+        // A replica that was replaced while it was down may hold the last copy of some history. It
+        // stays until the leader has that history, or an operator drains its node.
+        let layout = self.control.get_layout();
+        let has_retiring_copy = |group: &Group| {
+            let mut nodes = layout.iterate_retiring_nodes(group.get_id());
+            nodes.any(|node| layout.placement.get_node_state(node) == NodeState::Active)
+        };
         let create_group_report = |HostedGroup { group, load, .. }: &HostedGroup| {
             let (term, status) = (group.get_serving_term()?, group.get_status());
             let followers = (status.followers.iter())
@@ -156,7 +163,8 @@ impl Hosting {
                 group: group.get_id().0,
                 term,
                 load: *load,
-                is_settled: status.is_settled,
+                is_settled: status.is_settled
+                    && (status.history.missing_entry_count == 0 || !has_retiring_copy(group)),
                 ready_nodes: followers.map(|follower| follower.node).chain([local_node]).collect(),
             })
         };

@@ -8,6 +8,7 @@
 //! Each node runs two processes: `control` follows the state, and `placement` acts on the [`Layout`].
 
 mod change;
+mod compaction;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod gossip;

@@ -66,13 +66,35 @@ impl Storage {
         let is_due = !self.unsaved_records.is_empty() || system.get_time() >= self.retry_time;
         if self.job.is_none() && is_due {
             self.retry_time = Time::MAX;
-            let (file, saved_records) = (self.file.clone(), self.saved_records.clone());
-            let new_records = std::mem::take(&mut self.unsaved_records);
-            self.job = Some(system.spawn_job(JobQueue::Write, waker, move || {
-                let mut records = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
-                records.extend(new_records);
-                file.write(&encode_value(&Vec::from_iter(records.iter())))
-            }));
+            let (file, new_records) =
+                (self.file.clone(), std::mem::take(&mut self.unsaved_records));
+            self.job = Some(self.spawn_write(system, waker, new_records, move |it| file.write(it)));
         }
+    }
+
+    /// Passes the encoding of all current records to `write`, in a job.
+    pub fn export_records(
+        &self,
+        system: &System,
+        waker: Waker,
+        write: impl FnOnce(&[u8]) -> lotus_journal::Result<()> + Send + 'static,
+    ) -> Job<lotus_journal::Result<()>> {
+        self.spawn_write(system, waker, self.unsaved_records.clone(), write)
+    }
+
+    /// The jobs share one queue, so each finds the records of those before it.
+    fn spawn_write(
+        &self,
+        system: &System,
+        waker: Waker,
+        new_records: BTreeMap<String, Record>,
+        write: impl FnOnce(&[u8]) -> lotus_journal::Result<()> + Send + 'static,
+    ) -> Job<lotus_journal::Result<()>> {
+        let saved_records = self.saved_records.clone();
+        system.spawn_job(JobQueue::Write, waker, move || {
+            let mut records = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
+            records.extend(new_records);
+            write(&encode_value(&Vec::from_iter(records.iter())))
+        })
     }
 }

@@ -6,6 +6,7 @@
 
 use super::Control;
 use super::change::evaluate_request;
+use super::compaction::{ArchiveContent, Compaction, read_archive};
 use super::message::{Request, decode_value, encode_value};
 use super::records::RecordList;
 use crate::{Group, NodeId};
@@ -21,7 +22,8 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct Voter {
     applied_index: u64,
-    read_job: Option<Job<lotus_journal::Result<Vec<Entry>>>>,
+    read_job: Option<Job<lotus_journal::Result<ArchiveContent>>>,
+    compaction: Compaction,
     read_retry_time: Time,
     /// At most one request of each node.
     requests: VecDeque<(NodeId, Request)>,
@@ -45,7 +47,11 @@ impl Voter {
             let Some(result) = job.try_take() else { return };
             self.read_job = None;
             match result {
-                Ok(Ok(entries)) => {
+                Ok(Ok(ArchiveContent::Snapshot(index, records))) => {
+                    self.applied_index = index;
+                    control.apply_records(records);
+                }
+                Ok(Ok(ArchiveContent::Entries(entries))) => {
                     entries.iter().for_each(|entry| self.apply_entry(control, entry))
                 }
                 // The replica repairs its archive from a peer.
@@ -63,9 +69,12 @@ impl Voter {
         group.set_applied_index(self.applied_index);
         let next_index = self.applied_index + 1;
         if next_index < group.get_first_index() && system.get_time() >= self.read_retry_time {
-            let archive = group.get_archive();
-            let read = move || archive.read(next_index, SLICE_LENGTH);
+            let (archive, version) = (group.get_archive(), control.get_version());
+            let range = (next_index, group.get_archived_index());
+            let read = move || read_archive(&archive, range, version, SLICE_LENGTH);
             self.read_job = Some(system.spawn_job(JobQueue::Query, waker, read));
+        } else {
+            self.compaction.compact_log(control, group, self.applied_index, waker);
         }
     }
 

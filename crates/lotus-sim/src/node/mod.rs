@@ -260,15 +260,29 @@ impl SimulatedNode {
 
     /// Returns whether the node has lost data and has not completed Recovery and backfill since.
     pub fn has_lost_data(&self) -> bool {
-        let is_recovered = |status: NodeStatus| {
-            let replicas = status.partitions.iter().map(|partition| &partition.replica);
-            status.control.layout_version >= self.newest_layout_version
-                && replicas.chain(&status.control.replica).all(|replica| {
-                    replica.recovery.is_none() && replica.history.missing_entry_count == 0
-                })
+        let is_complete = |replica: &GroupStatus| {
+            replica.recovery.is_none() && replica.history.missing_entry_count == 0
         };
         self.disk.has_latent_damage
-            || (self.is_data_incomplete && !self.get_status().is_some_and(is_recovered))
+            || (self.is_data_incomplete && !self.check_all_replicas(is_complete))
+    }
+
+    /// Returns whether the node runs, has completed Recovery, and has no damage left to find.
+    pub fn has_recovered(&self) -> bool {
+        !self.disk.has_latent_damage && self.check_all_replicas(|it| it.recovery.is_none())
+    }
+
+    fn check_all_replicas(&self, predicate: impl Fn(&GroupStatus) -> bool) -> bool {
+        self.get_status().is_some_and(|status| {
+            let replicas = status.partitions.iter().map(|partition| &partition.replica);
+            status.control.layout_version >= self.newest_layout_version
+                && replicas.chain(&status.control.replica).all(predicate)
+        })
+    }
+
+    /// Returns the answer to `GET /ready`.
+    pub fn check_readiness(&self) -> Result<(), &'static str> {
+        self.get_status().ok_or("the node is stopped")?.check_readiness()
     }
 
     /// Fails while the disk has damage that the node has not repaired.

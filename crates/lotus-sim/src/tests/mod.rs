@@ -1,6 +1,7 @@
 //! Fixed seeds and scripted scenarios.
 
 mod administration;
+mod control_log;
 mod data_loss;
 mod fix;
 mod handover;

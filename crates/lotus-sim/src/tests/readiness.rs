@@ -1,22 +1,22 @@
 //! An operator who paces disk replacements by the nodes' readiness.
 
 use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
+use super::scenarios::{PARTITION, get_status, send_traffic};
+use super::storage::set_small_files;
 use crate::administration::{AdminAction, add_spare_node};
 use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::{CONTROL_GROUP, GroupId, ReplicaOptions};
-
-fn check_readiness(simulation: &Simulation, node: usize) -> Result<(), &'static str> {
-    simulation.nodes[node].get_status().ok_or("the node is stopped")?.check_readiness()
-}
 
 /// Wipes `nodes`, and returns the time until all of them are ready.
 fn replace_disks(simulation: &mut Simulation, nodes: &[usize]) -> Result<u64, Vec<String>> {
     restart_nodes(simulation, nodes, Some(Damage::Wipe));
     let start_time = simulation.now;
-    while let Err(cause) = nodes.iter().try_for_each(|&node| check_readiness(simulation, node)) {
+    while let Err(cause) =
+        nodes.iter().try_for_each(|&node| simulation.nodes[node].check_readiness())
+    {
         assert!(simulation.now - start_time < 20 * SECOND, "nodes {nodes:?}: {cause}");
         simulation.run_for(100 * MICROSECOND)?;
     }
@@ -38,11 +38,12 @@ fn is_not_ready_while_only_its_control_replica_recovers() {
             restart_nodes(simulation, &[wiped], Some(Damage::Wipe));
             simulation.run_for(2 * SECOND)?;
 
-            let actual = check_readiness(simulation, wiped);
+            let actual = simulation.nodes[wiped].check_readiness();
 
             assert_eq!(actual, Err("the control replica is recovering"));
             simulation.end_fault(&stop);
-            simulation.wait_until(5 * SECOND, |simulation| Ok(check_readiness(simulation, wiped)?))
+            simulation
+                .wait_until(5 * SECOND, |simulation| Ok(simulation.nodes[wiped].check_readiness()?))
         },
     );
 }
@@ -76,6 +77,64 @@ fn replaces_the_disks_of_one_zone_after_another_without_waiting_for_a_timeout() 
             let duration = replace_disks(simulation, zone)?;
             assert!(duration < 400 * MILLISECOND, "nodes {zone:?} took {duration} ns");
         }
+        Ok(())
+    });
+}
+
+fn set_slow_backfill(plan: &mut Plan) {
+    set_small_files(plan);
+    (plan.replica.catch_up_chunk_bytes, plan.replica.catch_up_bytes_per_second) =
+        (4 << 10, 50 << 10);
+    plan.control.heal_delay = std::time::Duration::from_millis(300);
+}
+
+/// Leaves the whole history on the first of `voters` alone.
+fn wipe_two_voters(simulation: &mut Simulation, voters: [usize; 3]) -> Verdict {
+    simulation.set_trading(false);
+    send_traffic(simulation, 10_000)?;
+    for node in [voters[1], voters[2]] {
+        assert!(simulation.may_lose_data(node));
+        restart_nodes(simulation, &[node], Some(Damage::Wipe));
+        simulation.wait_until(5 * SECOND, |simulation| {
+            simulation.nodes[node].has_recovered().then_some(()).ok_or("it is recovering".into())
+        })?;
+    }
+    assert!(!simulation.may_lose_data(voters[0]));
+    Ok(())
+}
+
+fn get_voters(simulation: &Simulation) -> [usize; 3] {
+    [0, 1, 2].map(|index| simulation.layout.placement.get_voters(GroupId(0))[index].get_index())
+}
+
+#[test]
+fn is_not_ready_until_the_history_has_survived_two_overlapping_disk_losses() {
+    run_cluster((3, 1), set_slow_backfill, |simulation| {
+        let voters = get_voters(simulation);
+        wipe_two_voters(simulation, voters)?;
+        for &node in &voters[1..] {
+            assert_eq!(simulation.nodes[node].check_readiness(), Err("a replica is recovering"));
+        }
+        simulation.poll_until(30 * SECOND, MILLISECOND, |simulation| {
+            Ok(simulation.nodes[voters[1]].check_readiness()?)
+        })?;
+        restart_nodes(simulation, &voters[..1], Some(Damage::Wipe));
+        Ok(())
+    });
+}
+
+#[test]
+fn regains_history_whose_last_holder_was_replaced_while_it_was_down() {
+    run_cluster((6, 1), set_slow_backfill, |simulation| {
+        let voters = get_voters(simulation);
+        wipe_two_voters(simulation, voters)?;
+        let stop = create_stop(&voters[..1], None);
+        simulation.start_fault(&stop);
+        simulation.run_for(10 * SECOND)?;
+        let status = get_status(simulation, simulation.find_leader(PARTITION).unwrap());
+        assert!(status.is_settled && status.history.missing_entry_count > 0, "{status:?}");
+        assert!(status.voters.iter().all(|node| node.get_index() != voters[0]), "{status:?}");
+        simulation.end_fault(&stop);
         Ok(())
     });
 }

@@ -1,0 +1,82 @@
+//! The compaction of the control group's log.
+
+use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
+use super::storage::list_files;
+use crate::node::Damage;
+use crate::plan::Plan;
+use crate::random::SECOND;
+use crate::simulation::{Simulation, Verdict};
+use lotus_cluster::CONTROL_GROUP;
+
+const SNAPSHOT_INTERVAL: u64 = 16;
+const VALUE_LENGTH: usize = 1000;
+
+fn set_small_limits(plan: &mut Plan) {
+    plan.control.snapshot_interval = SNAPSHOT_INTERVAL;
+    plan.store.archive_file_size = 16 << 10;
+    (plan.replica.min_retained_bytes, plan.replica.max_retained_bytes) = (4 << 10, 16 << 10);
+}
+
+fn write_records(simulation: &mut Simulation, count: usize) -> Verdict {
+    for index in 0..count {
+        write_record(simulation, 0, (&format!("test/{}", index % 5), VALUE_LENGTH), None).unwrap();
+    }
+    simulation.run_for(2 * SECOND)
+}
+
+fn get_directory_name() -> String {
+    format!("group-{}/", CONTROL_GROUP.0)
+}
+
+#[test]
+fn bounds_the_disk_the_memory_and_the_replay_of_every_control_replica() {
+    run_cluster((3, 1), set_small_limits, |simulation| {
+        simulation.set_trading(false);
+        write_records(simulation, 500)?;
+        // Expired files are removed at 20 per second.
+        simulation.run_for(3 * SECOND)?;
+        for node in 0..3 {
+            let mut files = simulation.nodes[node].copy_disk().list_files();
+            files.retain(|(path, _)| path.to_string_lossy().contains(&get_directory_name()));
+            let byte_count: u64 = files.iter().map(|(_, length)| length).sum();
+            assert!((5_000..60_000).contains(&byte_count), "node {node} has {files:?}");
+            let status = get_control(simulation, node).get_status().replica.unwrap();
+            assert!(status.last_index > 500, "{status:?}");
+            assert!(status.last_index - status.history.first_index < SNAPSHOT_INTERVAL);
+            assert!(status.last_index - status.first_index < 2 * SNAPSHOT_INTERVAL);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn restores_the_records_from_installed_snapshots_when_every_state_file_is_damaged() {
+    run_cluster((3, 1), set_small_limits, |simulation| {
+        let expected = write_record(simulation, 0, ("test/first", 1), None).unwrap();
+        let stop = create_stop(&[2], None);
+        simulation.start_fault(&stop);
+        write_records(simulation, 50)?;
+        simulation.end_fault(&stop);
+        simulation.wait_until_healthy()?;
+        restart_nodes(simulation, &[1], Some(Damage::Wipe));
+        simulation.wait_until_healthy()?;
+        let snapshot = list_files(simulation, 0, &format!("{}snapshot", get_directory_name()));
+        simulation.nodes[0].corrupt_byte(&snapshot[0], 100);
+        simulation.wait_until_healthy()?;
+
+        for node in 0..3 {
+            let state_file = list_files(simulation, node, "/state").remove(0);
+            simulation.nodes[node].corrupt_byte(&state_file, 100);
+        }
+        restart_nodes(simulation, &[0, 1, 2], None);
+        simulation.wait_until_healthy()?;
+
+        for control in [0, 1, 2].map(|node| get_control(simulation, node)) {
+            assert!(control.get_status().replica.unwrap().history.first_index >= 48);
+            assert_eq!(control.get_record("test/first").map(|it| it.version), Some(expected));
+            assert!(control.get_version() >= expected + 50);
+        }
+        write_record(simulation, 1, ("test/first", 2), Some(expected)).unwrap();
+        Ok(())
+    });
+}
