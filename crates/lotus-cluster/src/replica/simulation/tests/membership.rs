@@ -55,12 +55,15 @@ check_rules! {
         scenario.inject(&[SetCut(0, 2, true)]);
         scenario.advance(50 * ELECTION_TIMEOUT);
         scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.advance(2 * MILLISECOND);
+        scenario.set_isolated(2, true);
         scenario.advance(ELECTION_TIMEOUT);
         let [backfilling, lagging] = [1, 2].map(|node| scenario.get_status(node));
         assert_eq!((backfilling.recovery, backfilling.readiness), (None, Readiness::Backfilling));
         assert!(lagging.commit_index < lagging.last_index, "{lagging:?}");
 
         scenario.inject(&[Crash(0)]);
+        scenario.set_isolated(2, false);
         let old_count = scenario.0.checker.committed.len();
         scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
             world.checker.committed.len() > old_count + 10
