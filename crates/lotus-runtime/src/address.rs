@@ -1,4 +1,4 @@
-//! Typed and type-erased senders.
+//! The typed handle through which others send to and call a process.
 
 use std::fmt;
 use std::rc::Rc;
@@ -41,7 +41,7 @@ impl<P: Process> Address<P> {
         message: P::Message,
         deadline: Time,
     ) -> Result<(), SendError<P::Message>> {
-        self.cell.send(lane, message, deadline, |message| message)
+        self.cell.send(lane, message, deadline)
     }
 
     /// Runs `function` on the process at once, ahead of its mailbox.
@@ -108,11 +108,6 @@ impl<P: Process> Address<P> {
     pub fn get_handle(&self) -> ProcessHandle {
         ProcessHandle(self.cell.clone())
     }
-
-    /// Returns a sender for any type that converts into this process's messages.
-    pub fn get_recipient<M: Into<P::Message>>(&self) -> Recipient<M> {
-        Recipient(self.cell.clone())
-    }
 }
 
 impl<P: Process> Clone for Address<P> {
@@ -132,41 +127,5 @@ impl<P: Process> Eq for Address<P> {}
 impl<P: Process> fmt::Debug for Address<P> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}{}", self.get_name(), self.get_id())
-    }
-}
-
-trait Receive<M> {
-    fn receive(&self, lane: Lane, message: M, deadline: Time) -> Result<(), SendError<M>>;
-}
-
-impl<P: Process, M: Into<P::Message>> Receive<M> for ProcessCell<P> {
-    fn receive(&self, lane: Lane, message: M, deadline: Time) -> Result<(), SendError<M>> {
-        self.send(lane, message, deadline, Into::into)
-    }
-}
-
-/// A sender of `M` that does not name the type of the receiving process.
-pub struct Recipient<M>(Rc<dyn Receive<M>>);
-
-impl<M> Recipient<M> {
-    /// Same as [`Address::send`].
-    pub fn send(&self, lane: Lane, message: M) -> Result<(), SendError<M>> {
-        self.0.receive(lane, message, Time::MAX)
-    }
-
-    /// Same as [`Address::send_with_deadline`].
-    pub fn send_with_deadline(
-        &self,
-        lane: Lane,
-        message: M,
-        deadline: Time,
-    ) -> Result<(), SendError<M>> {
-        self.0.receive(lane, message, deadline)
-    }
-}
-
-impl<M> Clone for Recipient<M> {
-    fn clone(&self) -> Self {
-        Recipient(self.0.clone())
     }
 }

@@ -138,13 +138,12 @@ impl<P: Process> ProcessCell<P> {
     }
 
     #[inline]
-    pub fn send<M>(
+    pub fn send(
         &self,
         lane: Lane,
-        message: M,
+        message: P::Message,
         deadline: Time,
-        convert: impl FnOnce(M) -> P::Message,
-    ) -> Result<(), SendError<M>> {
+    ) -> Result<(), SendError<P::Message>> {
         let queue = &self.lanes[lane as usize];
         if !self.header.is_running.get() {
             return Err(SendError::NotRunning(message));
@@ -153,7 +152,7 @@ impl<P: Process> ProcessCell<P> {
         if depth >= queue.capacity {
             return Err(SendError::Full(message));
         }
-        queue.push(Envelope { message: convert(message), deadline });
+        queue.push(Envelope { message, deadline });
         if queue.is_open.get() {
             self.header.schedule(queue.class);
         } else if depth == 0 {

@@ -70,7 +70,7 @@
 //! | `intensity`, `period` | [`SupervisorOptions`] |
 //! | `monitor`, `link`, `trap_exit` | [`Context::monitor`], [`Context::link`], [`Context::set_trap_exits`] |
 //! | `exit(Pid, kill)` | [`Address::exit`] |
-//! | `whereis` | [`System::find_address`] |
+//! | `whereis` | [`System::find_process`] |
 //!
 //! Two rules differ from OTP. Children that were added dynamically survive the restart of their
 //! supervisor, unless they are temporary. A transient child that exits normally is removed.
@@ -103,7 +103,7 @@ mod time;
 mod timeline;
 mod waker;
 
-pub use address::{Address, CallError, Recipient};
+pub use address::{Address, CallError};
 pub use histogram::{Histogram, HistogramSnapshot};
 pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};

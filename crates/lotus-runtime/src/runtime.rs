@@ -22,7 +22,7 @@ const BACKGROUND_LIMIT: PhaseLimit =
 pub struct RuntimeOptions {
     /// The seed of [`System::generate_random`].
     pub seed: u64,
-    /// The policy of the root supervisor. The node stops when that supervisor gives up.
+    /// The policy of the root supervisor. The node stops when it exceeds its intensity.
     pub root_supervisor: SupervisorOptions,
 }
 

@@ -1,6 +1,5 @@
 //! The state that all processes of a node share.
 
-use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
@@ -122,12 +121,6 @@ impl System {
         let registry = self.inner.registry.borrow();
         let matches = registry.range((name.clone(), 0)..=(name, u64::MAX));
         matches.filter_map(|(_, task)| task.upgrade()).map(ProcessHandle).collect()
-    }
-
-    /// Returns the newest address registered under `name`, if its process type is `P`.
-    pub fn find_address<P: Process>(&self, name: &str) -> Option<Address<P>> {
-        let task: Rc<dyn Any> = self.find_process(name)?.0;
-        task.downcast().ok().map(|cell| Address { cell })
     }
 
     /// Stops the node: once the running callback returns, the scheduler runs nothing more.

@@ -3,14 +3,13 @@
 //! Invariants: a task is in the run queue of a class exactly when that bit of `queued_classes` is
 //! set, and it has one entry in the timer queue exactly when `alarm` is not `Time::MAX`.
 
-use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use crate::monitor::Relations;
 use crate::{Class, ExitReason, ProcessId, ProcessOptions, System, Time};
 
-pub(crate) trait Task: Any {
+pub(crate) trait Task {
     fn get_header(&self) -> &Header;
 
     /// Runs the pending callbacks of `class`, up to the message budget.

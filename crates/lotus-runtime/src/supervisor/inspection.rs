@@ -1,5 +1,6 @@
-//! Reads the supervision tree in pages, so that no call depends on the number of processes.
+//! Reads the supervision tree: whole, or in pages whose cost does not depend on its size.
 
+use crate::ProcessHandle;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,52 @@ pub struct ChildStatus {
     pub child_count: usize,
 }
 
+/// The status of a process and, for a supervisor, of its descendants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessTree {
+    /// The name of the address.
+    pub name: String,
+    /// Whether a process is running at the address.
+    pub is_running: bool,
+    /// How many times the process was started again.
+    pub restart_count: u32,
+    /// The number of messages in both lanes.
+    pub mailbox_depth: usize,
+    /// The permanent and transient children, in start order.
+    pub children: Vec<ProcessTree>,
+    /// The number of temporary children, which are too many to list.
+    pub temporary_child_count: usize,
+}
+
+impl ProcessTree {
+    fn from_process(process: &ProcessHandle) -> ProcessTree {
+        ProcessTree {
+            name: process.get_name().to_owned(),
+            is_running: process.is_running(),
+            restart_count: process.get_id().incarnation.saturating_sub(1),
+            mailbox_depth: process.0.count_messages(),
+            children: Vec::new(),
+            temporary_child_count: 0,
+        }
+    }
+}
+
 impl Supervisor {
+    /// Returns the status of this supervisor and its descendants.
+    pub fn get_tree(&self) -> ProcessTree {
+        let children = self.0.children.borrow();
+        let listed = children.values().filter(|child| child.restart != Restart::Temporary);
+        let trees = listed.map(|child| match &child.supervisor {
+            Some(supervisor) => supervisor.get_tree(),
+            None => ProcessTree::from_process(&child.process),
+        });
+        ProcessTree {
+            children: trees.collect(),
+            temporary_child_count: self.0.temporary_child_count.get(),
+            ..ProcessTree::from_process(&self.get_handle())
+        }
+    }
+
     /// Returns `None` if the path of `query` does not lead to a supervisor.
     pub fn read_child_page(&self, query: &ChildQuery) -> Option<ChildPage> {
         let descend = |parent: Supervisor, &key| parent.get_child(key)?.supervisor;

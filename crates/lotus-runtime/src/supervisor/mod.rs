@@ -6,16 +6,15 @@
 //! code runs, so callbacks and factories may add and remove children.
 
 mod inspection;
+mod policy;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeBounds;
 use std::rc::Rc;
-use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-pub use inspection::{ChildPage, ChildQuery, ChildStatus};
+pub use inspection::{ChildPage, ChildQuery, ChildStatus, ProcessTree};
+pub use policy::{Restart, Strategy, SupervisorOptions};
 
 use crate::{
     Address, Class, Context, Counter, CounterFamily, ExitReason, Outcome, Process, ProcessHandle,
@@ -30,84 +29,6 @@ const RESTARTS: CounterFamily = CounterFamily {
 
 fn register_restart_counter(system: &System, is_panic: bool) -> Counter {
     system.get_metrics().register_counter(&RESTARTS, if is_panic { "panic" } else { "exit" })
-}
-
-/// Which children restart with a failed one. They stop in reverse start order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Strategy {
-    /// Only the failed child.
-    OneForOne,
-    /// All children.
-    OneForAll,
-    /// The failed child and the children that were added after it.
-    RestForOne,
-}
-
-/// When the exit of a child causes a restart. A child whose exit causes none is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Restart {
-    /// Always.
-    Permanent,
-    /// If the exit reason [is abnormal](ExitReason::is_abnormal).
-    Transient,
-    /// Never, and the child is not restarted with a sibling either.
-    Temporary,
-}
-
-/// The restart policy of a supervisor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SupervisorOptions {
-    /// Which children restart together.
-    pub strategy: Strategy,
-    /// The most restarts within `period`. One more exits the supervisor and all its children.
-    pub max_restarts: usize,
-    /// The sliding window of `max_restarts`.
-    pub period: Duration,
-}
-
-impl SupervisorOptions {
-    /// Returns `strategy` with the default intensity, 10 restarts in 5 seconds.
-    pub const fn with_strategy(strategy: Strategy) -> SupervisorOptions {
-        SupervisorOptions { strategy, max_restarts: 10, period: Duration::from_secs(5) }
-    }
-}
-
-impl Default for SupervisorOptions {
-    fn default() -> SupervisorOptions {
-        SupervisorOptions::with_strategy(Strategy::OneForOne)
-    }
-}
-
-/// The status of a process and, for a supervisor, of its descendants.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessTree {
-    /// The name of the address.
-    pub name: String,
-    /// Whether a process is running at the address.
-    pub is_running: bool,
-    /// How many times the process was started again.
-    pub restart_count: u32,
-    /// The number of messages in both lanes.
-    pub mailbox_depth: usize,
-    /// The permanent and transient children, in start order.
-    pub children: Vec<ProcessTree>,
-    /// The number of temporary children, which are too many to list.
-    pub temporary_child_count: usize,
-}
-
-impl ProcessTree {
-    fn from_process(process: &ProcessHandle) -> ProcessTree {
-        ProcessTree {
-            name: process.get_name().to_owned(),
-            is_running: process.is_running(),
-            restart_count: process.get_id().incarnation.saturating_sub(1),
-            mailbox_depth: process.0.count_messages(),
-            children: Vec::new(),
-            temporary_child_count: 0,
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -234,21 +155,6 @@ impl Supervisor {
         }
         stop_process(&child.process);
         true
-    }
-
-    /// Returns the status of this supervisor and its descendants.
-    pub fn get_tree(&self) -> ProcessTree {
-        let children = self.0.children.borrow();
-        let listed = children.values().filter(|child| child.restart != Restart::Temporary);
-        let trees = listed.map(|child| match &child.supervisor {
-            Some(supervisor) => supervisor.get_tree(),
-            None => ProcessTree::from_process(&child.process),
-        });
-        ProcessTree {
-            children: trees.collect(),
-            temporary_child_count: self.0.temporary_child_count.get(),
-            ..ProcessTree::from_process(&self.get_handle())
-        }
     }
 
     /// Drops the whole subtree without running a callback.

@@ -22,11 +22,12 @@ fn urgent_lane_overtakes_normal_lane_in_any_class_assignment() {
 fn full_lane_returns_message_and_leaves_other_lane_usable() {
     let mut fixture = Fixture::new();
     let a = fixture.start_with("a", ProcessOptions { normal_capacity: 1, ..Default::default() });
-    let recipient = a.get_recipient::<&str>();
 
-    assert_eq!(recipient.send(Lane::Normal, "first"), Ok(()));
-    assert_eq!(recipient.send(Lane::Normal, "second"), Err(SendError::Full("second")));
-    assert_eq!(recipient.send(Lane::Urgent, "third"), Ok(()));
+    a.send(Lane::Normal, "first".into()).unwrap();
+    assert!(
+        matches!(a.send(Lane::Normal, "second".into()), Err(SendError::Full(Message::Log(text))) if text == "second")
+    );
+    a.send(Lane::Urgent, "third".into()).unwrap();
 
     assert_eq!(a.get_depth(Lane::Normal), 1);
     assert_eq!(fixture.run_until_idle(), ["a third", "a first"]);
@@ -37,9 +38,9 @@ fn address_without_process_refuses_sends_and_calls() {
     let fixture = Fixture::new();
     let address = fixture.system.create_address::<Recorder>("a", ProcessOptions::default());
 
-    let result = address.get_recipient().send(Lane::Normal, "text");
+    let result = address.send(Lane::Normal, "text".into());
 
-    assert_eq!(result, Err(SendError::NotRunning("text")));
+    assert!(matches!(result, Err(SendError::NotRunning(Message::Log(text))) if text == "text"));
     assert_eq!(address.call(|_, _| ()), Err(CallError::NotRunning));
 }
 
@@ -146,8 +147,7 @@ fn registry_finds_an_address_while_a_handle_exists() {
     let fixture = Fixture::new();
     let address = fixture.system.create_address::<Recorder>("a", ProcessOptions::default());
 
-    assert_eq!(fixture.system.find_address("a").as_ref(), Some(&address));
-    assert_eq!(fixture.system.find_address::<Recorder>("node"), None, "the type differs");
+    assert_eq!(fixture.system.find_process("a").unwrap().get_id(), address.get_id());
     drop(address);
     assert!(fixture.system.find_process("a").is_none());
 }
