@@ -50,6 +50,7 @@ mod machine;
 mod order_session;
 mod poller;
 mod retry;
+mod rotation;
 mod session;
 mod socket;
 mod stream;

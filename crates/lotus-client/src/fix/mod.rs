@@ -7,7 +7,7 @@ mod messages;
 
 use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
-use crate::session::choose_stride;
+use crate::rotation::GatewayRotation;
 use crate::{
     Command, ConnectionId, DisconnectReason, SendError, SentRequest, SessionEvent, SessionOptions,
     StateMachine,
@@ -44,8 +44,7 @@ pub struct FixSessionState {
     commands: CommandQueue,
     backoff: Backoff,
     random: Pcg32,
-    gateway_index: usize,
-    gateway_stride: usize,
+    rotation: GatewayRotation,
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
 }
@@ -68,8 +67,7 @@ impl FixSessionState {
             output: Output::default(),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
-            gateway_index: options.first_gateway_index % options.gateways.len(),
-            gateway_stride: choose_stride(options.gateways.len(), &mut random),
+            rotation: GatewayRotation::new(&options, &mut random),
             wall_time_offset: wall_time.0.wrapping_sub(now),
             random,
             options,
@@ -150,7 +148,7 @@ impl FixSessionState {
 
     /// Returns the gateway in use, or the next to be tried.
     pub fn get_gateway(&self) -> SocketAddr {
-        self.options.gateways[self.gateway_index]
+        self.rotation.get_gateway(&self.options)
     }
 
     /// Returns the number of requests without an outcome.
@@ -232,8 +230,7 @@ impl FixSessionState {
         let Some(Connection { login_time, is_logging_out, .. }) = self.connection else { return };
         self.disconnect();
         let gateway = self.get_gateway();
-        self.gateway_index =
-            (self.gateway_index + self.gateway_stride) % self.options.gateways.len();
+        self.rotation.select_next_gateway(&self.options);
         if is_logging_out || reason.is_permanent() {
             return events.push(SessionEvent::Stopped(reason));
         }

@@ -11,6 +11,7 @@ pub use types::{
     SessionPosition,
 };
 
+use crate::rotation::GatewayRotation;
 use crate::{
     Command, ConnectionId, DisconnectReason, StateMachine,
     machine::{CommandQueue, MILLISECOND, convert_to_ns},
@@ -52,10 +53,7 @@ pub struct SessionState {
     /// How many of the [`FAILOVER_ATTEMPT_COUNT`] attempts are left since the last login.
     remaining_failover_count: u32,
     random: Pcg32,
-    gateway_index: usize,
-    /// Distance to the next gateway. It differs between sessions, so that those of a failed
-    /// gateway spread over all the others.
-    gateway_stride: usize,
+    rotation: GatewayRotation,
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
     has_raised_epoch: bool,
@@ -81,8 +79,6 @@ impl SessionState {
         now: u64,
         wall_time: Timestamp,
     ) -> Self {
-        let gateway_count = options.gateways.len();
-        assert!(gateway_count > 0, "options.gateways is empty");
         let mut random = Pcg32::seed_from_u64(options.seed);
         let position = position.unwrap_or_else(|| SessionPosition {
             last_request_id: RequestId(wall_time.0 / 1000),
@@ -94,8 +90,7 @@ impl SessionState {
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
             remaining_failover_count: 0,
-            gateway_index: options.first_gateway_index % gateway_count,
-            gateway_stride: choose_stride(gateway_count, &mut random),
+            rotation: GatewayRotation::new(&options, &mut random),
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             busy_until: 0,
@@ -183,7 +178,7 @@ impl SessionState {
 
     /// Returns the gateway in use, or the next to be tried.
     pub fn get_gateway(&self) -> SocketAddr {
-        self.options.gateways[self.gateway_index]
+        self.rotation.get_gateway(&self.options)
     }
 
     /// Returns the position after the events produced so far. Save it once they are processed.
@@ -335,8 +330,7 @@ impl SessionState {
             return;
         }
         events.push(SessionEvent::Disconnected { gateway: self.get_gateway(), reason });
-        self.gateway_index =
-            (self.gateway_index + self.gateway_stride) % self.options.gateways.len();
+        self.rotation.select_next_gateway(&self.options);
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
         let backoff = if is_failover { &mut Backoff::default() } else { &mut self.backoff };
         let mut delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
@@ -427,19 +421,5 @@ impl StateMachine for SessionState {
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {
         self.commands.drain(execute);
-    }
-}
-
-/// Returns a random stride that is coprime to `gateway_count`, and so visits every gateway.
-pub(crate) fn choose_stride(gateway_count: usize, random: &mut Pcg32) -> usize {
-    loop {
-        let stride = random.random_range(1..=gateway_count);
-        let (mut divisor, mut remainder) = (gateway_count, stride);
-        while remainder != 0 {
-            (divisor, remainder) = (remainder, divisor % remainder);
-        }
-        if divisor == 1 {
-            return stride;
-        }
     }
 }

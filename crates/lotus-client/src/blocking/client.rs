@@ -1,0 +1,169 @@
+//! The blocking order session.
+
+use super::{ClientError, driver::Driver};
+use crate::machine::convert_to_ns;
+use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
+use lotus_types::{
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind, Symbol,
+    Timestamp,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The one outcome of a request. Only a report means that the request was journaled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// `Accepted`, `Replaced`, `Canceled` or `Rejected`.
+    Report(Report),
+    /// See [`SessionEvent::Invalid`].
+    Invalid(RejectReason),
+    /// See [`SessionEvent::Refused`].
+    Refused {
+        /// Why it was not sequenced.
+        reason: RefuseReason,
+        /// Suggested delay before a retry.
+        retry_after: Duration,
+    },
+    /// See [`SessionEvent::Voided`].
+    Voided,
+}
+
+/// A blocking order session. Events stay queued until [`receive`](Self::receive) takes them.
+pub struct Client {
+    driver: Driver<SessionState>,
+}
+
+impl Client {
+    /// Logs in, trying the gateways until `timeout`. See [`SessionState::new`] for `position`.
+    pub fn connect(
+        options: SessionOptions,
+        position: Option<SessionPosition>,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let mut driver = Driver::new(options.tls.clone(), |now| {
+            SessionState::new(options, position, now, Timestamp(now))
+        })?;
+        driver.update(SessionState::connect);
+        let mut client = Self { driver };
+        client.wait_for_login(timeout)?;
+        Ok(client)
+    }
+
+    /// Sends a request without waiting. Its outcome is a later event.
+    pub fn send(&mut self, symbol: Symbol, action: Action) -> Result<SentRequest, ClientError> {
+        Ok(self.driver.update(|session, now| session.send(now, symbol, action))?)
+    }
+
+    /// Sends a request and returns its outcome, which is then not queued as an event. `timeout`
+    /// applies separately to the wait for a login and the wait for the outcome.
+    pub fn submit(
+        &mut self,
+        symbol: Symbol,
+        action: Action,
+        timeout: Duration,
+    ) -> Result<Outcome, ClientError> {
+        match self.submit_once(symbol, action, timeout)? {
+            // An earlier client used higher ids, which the attachment has revealed by now.
+            Outcome::Invalid(RejectReason::DuplicateRequestId) => {
+                self.submit_once(symbol, action, timeout)
+            }
+            outcome => Ok(outcome),
+        }
+    }
+
+    /// Sends a mass cancel or kill switch request to every partition, repeats those that had no
+    /// effect, and returns the number of canceled orders. Their reports stay queued as events.
+    pub fn submit_everywhere(
+        &mut self,
+        action: ProtectionAction,
+        timeout: Duration,
+    ) -> Result<u64, ClientError> {
+        let deadline = self.driver.poller.get_time() + convert_to_ns(timeout);
+        let partition_count = self.get_state().get_position().last_report_numbers.len() as u16;
+        let mut unsent = Vec::from_iter((0..partition_count).rev().map(PartitionId));
+        let (mut sent, mut canceled_count) = (BTreeMap::new(), 0);
+        let (mut retry_time, mut checked_count) = (0, self.driver.events.len());
+        while !unsent.is_empty() || !sent.is_empty() {
+            let now = self.driver.poller.get_time();
+            if now >= deadline || self.driver.stop_reason.is_some() {
+                let partitions =
+                    unsent.into_iter().chain(sent.into_values()).map(|id| id.0).collect();
+                let cause = self.driver.stop_reason.clone();
+                return Err(ClientError::Incomplete { partitions, canceled_count, cause });
+            }
+            while now >= retry_time
+                && self.get_state().is_logged_in()
+                && let Some(partition) = unsent.pop()
+            {
+                let symbol = Symbol::create_wildcard(partition);
+                sent.insert(self.send(symbol, Action::Protection(action))?.request_id, partition);
+            }
+            self.driver.poll(RETRY_INTERVAL)?;
+            for event in self.driver.events.split_off(checked_count) {
+                match (event.get_resolved_request_id().and_then(|id| sent.remove(&id)), event) {
+                    (None, event) => self.driver.events.push_back(event),
+                    (_, SessionEvent::Report { report, .. }) => {
+                        if let ReportKind::MassCanceled { canceled_count: count, .. } = report.kind
+                        {
+                            canceled_count += count;
+                        }
+                    }
+                    (Some(partition), _) => {
+                        unsent.push(partition);
+                        retry_time = now + convert_to_ns(RETRY_INTERVAL);
+                    }
+                }
+            }
+            checked_count = self.driver.events.len();
+        }
+        Ok(canceled_count)
+    }
+
+    /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
+    pub fn receive(&mut self, timeout: Duration) -> Result<Option<SessionEvent>, ClientError> {
+        self.driver.wait_until(timeout, |_, events| events.pop_front())
+    }
+
+    /// Returns the session. Its position includes the events that are still queued.
+    pub fn get_state(&self) -> &SessionState {
+        self.driver.poller.get(0)
+    }
+
+    /// Logs out, and returns the events that were not taken and the position after them.
+    pub fn log_out(mut self) -> Result<(Vec<SessionEvent>, SessionPosition), ClientError> {
+        self.driver.update(SessionState::log_out);
+        self.driver.wait_until(Duration::MAX, |session, _| session.is_stopped().then_some(()))?;
+        let position = self.get_state().get_position().clone();
+        Ok((self.driver.events.into(), position))
+    }
+
+    fn wait_for_login(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        (self.driver.wait_until(timeout, |session, _| session.is_logged_in().then_some(()))?)
+            .ok_or_else(|| self.driver.create_timeout_error("login", timeout))
+    }
+
+    fn submit_once(
+        &mut self,
+        symbol: Symbol,
+        action: Action,
+        timeout: Duration,
+    ) -> Result<Outcome, ClientError> {
+        // The connection may have ended since the last call.
+        self.driver.poll(Duration::ZERO)?;
+        self.wait_for_login(timeout)?;
+        let request_id = self.send(symbol, action)?.request_id;
+        let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
+        match self.driver.wait_for_event(timeout, is_outcome) {
+            Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),
+            Ok(Some(SessionEvent::Invalid { reason, .. })) => Ok(Outcome::Invalid(reason)),
+            Ok(Some(SessionEvent::Refused { reason, retry_after, .. })) => {
+                Ok(Outcome::Refused { reason, retry_after })
+            }
+            Ok(Some(SessionEvent::Voided { .. })) => Ok(Outcome::Voided),
+            Ok(Some(event)) => unreachable!("{event:?} resolves request {request_id}"),
+            Ok(None) => Err(ClientError::InDoubt { request_id, cause: None }),
+            Err(error) => Err(ClientError::InDoubt { request_id, cause: Some(error.into()) }),
+        }
+    }
+}

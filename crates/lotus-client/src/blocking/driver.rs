@@ -1,0 +1,121 @@
+//! The event loop behind a blocking wrapper.
+
+use super::ClientError;
+use crate::{
+    DisconnectReason, Poller, SessionEvent, StateMachine, SubscriberEvent, TlsOptions,
+    machine::convert_to_ns,
+};
+use std::collections::VecDeque;
+use std::{io, net::SocketAddr, time::Duration};
+
+/// An event that may report the end of a connection.
+pub(super) trait Event {
+    /// Returns the node, or `None` for a permanent stop, and the reason.
+    fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)>;
+}
+
+impl Event for SessionEvent {
+    fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)> {
+        match self {
+            Self::Disconnected { gateway, reason } => Some((Some(*gateway), reason)),
+            Self::Stopped(reason) => Some((None, reason)),
+            _ => None,
+        }
+    }
+}
+
+impl Event for SubscriberEvent {
+    fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)> {
+        match self {
+            Self::Disconnected { address, reason } => Some((Some(*address), reason)),
+            Self::Stopped(reason) => Some((None, reason)),
+            _ => None,
+        }
+    }
+}
+
+/// A poller with one machine, and the events that the application has not taken.
+pub(super) struct Driver<M: StateMachine> {
+    pub poller: Poller<M>,
+    pub events: VecDeque<M::Event>,
+    last_failure: Option<(SocketAddr, DisconnectReason)>,
+    pub stop_reason: Option<DisconnectReason>,
+}
+
+impl<M: StateMachine<Event: Event>> Driver<M> {
+    pub fn new(tls: TlsOptions, create_machine: impl FnOnce(u64) -> M) -> io::Result<Self> {
+        let mut poller = Poller::with_tls(&tls)?;
+        poller.add(create_machine(poller.get_time()));
+        Ok(Self { poller, events: VecDeque::new(), last_failure: None, stop_reason: None })
+    }
+
+    /// Calls the machine with the current time and executes its commands.
+    pub fn update<T>(&mut self, call: impl FnOnce(&mut M, u64) -> T) -> T {
+        let now = self.poller.get_time();
+        let result = call(self.poller.get_mut(0), now);
+        self.poller.flush();
+        result
+    }
+
+    pub fn poll(&mut self, timeout: Duration) -> io::Result<()> {
+        self.poller.poll(timeout, |_, _, event| {
+            match event.get_failure() {
+                Some((None, reason)) => return self.stop_reason = Some(reason.clone()),
+                Some((Some(address), reason)) => {
+                    self.last_failure = Some((address, reason.clone()));
+                }
+                None => {}
+            }
+            self.events.push_back(event);
+        })?;
+        self.poller.flush();
+        Ok(())
+    }
+
+    /// Polls until `check` returns a value, or returns `None` after `timeout` and at least one poll.
+    pub fn wait_until<T>(
+        &mut self,
+        timeout: Duration,
+        mut check: impl FnMut(&M, &mut VecDeque<M::Event>) -> Option<T>,
+    ) -> Result<Option<T>, ClientError> {
+        let deadline = self.poller.get_time() + convert_to_ns(timeout);
+        let mut is_expired = false;
+        loop {
+            if let Some(value) = check(self.poller.get(0), &mut self.events) {
+                return Ok(Some(value));
+            }
+            if let Some(reason) = &self.stop_reason {
+                return Err(ClientError::Stopped(reason.clone()));
+            }
+            if is_expired {
+                return Ok(None);
+            }
+            let remaining_ns = deadline.saturating_sub(self.poller.get_time());
+            is_expired = remaining_ns == 0;
+            self.poll(Duration::from_nanos(remaining_ns))?;
+        }
+    }
+
+    /// Removes the first event from now on that satisfies `is_match`, leaving the others queued.
+    pub fn wait_for_event(
+        &mut self,
+        timeout: Duration,
+        is_match: impl Fn(&M::Event) -> bool,
+    ) -> Result<Option<M::Event>, ClientError> {
+        let mut checked_count = self.events.len();
+        self.wait_until(timeout, |_, events| {
+            let start = std::mem::replace(&mut checked_count, events.len());
+            events.remove(start + events.range(start..).position(&is_match)?)
+        })
+    }
+
+    pub fn create_timeout_error(&self, awaited: &'static str, timeout: Duration) -> ClientError {
+        let last_failure = self.last_failure.as_ref().map(|(address, reason)| {
+            match (reason, self.poller.get_last_error()) {
+                (DisconnectReason::Closed, Some((address, error))) => (*address, error.to_string()),
+                _ => (*address, reason.to_string()),
+            }
+        });
+        ClientError::Timeout { awaited, timeout, last_failure }
+    }
+}

@@ -1,0 +1,71 @@
+//! Blocking wrappers for one session or one subscriber.
+//!
+//! They have no thread: heartbeats and failover run only inside their methods. One that is not
+//! called for three heartbeat intervals is disconnected, and reconnects when it is called again.
+
+mod client;
+mod driver;
+mod subscriber;
+
+pub use client::{Client, Outcome};
+pub use subscriber::Subscriber;
+
+use crate::{DisconnectReason, SendError, SubscribeError};
+use lotus_types::RequestId;
+use std::collections::BTreeSet;
+use std::{io, net::SocketAddr, time::Duration};
+
+/// Failure of a [`Client`] or [`Subscriber`] call.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The event loop failed or the CA file is invalid. Socket errors cause a failover instead.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The venue ended the login for good.
+    #[error("the venue ended the session: {0}")]
+    Stopped(DisconnectReason),
+    /// No request was sent.
+    #[error("no {awaited} within {timeout:?}{}", format_failure(.last_failure))]
+    Timeout {
+        /// What the call waited for.
+        awaited: &'static str,
+        /// The call's timeout.
+        timeout: Duration,
+        /// The node and cause of the latest connection failure.
+        last_failure: Option<(SocketAddr, String)>,
+    },
+    /// The request was sent and may have taken effect. Its outcome is a later event, or is replayed
+    /// to the session's next client.
+    #[error("request {request_id} was sent, but its outcome is unknown")]
+    InDoubt {
+        /// The request.
+        request_id: RequestId,
+        /// Why the wait ended, if not by its timeout.
+        #[source]
+        cause: Option<Box<ClientError>>,
+    },
+    /// A request to every partition has taken effect in only some. Sending it again is safe.
+    #[error(
+        "partitions {partitions:?} have not confirmed; the rest canceled {canceled_count} orders"
+    )]
+    Incomplete {
+        /// The partitions in which it may not have taken effect.
+        partitions: BTreeSet<u16>,
+        /// The orders that the other partitions canceled.
+        canceled_count: u64,
+        /// Why the wait ended, if not by its timeout.
+        #[source]
+        cause: Option<DisconnectReason>,
+    },
+    /// The request was not sent.
+    #[error(transparent)]
+    Send(#[from] SendError),
+    /// The subscription was not started.
+    #[error(transparent)]
+    Subscribe(#[from] SubscribeError),
+}
+
+fn format_failure(failure: &Option<(SocketAddr, String)>) -> String {
+    let format = |(address, cause): &_| format!("; last failure at {address}: {cause}");
+    failure.as_ref().map(format).unwrap_or_default()
+}

@@ -1,0 +1,63 @@
+//! The blocking market-data subscriber.
+
+use super::{ClientError, driver::Driver};
+use crate::{Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription};
+use lotus_types::{PartitionId, Symbol};
+use std::time::Duration;
+
+/// A blocking market-data subscriber.
+pub struct Subscriber {
+    driver: Driver<SubscriberState>,
+    partition_count: u16,
+}
+
+impl Subscriber {
+    /// Logs in and learns the channels, trying the addresses until `timeout`.
+    pub fn connect(options: SubscriberOptions, timeout: Duration) -> Result<Self, ClientError> {
+        let mut driver =
+            Driver::new(options.tls.clone(), |now| SubscriberState::new(options, now))?;
+        let partition_count = (driver
+            .wait_until(timeout, |state, _| state.get_partition_count())?)
+        .ok_or_else(|| driver.create_timeout_error("feed login", timeout))?;
+        Ok(Self { driver, partition_count })
+    }
+
+    /// Returns the number of channels, the argument of [`Symbol::get_partition`].
+    pub fn get_partition_count(&self) -> u16 {
+        self.partition_count
+    }
+
+    /// Starts a channel's stream, replacing its earlier subscription.
+    pub fn subscribe(
+        &mut self,
+        partition: PartitionId,
+        subscription: impl Into<Subscription>,
+    ) -> Result<(), ClientError> {
+        Ok(self.driver.update(|state, now| state.subscribe(now, partition, subscription))?)
+    }
+
+    /// Returns a snapshot of `symbol`, with no instrument if it is not listed. This ends any
+    /// subscription to its channel; to follow the book, subscribe from the snapshot's `next_number`.
+    pub fn fetch_snapshot(
+        &mut self,
+        symbol: Symbol,
+        timeout: Duration,
+    ) -> Result<Snapshot, ClientError> {
+        let partition = symbol.get_partition(self.partition_count);
+        let start = Start::Snapshot(Some(symbol));
+        self.subscribe(partition, Subscription { start, count: Some(0) })?;
+        let is_snapshot = |event: &SubscriberEvent| match event {
+            SubscriberEvent::Snapshot(snapshot) => snapshot.partition == partition,
+            _ => false,
+        };
+        match self.driver.wait_for_event(timeout, is_snapshot)? {
+            Some(SubscriberEvent::Snapshot(snapshot)) => Ok(snapshot),
+            _ => Err(self.driver.create_timeout_error("snapshot", timeout)),
+        }
+    }
+
+    /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
+    pub fn receive(&mut self, timeout: Duration) -> Result<Option<SubscriberEvent>, ClientError> {
+        self.driver.wait_until(timeout, |_, events| events.pop_front())
+    }
+}
