@@ -2,10 +2,9 @@
 
 use crate::market_data::validate_lines;
 use crate::{NodeConfig, Role, Settings};
+use lotus_types::MAX_PARTITION_COUNT;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The member protocol fits one entry per partition into a login.
-const MAX_PARTITION_COUNT: u16 = 1024;
 const MAX_NODE_COUNT: usize = 128;
 const REQUIRED_ZONE_COUNT: usize = 3;
 /// Direct I/O needs whole blocks.

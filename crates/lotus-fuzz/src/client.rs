@@ -1,13 +1,13 @@
 //! The client's state machines, against a venue that sends anything and closes at any time.
 
 use crate::chunks::{create_step, join_chunks, split_steps};
-use crate::protocol::{Message, decode_output};
+use crate::protocol::decode_output;
 use crate::samples::{self, ACTIONS, CREDENTIALS, PARTITION, SYMBOL, WALL_TIME, get_address};
 use lotus_client::{
     Command, ConnectionId, OrderBook, SessionEvent, SessionOptions, SessionPosition, SessionState,
     Start, StateMachine, SubscriberEvent, SubscriberOptions, SubscriberState,
 };
-use lotus_protocol::ClientMessage;
+use lotus_protocol::{ClientMessage, Message};
 use lotus_types::Side;
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! The order and feed ports of a running three-node cluster, on an in-memory network and disks.
 
 use crate::chunks::{create_step, join_chunks, split_steps};
-use crate::protocol::{Message, decode_output};
+use crate::protocol::decode_output;
 use crate::samples::{self, CREDENTIALS, INSTRUMENT, get_address};
 use lotus_cluster::{
     ClusterId, ClusterOptions, DetectorOptions, GroupId, NodeId, Placement, PlacementNode,
@@ -10,7 +10,7 @@ use lotus_cluster::{
 use lotus_journal::{
     Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
 };
-use lotus_protocol::{ClientMessage, ServerMessage};
+use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_runtime::testing::Harness;
 use lotus_runtime::{Socket, Waker};
 use lotus_types::{Action, FirmId, OrderId, Request, RequestId, Secret, SessionId, Side};

@@ -1,30 +1,7 @@
 //! The member protocol's codec, in both directions.
 
 use crate::samples;
-use lotus_protocol::{ClientMessage, MAX_MESSAGE_LENGTH, ProtocolError, ServerMessage};
-use std::fmt::Debug;
-
-/// A message of either direction.
-pub trait Message: Sized + Debug + PartialEq {
-    fn encode_frame(&self) -> Vec<u8>;
-    fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
-}
-
-macro_rules! implement_message {
-    ($($type:ty),*) => {$(impl Message for $type {
-        fn encode_frame(&self) -> Vec<u8> {
-            let mut bytes = Vec::new();
-            self.encode(&mut bytes);
-            bytes
-        }
-
-        fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
-            Self::decode(bytes)
-        }
-    })*};
-}
-
-implement_message!(ClientMessage, ServerMessage);
+use lotus_protocol::{ClientMessage, MAX_MESSAGE_LENGTH, Message, ServerMessage};
 
 /// Decodes output of the code under test, which must consist of whole, valid messages.
 pub fn decode_output<M: Message>(mut bytes: &[u8]) -> Vec<M> {

@@ -44,11 +44,32 @@ pub(crate) struct MessageLayout {
     pub tails: &'static [(&'static str, &'static [FieldLayout])],
 }
 
+/// A message of either direction, for code that handles both.
+pub trait Message: Sized + std::fmt::Debug + PartialEq {
+    /// Returns the message as one frame.
+    fn encode_frame(&self) -> Vec<u8>;
+
+    /// See [`ClientMessage::decode`].
+    fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
+}
+
 macro_rules! define_codec {
     ($message:ident: $(
         $template_id:literal $name:ident { $($field:ident: $type:ty),* $(,)? }
         $(+ { $tail:ident: $tail_type:ty })? = [$($value:tt)+]
     )*) => {
+        impl Message for $message {
+            fn encode_frame(&self) -> Vec<u8> {
+                let mut bytes = Vec::new();
+                self.encode(&mut bytes);
+                bytes
+            }
+
+            fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
+                Self::decode(bytes)
+            }
+        }
+
         impl $message {
             /// Appends the message to `output` as one frame.
             ///

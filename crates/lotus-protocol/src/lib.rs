@@ -24,6 +24,8 @@ mod schema_tests;
 mod tail;
 
 pub use error::ProtocolError;
+pub use layout::Message;
+pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
 };
@@ -37,9 +39,6 @@ pub const SCHEMA_ID: u16 = 0x4c58;
 /// Length of the largest frame in bytes, header included. A longer frame is refused from its first
 /// two bytes, so an input buffer of this size always makes progress.
 pub const MAX_MESSAGE_LENGTH: usize = 16_384;
-
-/// Most partitions that a venue can have, and most entries in any repeating group.
-pub const MAX_PARTITION_COUNT: u16 = 1024;
 
 /// Longest `text` of a logout in bytes. Encoding truncates a longer one.
 pub const MAX_TEXT_LENGTH: usize = 512;

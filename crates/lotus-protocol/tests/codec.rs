@@ -5,28 +5,6 @@ use lotus_types::*;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use std::{fmt::Debug, net::IpAddr};
 
-/// The two directions, for tests that apply to both.
-trait Message: Sized + Debug + PartialEq {
-    fn encode_frame(&self) -> Vec<u8>;
-    fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
-}
-
-macro_rules! implement_message {
-    ($($type:ty),*) => {$(impl Message for $type {
-        fn encode_frame(&self) -> Vec<u8> {
-            let mut bytes = Vec::new();
-            self.encode(&mut bytes);
-            bytes
-        }
-
-        fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
-            Self::decode(bytes)
-        }
-    })*};
-}
-
-implement_message!(ClientMessage, ServerMessage);
-
 /// Values for the fields of any message. Fields of one type get different values, so that a swap
 /// is detected.
 #[derive(Clone, Debug)]

@@ -39,4 +39,4 @@ pub use scalar::{
     Sequence, SessionId, Timestamp,
 };
 pub use secret::{ParseSecretError, Secret};
-pub use symbol::{ParseSymbolError, Symbol};
+pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use std::hash::{Hash, Hasher};
 use std::{fmt, str::FromStr};
 
+/// Most partitions that a venue can have. A login with one entry for each fits in one frame.
+pub const MAX_PARTITION_COUNT: u16 = 1024;
+
 /// One to eight printable ASCII characters, padded on the right with NUL. Case is significant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Symbol(pub [u8; 8]);

@@ -8,7 +8,7 @@ use crate::random::Random;
 use itch_book::{ItchBook, reduce_native_message};
 use lotus_client::{StreamEvent, StreamPosition};
 use lotus_itch::{Body, Content, Message};
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{Message as _, ServerMessage};
 use lotus_types::{FeedMessage, JournalRecord};
 use lotus_venue::MoldOptions;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -103,11 +103,11 @@ fn check_native_stream(events: &[StreamEvent], messages: &[FeedMessage]) -> Resu
         StreamEvent::Message(position, bytes) => Some((position.sequence, bytes.clone())),
         _ => None,
     }));
-    let expected = Vec::from_iter(messages.iter().map(|message| {
-        let mut bytes = Vec::new();
-        ServerMessage::Feed(*message).encode(&mut bytes);
-        (message.number, bytes)
-    }));
+    let expected = Vec::from_iter(
+        messages
+            .iter()
+            .map(|message| (message.number, ServerMessage::Feed(*message).encode_frame())),
+    );
     compare_items("native message", &actual, &expected)
 }
 

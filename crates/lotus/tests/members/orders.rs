@@ -2,7 +2,7 @@
 
 use crate::venue::*;
 use lotus_client::*;
-use lotus_protocol::{ClientMessage, LogoutReason, PROTOCOL_VERSION, ServerMessage};
+use lotus_protocol::{ClientMessage, LogoutReason, Message, PROTOCOL_VERSION, ServerMessage};
 use lotus_types::*;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -38,12 +38,6 @@ fn send_until_logout(address: SocketAddr, bytes: &[u8]) -> (LogoutReason, String
             return (reason, text);
         }
     }
-}
-
-fn encode_message(message: ClientMessage) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    message.encode(&mut bytes);
-    bytes
 }
 
 #[test]
@@ -173,25 +167,26 @@ fn refuses_wrong_credentials_and_impossible_positions() {
 #[test]
 fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
     let venue = Venue::start();
-    let mut bystander = venue.connect_client(0, 0);
-    submit_action(&mut bystander, create_order(1, Side::Buy, 1, "1.00"));
+    let mut other_client = venue.connect_client(0, 0);
+    submit_action(&mut other_client, create_order(1, Side::Buy, 1, "1.00"));
     let Credentials { session, secret } = venue.get_credentials(1);
     let encode_login = |protocol_version, login_epoch| {
         let partitions = Vec::new();
-        encode_message(ClientMessage::Login {
+        ClientMessage::Login {
             protocol_version,
             session,
             secret,
             login_epoch,
             cancel_on_disconnect: true,
             partitions,
-        })
+        }
+        .encode_frame()
     };
     let protocol_version = PROTOCOL_VERSION;
-    let feed_login = encode_message(ClientMessage::FeedLogin { protocol_version, session, secret });
+    let feed_login = ClientMessage::FeedLogin { protocol_version, session, secret }.encode_frame();
     let action = create_order(1, Side::Sell, 1, "1.00");
     let request = Request { request_id: RequestId(1), symbol: SYMBOL, action };
-    let order = encode_message(ClientMessage::Request { request, expiry: 0 });
+    let order = ClientMessage::Request { request, expiry: 0 }.encode_frame();
     let mut undefined_side = order.clone();
     undefined_side[58] = 9;
 
@@ -215,9 +210,9 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
     let (reason, _) = send_until_logout(order_port, &encode_login(u16::MAX, 4));
     assert_eq!(reason, LogoutReason::UnsupportedVersion);
 
-    let report = submit_action(&mut bystander, create_order(2, Side::Buy, 1, "1.00"));
+    let report = submit_action(&mut other_client, create_order(2, Side::Buy, 1, "1.00"));
     assert!(matches!(report.kind, ReportKind::Accepted { sequence: Sequence(2), .. }));
-    let (events, _) = bystander.log_out().unwrap();
+    let (events, _) = other_client.log_out().unwrap();
     let is_login = |event: &&SessionEvent| matches!(event, SessionEvent::LoggedIn { .. });
     assert_eq!(events.iter().filter(is_login).count(), 1, "{events:?}");
 }

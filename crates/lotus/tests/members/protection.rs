@@ -47,10 +47,10 @@ pub fn receive_copy(subscriber: &mut Subscriber) -> DropCopy {
 fn confines_mass_cancels_kill_switches_and_status_to_the_own_firm() {
     assert_ne!(SYMBOL.get_partition(PARTITION_COUNT), SYMBOLS[1].get_partition(PARTITION_COUNT));
     let venue = Venue::start_with(&SYMBOLS, |_| {});
-    let colleague = venue.add_login(9, 0);
+    let second_login = venue.add_login(9, 0);
     for order in ["buy AAPL 10 99 --order-id 1", "sell AAPL 10 101", "buy MSFT 10 99 --tif gtc"] {
         venue.run_command(&format!("order new {order}"), 0);
-        venue.run_command(&format!("order new {order} {colleague}"), 0);
+        venue.run_command(&format!("order new {order} {second_login}"), 0);
     }
 
     venue.assert_output("order status AAPL 1 --session 1", 3, "no live order");
@@ -140,7 +140,7 @@ fn cancels_the_orders_of_a_client_that_dies_with_its_gateway() {
 #[test]
 fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     let venue = Venue::start();
-    let (colleague, mut live) = (venue.add_login(9, 0), venue.connect_drop_copy(0));
+    let (second_login, mut live) = (venue.add_login(9, 0), venue.connect_drop_copy(0));
     let mut client = venue.connect_client(0, 0);
     let accepted = submit_action(&mut client, create_order(u64::MAX, Side::Sell, 10, "100"));
     assert_eq!(
@@ -151,7 +151,7 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     let leader = status.partitions[usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)].leader;
     venue.cluster.kill_nodes(&[leader.unwrap()]).unwrap();
     venue.run_command("order new buy AAPL 4 100 --session 1 --order-id 7", 0);
-    venue.run_command(&format!("order new sell AAPL 5 101 {colleague}"), 0);
+    venue.run_command(&format!("order new sell AAPL 5 101 {second_login}"), 0);
 
     let copies = [(); 2].map(|()| receive_copy(&mut live));
     assert_eq!(copies.map(|copy| (copy.number, copy.session.0)), [(2, 0), (3, 9)]);
