@@ -10,8 +10,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Default)]
 pub(crate) struct DayModel {
     pub(crate) market_phase: TradingPhase,
-    /// Instruments with a skipped command, whose day may end without the expiry.
-    pub(crate) skipped_symbols: FxHashSet<Symbol>,
     last_day_number: u32,
     /// The instruments whose current day has ended.
     ended_symbols: FxHashSet<Symbol>,
@@ -67,11 +65,7 @@ impl DayModel {
         books: &FxHashMap<Symbol, ReferenceBook>,
     ) -> Option<&'static str> {
         let ended_symbols = std::mem::take(&mut self.ended_symbols);
-        let has_ended = |symbol: &Symbol| {
-            symbol.is_reserved()
-                || ended_symbols.contains(symbol)
-                || self.skipped_symbols.contains(symbol)
-        };
+        let has_ended = |symbol: &Symbol| symbol.is_reserved() || ended_symbols.contains(symbol);
         if std::mem::replace(&mut self.last_day_number, boundary.day_number) >= boundary.day_number
         {
             Some("the day number does not increase")

@@ -25,8 +25,8 @@ const ALLOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A handle to a node's write-ahead log. Only [`close`](Self::close) blocks.
 ///
-/// The log accepts every append; writers apply back-pressure with
-/// [`get_pending_bytes`](Self::get_pending_bytes). A failed write or sync stops the node.
+/// The log accepts every append; each writer limits its own backlog.
+/// A failed write or sync stops the node.
 #[derive(Clone)]
 pub struct Journal {
     state: Rc<RefCell<State>>,
@@ -168,17 +168,6 @@ impl Journal {
     /// Until it does, the log cannot recycle segments and grows.
     pub fn is_checkpoint_due(&self, group: GroupId) -> bool {
         self.state.borrow().writer.is_checkpoint_due(group)
-    }
-
-    /// Returns how long the oldest append that is not durable has waited, or zero.
-    pub fn get_oldest_unsynced_age(&self) -> Duration {
-        let oldest_time = self.state.borrow().pending_appends.front().map(|append| append.time);
-        oldest_time.map_or(Duration::ZERO, |time| self.system.get_time() - time)
-    }
-
-    /// Returns the encoded size of the appends that are not durable.
-    pub fn get_pending_bytes(&self) -> u64 {
-        self.get_last_ticket().0 - self.get_durable_ticket().0
     }
 
     /// Returns the free space of the disk, as measured a fraction of a second ago.

@@ -141,11 +141,6 @@ impl ReferenceBook {
         self.phase
     }
 
-    /// Returns the rules in force.
-    pub fn get_rules(&self) -> TradingRules {
-        self.rules
-    }
-
     /// Returns the price of the latest trade.
     pub fn get_last_price(&self) -> Option<Price> {
         self.last_price

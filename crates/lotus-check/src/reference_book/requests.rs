@@ -67,7 +67,7 @@ impl ReferenceBook {
         };
         let Instrument { tick_size, lot_size, .. } = self.instrument;
         let ReferenceOrder { price, open_quantity: quantity, options, .. } = *order;
-        let (max_price, max_quantity) = self.get_rules().get_order_maximums();
+        let (max_price, max_quantity) = self.rules.get_order_maximums();
         require(is_valid(quantity.0, max_quantity.0, lot_size.0), RejectReason::InvalidQuantity)?;
         require(
             is_market || is_valid(price.0, max_price.0, tick_size.0),

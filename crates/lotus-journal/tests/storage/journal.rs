@@ -60,14 +60,10 @@ fn completes_one_turn_of_appends_with_one_write_and_wakes_only_their_groups() {
     node.advance_time(WRITE_LATENCY / 2);
     node.run_turn(WRITE_LATENCY);
     assert!(node.journal.get_durable_ticket() < first_ticket);
-    assert_eq!(node.journal.get_oldest_unsynced_age(), WRITE_LATENCY / 2);
-    assert!(node.journal.get_pending_bytes() > 200);
 
     node.advance_time(WRITE_LATENCY / 2);
     node.run_turn(WRITE_LATENCY);
     assert_eq!(node.journal.get_durable_ticket(), last_ticket);
-    assert_eq!(node.journal.get_oldest_unsynced_age(), Duration::ZERO);
-    assert_eq!(node.journal.get_pending_bytes(), 0);
     assert_eq!(counters.map(|counter| counter.take_count()), [1, 1, 0]);
 }
 
