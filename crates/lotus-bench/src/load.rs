@@ -30,7 +30,7 @@ const SETTLE_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Workers {
     pub generators: Vec<WorkerProcess>,
     pub subscribers: Vec<WorkerProcess>,
-    /// The prober and the bad neighbours.
+    /// The prober and the disruptive clients.
     pub auxiliaries: Vec<WorkerProcess>,
     pub _cpus: Option<lotus_control::CpuReservation>,
 }

@@ -1,4 +1,4 @@
-//! The processes that talk to the cluster: generators, subscribers, the prober and bad neighbours.
+//! The processes that load the cluster: generators, subscribers, the prober and disruptive clients.
 //!
 //! Each is a child of the coordinator with one event loop, so that it has its own file descriptor
 //! limit and address space. A worker exits as soon as its standard input closes, and so never
@@ -8,10 +8,11 @@ mod feed_source;
 mod generator;
 mod itch_subscriber;
 mod messages;
-mod neighbours;
 mod prober;
 mod process;
+mod replay_loop;
 mod sessions;
+mod stalled_subscriber;
 mod storage;
 mod subscriber;
 
@@ -116,12 +117,13 @@ pub fn run_worker() -> Result<()> {
             drive_worker(prober::Prober::new(environment, &logins)?, &instructions)
         }
         Role::ReplayLoop { login, order_count } => drive_worker(
-            neighbours::ReplayLoop::new(environment, login, order_count)?,
+            replay_loop::ReplayLoop::new(environment, login, order_count)?,
             &instructions,
         ),
-        Role::StalledSubscriber(login) => {
-            drive_worker(neighbours::StalledSubscriber::new(environment, &login)?, &instructions)
-        }
+        Role::StalledSubscriber(login) => drive_worker(
+            stalled_subscriber::StalledSubscriber::new(environment, &login)?,
+            &instructions,
+        ),
     }
 }
 
