@@ -258,6 +258,7 @@ impl<'a> FaultSchedule<'a> {
     fn update_impairments(&mut self) {
         let (cluster, node_count) = (self.cluster, self.nodes.len() as u16);
         let changes: Vec<_> = (cluster.get_node_ids().zip(&mut self.nodes))
+            .filter(|(node, _)| !cluster.get_config().nodes[usize::from(*node)].removed)
             .map(|(node, state)| (node, compute_impairments(&self.active, node, node_count), state))
             .filter(|(_, required, state)| {
                 state.process == ProcessState::Running && state.impairments != *required

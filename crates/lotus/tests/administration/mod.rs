@@ -110,6 +110,8 @@ fn replaces_a_node_and_restarts_without_it() {
     cluster.run_command("down --dir cluster");
     cluster.run_command("up --dir cluster --detach");
     assert_eq!(cluster.open_cluster().list_running_nodes().unwrap(), [0, 2, 3]);
+    // Every peer of the target takes a delay, except the removed one.
+    cluster.run_command("fault --dir cluster delay=1:node=0");
     cluster.run_command("fault --dir cluster kill:zone=1:0.1");
     cluster.run_command("down --dir cluster");
     // The removed node's data is not needed, even with another zone missing.
