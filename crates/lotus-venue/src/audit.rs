@@ -10,10 +10,10 @@ use crate::ledger::{OutputSink, RoutedReport};
 use lotus_book::Book;
 use lotus_journal::{GroupId, LogPosition, StoreContents};
 use lotus_types::{
-    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, JournalRecord, PartitionId,
-    ProtectionEvent, Symbol, Timestamp, TradingPhase,
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
+    PartitionId, ProtectionEvent, SessionId, Symbol, Timestamp, TradingPhase,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// Offline replays are not exposed to members' choice of order ids for long enough to matter.
 const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -141,13 +141,29 @@ impl ClusterJournals {
         partition: PartitionId,
         symbol: Symbol,
     ) -> Result<Option<Book>, AuditError> {
+        let books = self.load_start(partition)?.books.books;
+        Ok(books.into_iter().find(|book| book.get_instrument().symbol == symbol))
+    }
+
+    /// Returns the firm of each session that attached before the start of the history.
+    pub fn load_initial_firms(
+        &self,
+        partition: PartitionId,
+    ) -> Result<HashMap<SessionId, FirmId>, AuditError> {
+        let (sessions, mut firms) = (self.load_start(partition)?.ledger.sessions, HashMap::new());
+        sessions.scan_records(0, usize::MAX, |record| {
+            firms.insert(record.session, sessions.get_firm(record.session));
+        });
+        Ok(firms)
+    }
+
+    fn load_start(&self, partition: PartitionId) -> Result<Replay, AuditError> {
         let replicas = self.get_replicas(partition)?;
-        let replay = load_initial_state(replicas).map_err(|source| AuditError::Replay {
+        load_initial_state(replicas).map_err(|source| AuditError::Replay {
             partition,
             node: replicas[0].node,
             source,
-        })?;
-        Ok(replay.books.books.into_iter().find(|book| book.get_instrument().symbol == symbol))
+        })
     }
 
     /// Replays every replica's retained history. Each one's books, sessions and counters must

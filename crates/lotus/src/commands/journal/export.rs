@@ -44,7 +44,8 @@ pub fn write_rows(
     };
     writeln!(output, "{header}")?;
     for partition in partitions {
-        let (mut written, mut maker, mut firms) = (Ok(()), None, HashMap::new());
+        let (mut written, mut maker) = (Ok(()), None);
+        let mut firms = journals.load_initial_firms(partition)?;
         journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
             (Kind::Commands, JournalRecord::Request(applied))

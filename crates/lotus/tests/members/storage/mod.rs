@@ -71,6 +71,24 @@ fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
     assert!(text.contains("earlier archived day"), "{text}");
 }
 
+#[test]
+fn exports_the_firm_of_a_session_that_attached_before_the_retained_history() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
+    });
+    let mut client = venue.connect_client(2, 0);
+    submit_action(&mut client, create_order(1, lotus_types::Side::Buy, 5, "99"));
+    venue.end_and_remove_day();
+    venue.run_operator_command("admin phase continuous", 0);
+    submit_action(&mut client, create_order(2, lotus_types::Side::Buy, 5, "99"));
+
+    venue.run_operator_command("admin mass-cancel --all", 0);
+
+    venue.cluster.stop().unwrap();
+    let rows = venue.run_operator_command("journal export --kind commands", 0);
+    assert!(rows.contains(",2,2,cancel,2,,AAPL,B,"), "{rows}");
+}
+
 /// Opening a FIFO that has no writer blocks, as any call on a hung network file system does.
 #[test]
 fn rebuilds_a_wiped_node_while_the_archive_directory_hangs() {
