@@ -2,7 +2,8 @@
 
 use crate::fault::{ScheduledFault, parse_seconds};
 use anyhow::{Context, Result};
-use lotus_config::SettingOverride;
+use lotus_config::{MAX_NODE_COUNT, SettingOverride};
+use lotus_types::MAX_PARTITION_COUNT;
 use std::{path::PathBuf, time::Duration};
 
 /// A built-in load.
@@ -52,9 +53,11 @@ pub struct BenchOptions {
     pub feed_partitions: Option<Vec<u16>>,
     /// Number of nodes, in three zones
     #[arg(long, value_name = "N", default_value_t = 16)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_NODE_COUNT as i64))]
     pub nodes: u16,
     /// Number of partitions [default: four per node, or two with more than eight nodes]
-    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_PARTITION_COUNT)))]
     pub partitions: Option<u16>,
     /// Multiplies a scenario's rates (also --rate) and session counts
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
@@ -130,11 +133,6 @@ pub struct BenchOptions {
 }
 
 impl BenchOptions {
-    /// Returns the number of partitions of a new cluster.
-    pub(crate) fn get_partition_count(&self) -> u16 {
-        self.partitions.unwrap_or(lotus_control::get_default_partition_count(self.nodes))
-    }
-
     /// Returns whether the run watches the nodes' processes, which must then be on this machine.
     pub(crate) fn has_local_nodes(&self) -> bool {
         self.recording_file.is_none()

@@ -14,13 +14,11 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lotus_check::CheckOptions;
-use lotus_config::Settings;
+use lotus_config::{Settings, ZONE_COUNT};
 use lotus_control::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_types::PartitionId;
 use std::{fs::File, path::PathBuf, time::Duration};
 
-const MAX_NODE_COUNT: u16 = 256;
-const ZONE_COUNT: u16 = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RATE_PER_SUBSCRIBER: f64 = 750_000.0;
 /// Below this rate, spinning generators would take cores for little gain.
@@ -34,40 +32,34 @@ const REPLAY_ORDER_COUNT: usize = 50_000;
 pub struct Benchmark {
     options: BenchOptions,
     plan: Plan,
-    settings: Settings,
-    running_cluster: Option<LocalCluster>,
+    target: Target,
+}
+
+/// The cluster that takes the load.
+enum Target {
+    Running(Box<LocalCluster>),
+    New(Box<LocalClusterOptions>),
 }
 
 impl Benchmark {
     /// Reads the script and validates the options. It starts nothing, so any error is a usage error.
     pub fn new(options: BenchOptions) -> Result<Self> {
-        let running_cluster = options.cluster.as_deref().map(LocalCluster::open).transpose()?;
-        let (mut settings, zones, partition_count, existing): (_, Vec<_>, _, _) =
-            match &running_cluster {
-                Some(cluster) => {
-                    let config = cluster.get_config();
-                    let zones = config.nodes.iter().map(|node| node.zone).collect();
-                    let existing = Some(config.load_reference_data()?);
-                    (config.settings.clone(), zones, config.partition_count, existing)
-                }
-                None => {
-                    let node_count = options.nodes;
-                    ensure!(
-                        (1..=MAX_NODE_COUNT).contains(&node_count),
-                        "--nodes {node_count} is not between 1 and {MAX_NODE_COUNT}"
-                    );
-                    let mut settings = Settings {
-                        fault_injection: !options.faults.is_empty(),
-                        development: node_count < ZONE_COUNT,
-                        ..Settings::default()
-                    };
-                    settings.disable_protection();
-                    options.feed.inspect(|feed| feed.configure_lines(&mut settings));
-                    settings.apply_overrides(&options.settings)?;
-                    let zones = (0..node_count).map(|node| node % ZONE_COUNT).collect();
-                    (settings, zones, options.get_partition_count(), None)
-                }
-            };
+        let mut target = match &options.cluster {
+            Some(directory) => Target::Running(LocalCluster::open(directory)?.into()),
+            None => Target::New(create_cluster_options(&options)?.into()),
+        };
+        let (mut settings, zones, partition_count, existing): (_, Vec<_>, _, _) = match &target {
+            Target::Running(cluster) => {
+                let config = cluster.get_config();
+                let zones = config.nodes.iter().map(|node| node.zone).collect();
+                let existing = Some(config.load_reference_data()?);
+                (config.settings.clone(), zones, config.partition_count, existing)
+            }
+            Target::New(cluster) => {
+                let zones = (0..cluster.node_count).map(|node| node % ZONE_COUNT).collect();
+                (cluster.settings.clone(), zones, cluster.get_partition_count(), None)
+            }
+        };
         ensure!(
             options.faults.is_empty() || settings.fault_injection,
             "--fault needs a cluster with the setting fault_injection=true"
@@ -79,12 +71,12 @@ impl Benchmark {
             );
         }
         let plan = Plan::new(&options, zones.len(), partition_count, existing)?;
-        if running_cluster.is_none()
+        if let Target::New(cluster) = &mut target
             && options.settings.iter().all(|setting| setting.key != "extended_range")
             && plan.load.needs_extended_range()
         {
             eprintln!("Setting extended_range=true: the script has values that ITCH cannot hold");
-            settings.extended_range = true;
+            (settings.extended_range, cluster.settings.extended_range) = (true, true);
         }
         ensure!(
             !(settings.extended_range && options.feed.is_some_and(|feed| feed.is_itch())),
@@ -92,14 +84,14 @@ impl Benchmark {
         );
         validate_faults(&options.faults, &zones, &plan.reference_data.instruments)?;
         check_memory(&plan)?;
-        Ok(Self { options, plan, settings, running_cluster })
+        Ok(Self { options, plan, target })
     }
 
     /// Runs the load and checks its history. Progress goes to standard error. However this ends, it
     /// leaves no process that it started, and no file outside `--dir` and `--record`.
     pub fn run(self, interrupt: &Interrupt) -> Result<BenchReport> {
-        let Self { options, mut plan, settings, running_cluster } = self;
-        let is_fresh = running_cluster.is_none();
+        let Self { options, mut plan, target } = self;
+        let is_fresh = matches!(target, Target::New(_));
         // A path that cannot be written must not cost a whole run.
         let create_file = |path: &PathBuf| {
             File::create(path)
@@ -108,20 +100,15 @@ impl Benchmark {
         let recording_file = options.recording_file.as_ref().map(create_file).transpose()?;
         // Declared before the cluster, so that it is removed after the nodes have exited.
         let mut temporary_directory = None;
-        let cluster = match running_cluster {
-            Some(cluster) => cluster,
-            None => {
+        let cluster = match target {
+            Target::Running(cluster) => *cluster,
+            Target::New(mut cluster_options) => {
                 let directory = match &options.directory {
                     Some(directory) => directory,
                     None => temporary_directory.insert(create_temporary_directory()?).path(),
                 };
                 eprintln!("Starting {} nodes in {}", options.nodes, directory.display());
-                let cluster_options = LocalClusterOptions {
-                    node_count: options.nodes,
-                    partition_count: Some(options.get_partition_count()),
-                    settings,
-                    reference_data: std::mem::take(&mut plan.reference_data),
-                };
+                cluster_options.reference_data = std::mem::take(&mut plan.reference_data);
                 let mut cluster = LocalCluster::create(directory, &cluster_options)?;
                 if should_pin(&options, &plan) {
                     cluster = cluster.with_pinned_nodes();
@@ -176,6 +163,24 @@ impl Benchmark {
         report.violations.extend(history.violations);
         Ok(report)
     }
+}
+
+/// Returns the options of a new cluster, without the reference data that the plan supplies.
+fn create_cluster_options(options: &BenchOptions) -> Result<LocalClusterOptions> {
+    let mut settings = Settings {
+        fault_injection: !options.faults.is_empty(),
+        development: options.nodes < ZONE_COUNT,
+        ..Settings::default()
+    };
+    settings.disable_protection();
+    options.feed.inspect(|feed| feed.configure_lines(&mut settings));
+    settings.apply_overrides(&options.settings)?;
+    Ok(LocalClusterOptions {
+        node_count: options.nodes,
+        partition_count: options.partitions,
+        settings,
+        reference_data: Default::default(),
+    })
 }
 
 /// `/tmp` is often in memory, where a sync costs nothing. `/var/tmp` survives a reboot, so it is not.

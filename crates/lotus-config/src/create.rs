@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 
 /// Name of the cluster file in a cluster directory.
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-const ZONE_COUNT: u16 = 3;
+/// The zones that matching nodes must span. Node `n` of a new cluster is in zone `n % ZONE_COUNT`.
+pub const ZONE_COUNT: u16 = 3;
 
 /// The number of [`NodeAddresses`].
 pub const NODE_PORT_COUNT: u16 = 6;

@@ -20,7 +20,7 @@ mod validation;
 
 pub use cluster::{ClusterConfig, NodeConfig, Role};
 pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
-pub use create::{NODE_PORT_COUNT, NodeAddresses, update_settings};
+pub use create::{NODE_PORT_COUNT, NodeAddresses, ZONE_COUNT, update_settings};
 pub use error::ConfigError;
 pub use files::{
     WriteMode, create_directories, generate_secret, open_text, publish_file, read_secret,
@@ -33,3 +33,4 @@ pub use reference::{
 pub use schedule::Schedule;
 pub use settings::{Durability, SettingError, SettingOverride, Settings};
 pub use table::{Row, TableReader};
+pub use validation::MAX_NODE_COUNT;

@@ -1,12 +1,13 @@
 //! Rules that relate several values of a cluster file.
 
+use crate::ZONE_COUNT;
 use crate::market_data::validate_lines;
 use crate::{NodeConfig, Role, Settings};
 use lotus_types::MAX_PARTITION_COUNT;
 use std::collections::{BTreeMap, BTreeSet};
 
-const MAX_NODE_COUNT: usize = 128;
-const REQUIRED_ZONE_COUNT: usize = 3;
+/// The most nodes in a cluster file, including removed ones.
+pub const MAX_NODE_COUNT: usize = 128;
 /// Direct I/O needs whole blocks.
 const BLOCK_SIZE: u64 = 4096;
 
@@ -129,9 +130,9 @@ fn validate_topology(nodes: &[NodeConfig], settings: &Settings) -> Result<(), St
     }
     let matching_nodes = nodes.iter().filter(|node| node.has_role(Role::Matching));
     let zone_count = matching_nodes.map(|node| node.zone).collect::<BTreeSet<_>>().len();
-    if zone_count < REQUIRED_ZONE_COUNT && !settings.development {
+    if zone_count < ZONE_COUNT.into() && !settings.development {
         return Err(format!(
-            "matching nodes must span {REQUIRED_ZONE_COUNT} zones, but span {zone_count}; \
+            "matching nodes must span {ZONE_COUNT} zones, but span {zone_count}; \
              the setting development = true allows that, at the risk of losing acknowledged orders"
         ));
     }

@@ -10,10 +10,12 @@ use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
 use std::path::Path;
 use std::sync::Arc;
 
+const _: () = assert!(lotus_config::MAX_NODE_COUNT <= lotus_cluster::MAX_NODE_COUNT);
+
 /// Returns four partitions per node, or two in a cluster of more than eight nodes. Each partition
 /// adds work to every scheduler turn and to every login (`journal/partition-count.md`), but a small
 /// cluster needs spare ones to grow.
-pub fn get_default_partition_count(node_count: u16) -> u16 {
+fn get_default_partition_count(node_count: u16) -> u16 {
     node_count.saturating_mul(if node_count <= 8 { 4 } else { 2 })
 }
 
@@ -22,7 +24,7 @@ pub fn get_default_partition_count(node_count: u16) -> u16 {
 pub struct LocalClusterOptions {
     /// Node `n` is in zone `n % 3`. Fewer than three nodes need the setting `development`.
     pub node_count: u16,
-    /// [`get_default_partition_count`] if `None`.
+    /// Four per node if `None`, or two with more than eight nodes.
     pub partition_count: Option<u16>,
     /// Settings of all nodes.
     pub settings: Settings,

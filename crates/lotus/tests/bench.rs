@@ -156,7 +156,7 @@ fn overload_reports_the_flooder_separately() {
 }
 
 #[test]
-fn bad_neighbours_leave_the_history_intact() {
+fn disruptive_clients_leave_the_history_intact() {
     let report = Workspace::new().run_bench(
         "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber",
     );
@@ -343,6 +343,7 @@ fn usage_errors_start_nothing() {
         ("--scenario steady --seconds 2 --fault 2:kill:all", "the load ends at 2s"),
         ("--scenario steady --fault 1:kill:owner=NONE", "does not list the symbol NONE"),
         ("--scenario steady --set no_such_feature=true", "no_such_feature"),
+        ("--scenario steady --nodes 129", "128"),
         ("--scenario steady --nodes 3", "60000 sessions on 3 nodes"),
         ("--scenario steady --script script.csv", "cannot be used with"),
         ("--script script.csv", "script.csv:3: time_ns 4"),

@@ -92,7 +92,13 @@ impl Plan {
             None => {
                 let scenario = options.scenario.unwrap_or(Scenario::Steady);
                 let spare_count = probe_count + storm_count + usize::from(options.replay_loop);
-                scenario::plan_scenario(scenario, options, spare_count, &mut roster)?
+                scenario::plan_scenario(
+                    scenario,
+                    options,
+                    partition_count,
+                    spare_count,
+                    &mut roster,
+                )?
             }
         };
         let fault_starts = options.faults.iter().map(|fault| fault.start);

@@ -48,6 +48,7 @@ struct Traffic<'a> {
 pub(super) fn plan_scenario(
     scenario: Scenario,
     options: &BenchOptions,
+    partition_count: u16,
     spare_login_count: usize,
     roster: &mut Roster,
 ) -> Result<Load> {
@@ -114,7 +115,7 @@ pub(super) fn plan_scenario(
     let traffic = Traffic {
         rates,
         instruments: traded,
-        hot_indexes: find_hot_indexes(traded, options)?,
+        hot_indexes: find_hot_indexes(traded, &options.hot_partitions, partition_count)?,
         logins: &roster.take_logins(session_count)?,
         busy_count,
         generator_count,
@@ -126,15 +127,19 @@ pub(super) fn plan_scenario(
 }
 
 /// Returns the index of the first instrument of each partition in `--hot-partitions`.
-fn find_hot_indexes(instruments: &[Instrument], options: &BenchOptions) -> Result<Vec<usize>> {
-    let partition_count = options.get_partition_count();
+fn find_hot_indexes(
+    instruments: &[Instrument],
+    hot_partitions: &[u16],
+    partition_count: u16,
+) -> Result<Vec<usize>> {
     let find_index = |&partition: &u16| {
-        let mut partitions = instruments.iter().map(|it| it.symbol.get_partition(partition_count));
+        let mut partitions =
+            instruments.iter().map(|instrument| instrument.symbol.get_partition(partition_count));
         partitions.position(|id| id.0 == partition).with_context(|| {
             format!("--hot-partitions names {partition}, in which the load has no instrument")
         })
     };
-    options.hot_partitions.iter().map(find_index).collect()
+    hot_partitions.iter().map(find_index).collect()
 }
 
 pub(crate) fn get_open_second(duration: Duration) -> u64 {

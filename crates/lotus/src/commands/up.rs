@@ -4,6 +4,7 @@ use super::UsageError;
 use crate::arguments::{CreationArguments, START_TIMEOUT};
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
+use lotus_config::MAX_NODE_COUNT;
 use lotus_control::{Interrupt, LocalCluster};
 use serde_json::json;
 use std::io::{self, Write};
@@ -20,7 +21,7 @@ pub struct Arguments {
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
     /// Number of nodes [default: 3, or as many as DIR has]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=128))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_NODE_COUNT as i64))]
     nodes: Option<u16>,
     /// Return once the cluster is trading, and leave it running
     #[arg(long)]
