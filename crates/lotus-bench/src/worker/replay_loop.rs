@@ -9,7 +9,7 @@ use super::{
 use anyhow::Result;
 use lotus_client::{Poller, SessionEvent, SessionOptions, SessionState};
 use lotus_types::Timestamp;
-use std::{io::Write, time::Duration};
+use std::time::Duration;
 
 /// Most unanswered orders while the history to replay is being created.
 const ORDER_WINDOW: usize = 256;
