@@ -170,12 +170,6 @@ impl Group {
         self.address.wake();
     }
 
-    /// If this replica leads, hands over to the best standby that is caught up within an election
-    /// timeout and is no less ready.
-    pub fn request_handover(&self) {
-        self.call(Consensus::request_handover);
-    }
-
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].
