@@ -3,7 +3,7 @@
 use crate::venue::*;
 use lotus_client::*;
 use lotus_types::*;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// `AAPL` and `MSFT` are in different partitions.
 const SYMBOLS: [Symbol; 2] = [SYMBOL, Symbol(*b"MSFT\0\0\0\0")];
@@ -126,11 +126,7 @@ fn cancels_the_orders_of_a_client_that_dies_with_its_gateway() {
     venue.cluster.kill_nodes(&[2]).unwrap();
     drop(client);
 
-    let start = Instant::now();
-    while venue.count_orders() > 1 {
-        assert!(start.elapsed() < TIMEOUT, "the order still rests");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+    lotus_testing::wait_until(|| venue.count_orders() <= 1);
     let mut client = venue.connect_client(1, 0);
     let [_, canceled] = [(); 2].map(|()| receive_report(&mut client).kind);
     assert!(matches!(canceled, ReportKind::Canceled { reason: CancelReason::Disconnected, .. }));

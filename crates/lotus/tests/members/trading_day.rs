@@ -1,8 +1,9 @@
 //! Order options, price controls and the trading day, through the commands.
 
+use crate::common::{capture_output, create_command};
 use crate::venue::*;
-use std::process::Command;
-use std::time::{Instant, UNIX_EPOCH};
+use lotus_testing::retry_until_ok;
+use std::time::UNIX_EPOCH;
 
 impl Venue {
     /// Runs each command, and checks its exit status and a part of its output.
@@ -15,19 +16,16 @@ impl Venue {
 
     /// Runs a command that has no `--timeout`.
     fn read_output(&self, arguments: &str) -> String {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
-        let output = command.args(arguments.split(' ')).arg("--dir").arg(self.directory.path());
-        let output = output.output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-        String::from_utf8(output.stdout).unwrap()
+        let mut command = create_command(arguments);
+        let [output, _] = capture_output(command.arg("--dir").arg(self.directory.path()), 0);
+        output
     }
 
     fn wait_for_market(&self, expected: &str) {
-        let start = Instant::now();
-        while self.read_output("admin market") != expected {
-            assert!(start.elapsed() < TIMEOUT, "{}", self.read_output("admin market"));
-            std::thread::sleep(std::time::Duration::from_millis(100));
-        }
+        retry_until_ok(|| {
+            let output = self.read_output("admin market");
+            (output == expected).then_some(()).ok_or(output)
+        });
     }
 }
 
@@ -121,11 +119,7 @@ fn waits_for_leaders_before_it_ends_the_day() {
     let venue = Venue::start();
     venue.cluster.stop().unwrap();
     venue.cluster.start_node(0).unwrap();
-    let start = Instant::now();
-    while lotus_control::fetch_market_status(venue.cluster.get_config()).is_err() {
-        assert!(start.elapsed() < TIMEOUT, "node 0 has not started after {TIMEOUT:?}");
-        std::thread::sleep(std::time::Duration::from_millis(20));
-    }
+    retry_until_ok(|| lotus_control::fetch_market_status(venue.cluster.get_config()));
     std::thread::scope(|scope| {
         scope.spawn(|| venue.run_steps(&[("admin end-day", 0, "Trading day 1 has ended.")]));
         std::thread::sleep(std::time::Duration::from_millis(500));

@@ -1,6 +1,7 @@
 //! `lotus backup` and `lotus restore`.
 
 use super::{RETRIES, list_trade_quantities, run_lotus};
+use crate::common::LOTUS;
 use crate::venue::*;
 use lotus_client::{Client, SessionOptions};
 use lotus_control::{BackupRequest, LocalCluster};
@@ -25,8 +26,7 @@ fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
     assert!(venue.run_operator_command(&restore, 1).contains("already contains a store"));
     assert_eq!(list_trade_quantities(venue.directory.path()), [3, 50]);
     run_lotus(&restore, &restored, 0);
-    let cluster =
-        LocalCluster::open(&restored).unwrap().with_executable(env!("CARGO_BIN_EXE_lotus"));
+    let cluster = LocalCluster::open(&restored).unwrap().with_executable(LOTUS);
     cluster.start().unwrap();
     cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
     run_lotus(

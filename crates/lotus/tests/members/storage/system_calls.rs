@@ -1,5 +1,6 @@
 //! The system calls of the commands that write files which must survive a power loss.
 
+use crate::common::LOTUS;
 use crate::venue::*;
 use lotus_testing::run_tool;
 use std::collections::BTreeSet;
@@ -55,9 +56,7 @@ fn commands_sync_every_file_and_directory_that_they_create() {
     ] {
         let mut command = Command::new("strace");
         command.args(["-f", "-y", "-z", "-s0", "-e", "trace=/write|sync|mkdir|rename|^link", "-o"]);
-        run_tool(
-            command.arg(&trace_file).arg(env!("CARGO_BIN_EXE_lotus")).args(arguments.split(' ')),
-        );
+        run_tool(command.arg(&trace_file).arg(LOTUS).args(arguments.split(' ')));
 
         let trace = std::fs::read_to_string(&trace_file).unwrap();
         assert!(trace.contains(&format!("<{output}/")), "{arguments} wrote nothing: {trace}");
