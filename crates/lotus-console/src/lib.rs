@@ -92,7 +92,7 @@ impl Console {
     }
 }
 
-/// Runs `call` on another thread once `permits` has room, and reports its error as status 422.
+/// Runs `call` on another thread with one of `permits`, and reports its error as status 422.
 async fn run_blocking<T: Send + 'static>(
     permits: Arc<Semaphore>,
     call: impl FnOnce() -> anyhow::Result<T> + Send + 'static,

@@ -22,7 +22,7 @@ const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
 pub struct ForceRecoveryRequest {
     /// Must be true.
     pub accept_data_loss: bool,
-    /// Whether to make the node's replica the only voter, because a majority is lost for good.
+    /// Whether to make the node's replica the only voter, because a majority is lost permanently.
     #[serde(default)]
     pub is_majority_lost: bool,
 }

@@ -31,7 +31,9 @@ pub fn discover_nodes(config: &ClusterConfig) -> Vec<NodeConfig> {
         let client =
             AdminClient::for_cluster(config, node.admin_address).with_timeout(STATUS_TIMEOUT);
         let sender = sender.clone();
-        std::thread::spawn(move || client.get_json("/layout").map(|it| sender.send(it).is_ok()));
+        std::thread::spawn(move || {
+            client.get_json("/layout").map(|layout| sender.send(layout).is_ok())
+        });
     }
     drop(sender);
     let nodes = receiver.recv().map(|layout| merge_nodes(config, &layout));

@@ -171,13 +171,16 @@ impl Simulation {
                 _ => {}
             }
         }
-        changes.sort_by_key(|it| matches!(it, LayoutChange::SetNodeState(_, NodeState::Removed)));
+        changes.sort_by_key(|change| {
+            matches!(change, LayoutChange::SetNodeState(_, NodeState::Removed))
+        });
         changes
     }
 
     fn submit_next_change(&mut self, through: HostIndex) -> bool {
         let change = self.list_due_changes().into_iter().next();
-        let submission = change.and_then(|it| self.submit_change(through, Change::Layout(it)));
+        let submission =
+            change.and_then(|change| self.submit_change(through, Change::Layout(change)));
         submission.map(|submission| self.administration.layout_changes.push(submission)).is_some()
     }
 
@@ -194,7 +197,8 @@ impl Simulation {
             }
             let is_complete = is_idle && changes.is_empty();
             is_complete.then_some(()).ok_or_else(|| {
-                let statuses = Vec::from_iter(simulation.nodes.iter().map(|it| it.get_status()));
+                let statuses =
+                    Vec::from_iter(simulation.nodes.iter().map(|node| node.get_status()));
                 format!("{changes:?} remain in {:?}: {statuses:?}", simulation.layout)
             })
         })?;
@@ -224,14 +228,14 @@ impl Simulation {
         })
     }
 
-    /// Loses a node for good, if the cluster can spare one, and checks that it heals.
+    /// Loses a node permanently, if the cluster can spare one, and checks that it heals.
     pub fn lose_random_node(&mut self, random: &mut Random) -> Verdict {
         let nodes = Vec::from_iter((0..self.nodes.len()).filter(|&node| self.can_spare_node(node)));
         if nodes.is_empty() { Ok(()) } else { self.lose_node(random.choose(&nodes)) }
     }
 
     pub fn lose_node(&mut self, node: HostIndex) -> Verdict {
-        tracing::info!(node, "a node is lost for good");
+        tracing::info!(node, "a node is lost permanently");
         self.applied_faults.insert("PermanentLoss".to_owned());
         self.nodes[node].is_absent = true;
         self.nodes[node].stop(false, &mut self.network, self.now);
@@ -245,15 +249,19 @@ impl Simulation {
         if versions.len() != 1 {
             return Err(format!("the nodes have the control versions {versions:?}"));
         }
-        let groups = Vec::from_iter(controls.iter().filter_map(|it| it.get_status().replica));
-        if groups.iter().any(|it| it.recovery.is_some()) || !groups.iter().any(|it| it.is_settled) {
+        let groups =
+            Vec::from_iter(controls.iter().filter_map(|control| control.get_status().replica));
+        if groups.iter().any(|group| group.recovery.is_some())
+            || !groups.iter().any(|group| group.is_settled)
+        {
             return Err(format!("the control group is not healthy: {groups:?}"));
         }
         let layout = controls[0].get_layout();
-        let is_stranded = |node: NodeId| {
+        let is_absent_host = |node: NodeId| {
             self.nodes[node.get_index()].is_absent && layout.iterate_hosted_groups(node).count() > 0
         };
-        if layout.placement.iterate_nodes().any(is_stranded) || !layout.retiring_replicas.is_empty()
+        if layout.placement.iterate_nodes().any(is_absent_host)
+            || !layout.retiring_replicas.is_empty()
         {
             return Err(format!("replicas have yet to move: {layout:?}"));
         }
@@ -273,7 +281,8 @@ impl Simulation {
         for control in self.nodes.iter().filter_map(|node| node.get_control()) {
             let mut applied_count = 0;
             for (index, result) in self.administration.write_results.iter().enumerate() {
-                let version = control.get_record(&get_write_key(index)).map(|it| it.version);
+                let version =
+                    control.get_record(&get_write_key(index)).map(|record| record.version);
                 applied_count += usize::from(version.is_some());
                 if *result != Err(ChangeError::Unavailable) && result.clone().ok() != version {
                     violations

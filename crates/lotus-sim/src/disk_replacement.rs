@@ -77,8 +77,10 @@ impl Simulation {
 
     fn list_replicas(&self, node: HostIndex) -> Vec<(GroupId, GroupStatus)> {
         let Some(status) = self.nodes[node].get_status() else { return Vec::new() };
-        let replicas =
-            status.partitions.into_iter().map(|it| (GroupId(it.partition.0), it.replica));
+        let replicas = status
+            .partitions
+            .into_iter()
+            .map(|status| (GroupId(status.partition.0), status.replica));
         replicas.chain(status.control.replica.map(|replica| (CONTROL_GROUP, replica))).collect()
     }
 }

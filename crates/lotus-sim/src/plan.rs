@@ -178,7 +178,7 @@ impl Plan {
 
     pub fn compute_placement(&self) -> Placement {
         let nodes =
-            Vec::from_iter(self.nodes[..self.get_founder_count()].iter().map(|&it| it.into()));
+            Vec::from_iter(self.nodes[..self.get_founder_count()].iter().map(|&node| node.into()));
         Placement::new(&nodes, self.partition_count).expect("a plan has three matching zones")
     }
 

@@ -117,7 +117,7 @@ fn fails_with_the_address_when_any_port_is_taken() {
 }
 
 #[test]
-fn fails_with_the_cause_when_the_root_supervisor_gives_up() {
+fn fails_with_the_cause_when_the_root_supervisor_exceeds_its_restart_intensity() {
     let (mut node, client) = TestNode::start(true);
 
     wait_until(|| {

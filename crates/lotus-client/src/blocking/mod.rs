@@ -21,7 +21,7 @@ pub enum ClientError {
     /// The event loop failed or the CA file is invalid. Socket errors cause a failover instead.
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// The venue ended the login for good.
+    /// The venue ended the login permanently.
     #[error("the venue ended the session: {0}")]
     Stopped(DisconnectReason),
     /// No request was sent.

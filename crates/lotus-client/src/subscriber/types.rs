@@ -147,7 +147,7 @@ pub enum SubscriberEvent {
         /// Why it ended.
         reason: DisconnectReason,
     },
-    /// The venue refused the subscriber for good.
+    /// The venue refused the subscriber permanently.
     Stopped(DisconnectReason),
     /// A node broke the protocol. A correct venue never causes this.
     Anomaly(FeedAnomaly),

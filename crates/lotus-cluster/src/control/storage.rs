@@ -68,7 +68,9 @@ impl Storage {
             self.retry_time = Time::MAX;
             let (file, new_records) =
                 (self.file.clone(), std::mem::take(&mut self.unsaved_records));
-            self.job = Some(self.spawn_write(system, waker, new_records, move |it| file.write(it)));
+            self.job = Some(
+                self.spawn_write(system, waker, new_records, move |records| file.write(records)),
+            );
         }
     }
 

@@ -160,8 +160,8 @@ impl Archiver {
             return None;
         }
         self.next_piece_time = now + PIECE_INTERVAL;
-        let has_room = |node| self.services.peers.get_bulk_output_length(node) < PIECE_BYTES;
-        self.outbox.remove(self.outbox.iter().position(|(node, _)| has_room(*node))?)
+        let has_capacity = |node| self.services.peers.get_bulk_output_length(node) < PIECE_BYTES;
+        self.outbox.remove(self.outbox.iter().position(|(node, _)| has_capacity(*node))?)
     }
 
     /// Starts the jobs whose time has come, and returns when to call this and

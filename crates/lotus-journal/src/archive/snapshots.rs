@@ -144,7 +144,7 @@ impl Archive {
         self.0.directory.remove_file(&get_snapshot_name(index))
     }
 
-    /// Gives up repairing the snapshot at `index`, if it is damaged and the entries can replace it.
+    /// Stops repairing the snapshot at `index`, if it is damaged and the entries can replace it.
     pub fn abandon_snapshot(&self, index: u64) -> Result<()> {
         let contents = lock(&self.0.contents);
         let is_replaceable = contents.expired_index == 0 || index > contents.expired_index + 1;

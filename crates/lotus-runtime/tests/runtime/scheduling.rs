@@ -6,7 +6,7 @@ use lotus_runtime::{Address, Class, Lane, ProcessOptions, Runtime, RuntimeOption
 
 use crate::fixture::*;
 
-/// Keeps `address` busy for good, with messages that each take `cost`.
+/// Keeps `address` busy permanently, with messages that each take `cost`.
 fn send_endless_work(address: &Address<Recorder>, clock: ManualClock, cost: Duration) {
     send_action(address, move |context| {
         clock.advance(cost);

@@ -60,7 +60,7 @@ struct Incarnation {
 
 pub(crate) struct SimulatedNode {
     pub faults: NodeFaults,
-    /// Whether the machine has yet to join, was removed, or is lost for good.
+    /// Whether the machine has yet to join, was removed, or is lost permanently.
     pub is_absent: bool,
     /// Until the node has this layout, it may not know which replicas it must recover.
     pub newest_layout_version: u64,
@@ -116,7 +116,7 @@ impl SimulatedNode {
             }
             Some(mut incarnation) => {
                 self.run_turn(&mut incarnation, plan, network, now);
-                // A supervisor may give up after repeated crashes, but not after one.
+                // A supervisor may exit after repeated crashes, but not after one.
                 let is_planned =
                     incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
                 let reason = self.incarnation.insert(incarnation).runtime.get_exit_reason();
@@ -269,7 +269,8 @@ impl SimulatedNode {
 
     /// Returns whether the node runs, has completed Recovery, and has no damage left to find.
     pub fn has_recovered(&self) -> bool {
-        !self.disk.has_latent_damage && self.check_all_replicas(|it| it.recovery.is_none())
+        !self.disk.has_latent_damage
+            && self.check_all_replicas(|replica| replica.recovery.is_none())
     }
 
     fn check_all_replicas(&self, predicate: impl Fn(&GroupStatus) -> bool) -> bool {
@@ -291,9 +292,9 @@ impl SimulatedNode {
             // The tombstone of a replica that has moved needs no repair.
             let layout = self.get_control().map(|control| control.get_layout());
             let is_hosted = |group: &_| {
-                layout
-                    .iter()
-                    .all(|it| it.iterate_hosts(*group).any(|id| id.get_index() == self.host))
+                layout.iter().all(|layout| {
+                    layout.iterate_hosts(*group).any(|id| id.get_index() == self.host)
+                })
             };
             let result = self.disk.verify_archives(plan.get_identity(self.host), is_hosted);
             result.map_err(|error| format!("node {} has not repaired: {error}", self.host))?;

@@ -111,7 +111,7 @@ fn restarts_and_fails_over_while_the_control_group_has_no_quorum() {
         let mut partitions = simulation.plan.iterate_partitions();
         let placement = simulation.layout.placement.clone();
         let is_apart =
-            |id: &PartitionId| placement.get_voters(GroupId(id.0)).iter().all(|it| it.0 > 4);
+            |id: &PartitionId| placement.get_voters(GroupId(id.0)).iter().all(|voter| voter.0 > 4);
         let partition = partitions.find(is_apart).unwrap();
         let version = write_record(simulation, 8, ("test/a", 1), Some(0)).unwrap();
         simulation.run_for(SECOND)?;

@@ -73,7 +73,10 @@ fn restores_the_records_from_installed_snapshots_when_every_state_file_is_damage
 
         for control in [0, 1, 2].map(|node| get_control(simulation, node)) {
             assert!(control.get_status().replica.unwrap().history.first_index >= 48);
-            assert_eq!(control.get_record("test/first").map(|it| it.version), Some(expected));
+            assert_eq!(
+                control.get_record("test/first").map(|record| record.version),
+                Some(expected)
+            );
             assert!(control.get_version() >= expected + 50);
         }
         write_record(simulation, 1, ("test/first", 2), Some(expected)).unwrap();

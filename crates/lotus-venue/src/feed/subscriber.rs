@@ -1,6 +1,6 @@
 //! The process behind one connection to the feed port.
 //!
-//! It pulls from the publishers only while its socket has room, and runs at most one background job
+//! It pulls from the publishers only while its socket has capacity, and runs at most one background job
 //! of each kind, so a slow or greedy subscriber costs the venue a bounded amount.
 
 use super::FeedServer;
@@ -98,10 +98,10 @@ impl Subscriber {
                 }
             }
             (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
-                let has_room = self.snapshot_requests.len() < MAX_QUEUED_SNAPSHOTS;
+                let has_capacity = self.snapshot_requests.len() < MAX_QUEUED_SNAPSHOTS;
                 let hosted = self.find_current_partition(partition);
                 match hosted.and_then(|hosted| {
-                    has_room.then_some(hosted).ok_or(SubscribeRejectReason::Unavailable)
+                    has_capacity.then_some(hosted).ok_or(SubscribeRejectReason::Unavailable)
                 }) {
                     Ok(hosted) => self.snapshot_requests.push_back((hosted, symbol)),
                     Err(reason) => self

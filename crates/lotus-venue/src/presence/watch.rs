@@ -81,8 +81,8 @@ impl Presence {
         let earliest_time = watch.earliest_cancel_time.max(self.earliest_cancel_time);
         let (mut sessions, mut order_count) = (Vec::new(), 0);
         for _ in 0..SLICE_LENGTH {
-            let has_room = now >= watch.next_command_time && order_count < ORDERS_PER_COMMAND;
-            let Some(session) = watch.expired.pop_front_if(|_| has_room) else { break };
+            let has_capacity = now >= watch.next_command_time && order_count < ORDERS_PER_COMMAND;
+            let Some(session) = watch.expired.pop_front_if(|_| has_capacity) else { break };
             if now < earliest_time {
                 self.leases.extend_lease(session, earliest_time);
             } else if let Some(record) = ledger.sessions.get(session)

@@ -33,7 +33,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, seed, secret_file, ca_file, private_network, node } = arguments;
-    let address = seed.to_socket_addrs().ok().and_then(|all| all.min_by_key(|it| it.is_ipv6()));
+    let address =
+        seed.to_socket_addrs().ok().and_then(|all| all.min_by_key(|address| address.is_ipv6()));
     let address =
         address.with_context(|| format!("cannot resolve --seed {seed:?} as HOST:PORT"))?;
     ensure!(

@@ -138,7 +138,9 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
     machine.start_node(3).unwrap();
 
     cluster.run_under_load(&format_load(3), || {
-        cluster.wait_until(|status| status.partitions.iter().any(|it| it.leader == Some(3)));
+        cluster.wait_until(|status| {
+            status.partitions.iter().any(|partition| partition.leader == Some(3))
+        });
         cluster.run_command("admin remove --dir cluster 3");
     });
 
@@ -151,7 +153,9 @@ fn restarts_every_node_in_turn_but_none_while_another_is_down() {
     let cluster = Cluster::start("--nodes 3");
     let list_incarnations = || {
         let nodes = cluster.fetch_status().nodes.into_iter();
-        BTreeSet::from_iter(nodes.filter_map(|it| it.status["membership"]["incarnation"].as_u64()))
+        BTreeSet::from_iter(
+            nodes.filter_map(|node| node.status["membership"]["incarnation"].as_u64()),
+        )
     };
     let old_incarnations = list_incarnations();
 

@@ -58,7 +58,7 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     assert!(text.contains("lotus admin force-recovery --dir"), "{text}");
 
     let text = venue.run_operator_command("admin force-recovery", 2);
-    assert!(text.contains("are lost for good") && text.contains("--accept-data-loss"), "{text}");
+    assert!(text.contains("are lost permanently") && text.contains("--accept-data-loss"), "{text}");
     venue.run_operator_command("admin force-recovery --partition 3 --accept-data-loss", 2);
     venue.run_operator_command("admin force-recovery --partition 1 --accept-data-loss", 0);
     let text = venue.run_operator_command("status", 0);

@@ -82,7 +82,7 @@ impl Consensus {
         log.archived_index >= required_index || is_planted!(self, SkipOwnEntries)
     }
 
-    /// After every source has failed, gives up the uncommitted entries if a gap was the cause and
+    /// After every source has failed, discards the uncommitted entries if a gap was the cause and
     /// no other peer has a complete history. Returns whether the sources should be asked again.
     pub(super) fn abandon_unconfirmed_tail(&mut self, catch_up: &mut CatchUp) -> bool {
         let gap_sources = catch_up.gap_sources;

@@ -271,7 +271,7 @@ impl Consensus {
         self.update_archive(update);
     }
 
-    /// Gives up the entries that the source has removed. Retention is a policy of the whole group,
+    /// Skips the entries that the source has removed. Retention is a policy of the whole group,
     /// so what has expired on one replica has expired on all.
     fn handle_expired_range(&mut self, first_index: u64) {
         if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), snapshot, .. }) =

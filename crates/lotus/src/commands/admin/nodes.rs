@@ -164,7 +164,8 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     cluster.set_node_state(node.0, NodeState::Draining)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
     wait_until(cluster, arguments.timeout_seconds, |status| {
-        let led_count = status.partitions.iter().filter(|it| it.leader == Some(node.0)).count();
+        let led_count =
+            status.partitions.iter().filter(|partition| partition.leader == Some(node.0)).count();
         ensure!(led_count == 0, "node {node} leads {led_count} partitions");
         let replica_count = status.layout.iterate_hosted_groups(node).count();
         ensure!(

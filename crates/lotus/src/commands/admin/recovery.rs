@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const LOSS_WARNING: &str = "\
 A forced recovery continues from the most recent log among the reachable replicas. Acknowledged
-orders, cancels and trades that are in none of those logs are lost for good, and their sequence and
+orders, cancels and trades that are in none of those logs are lost permanently, and their sequence and
 report numbers are used again, so members and subscribers must reconcile and start afresh.
 Empty the data directory of each missing node before it returns: its log may contradict the new one.";
 
@@ -41,7 +41,7 @@ pub struct ForceRecoveryArguments {
     /// Only this partition; repeatable. The default is every waiting partition
     #[arg(long = "partition", value_name = "N")]
     partitions: Vec<u16>,
-    /// Continue from one surviving replica where a majority is lost for good
+    /// Continue from one surviving replica where a majority is lost permanently
     #[arg(long)]
     majority_lost: bool,
     /// Confirm that acknowledged orders, cancels and trades may be lost
