@@ -3,7 +3,8 @@
 //     35=D|11=first|55=AAPL|54=1|38=100|40=2|44=101.25
 //
 // and prints each application message and session-level Reject. The line "logout" ends the
-// connection and "logon" starts another. The session's secret is in LOTUS_SECRET.
+// connection and "logon" starts another. "expect N" requests the venue's messages from number N
+// again. The session's secret is in LOTUS_SECRET.
 
 #include <quickfix/Application.h>
 #include <quickfix/FileStore.h>
@@ -93,12 +94,14 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
                 session.logon();
             } else if (line == "logout") {
                 session.logout();
+            } else if (line.rfind("expect ", 0) == 0) {
+                session.setNextTargetMsgSeqNum(std::stoi(line.substr(line.find(' '))));
             } else {
                 FIX::Message request = parseRequest(line);
                 session.send(request);
             }
         } catch (const std::exception&) {
-            std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon or logout: " << line << "\n";
+            std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon, logout or expect N: " << line << "\n";
         }
     }
     initiator->stop();

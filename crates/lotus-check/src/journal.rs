@@ -96,6 +96,12 @@ impl JournalModel {
             self.apply_protection_request(applied, action)
         } else if let Some(reason) = self.find_limit_violation(applied) {
             Err(reason)
+        } else if let Some(terms) = applied.restated_terms
+            && let Some(book) = self.books.get(&request.symbol)
+            && let Some(order) = book.get_order(session, request.action.get_order_id())
+            && terms.changes_order(order.time_in_force, order.options)
+        {
+            Err(RejectReason::InvalidOptions)
         } else {
             let Some(book) = self.books.get_mut(&request.symbol) else {
                 return add_violation!(violations, "the symbol is not listed: {applied:?}");

@@ -20,7 +20,7 @@ pub use acceptor::{
     Acceptor, AcceptorContext, Decline, Effect, LabeledRequest, Logon, REPLAY_COMPLETE_ID,
     VENUE_COMP_ID,
 };
-pub use link::{CompId, Disconnect, Link, Output, Received};
+pub use link::{CompId, Disconnect, Handler, Link, Output, Received};
 pub use message::{FieldError, FieldProblem, Frame, MAX_BODY_LENGTH, Message, split_frame};
 pub use value::{FormatValue, ParseValue, ReportId, ValueBuffer};
 pub use writer::Writer;

@@ -2,6 +2,7 @@
 
 #![expect(missing_docs, reason = "the FIX specification defines each name")]
 
+pub const ACCOUNT: u32 = 1;
 pub const AVG_PX: u32 = 6;
 pub const BEGIN_SEQ_NO: u32 = 7;
 pub const BEGIN_STRING: u32 = 8;
@@ -34,6 +35,7 @@ pub const NO_LINES_OF_TEXT: u32 = 33;
 pub const HEADLINE: u32 = 148;
 pub const TIME_IN_FORCE: u32 = 59;
 pub const TRANSACT_TIME: u32 = 60;
+pub const SYMBOL_SFX: u32 = 65;
 pub const POSS_RESEND: u32 = 97;
 pub const ENCRYPT_METHOD: u32 = 98;
 pub const STOP_PX: u32 = 99;
@@ -49,9 +51,13 @@ pub const EXPIRE_TIME: u32 = 126;
 pub const RESET_SEQ_NUM_FLAG: u32 = 141;
 pub const EXEC_TYPE: u32 = 150;
 pub const LEAVES_QTY: u32 = 151;
+pub const CASH_ORDER_QTY: u32 = 152;
 pub const EFFECTIVE_TIME: u32 = 168;
 pub const SECONDARY_ORDER_ID: u32 = 198;
+pub const MATURITY_MONTH_YEAR: u32 = 200;
+pub const STRIKE_PRICE: u32 = 202;
 pub const MAX_SHOW: u32 = 210;
+pub const PEG_OFFSET_VALUE: u32 = 211;
 pub const REF_TAG_ID: u32 = 371;
 pub const REF_MSG_TYPE: u32 = 372;
 pub const SESSION_REJECT_REASON: u32 = 373;
@@ -65,6 +71,7 @@ pub const MASS_CANCEL_REQUEST_TYPE: u32 = 530;
 pub const MASS_CANCEL_RESPONSE: u32 = 531;
 pub const MASS_CANCEL_REJECT_REASON: u32 = 532;
 pub const TOTAL_AFFECTED_ORDERS: u32 = 533;
+pub const MATURITY_DATE: u32 = 541;
 pub const PASSWORD: u32 = 554;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;

@@ -2,7 +2,7 @@
 
 use crate::{
     BookControl, DayBoundary, FeedMessage, FirmId, Instrument, ProtectionEvent, RejectReason,
-    Report, Request, Sequence, SessionId, Symbol, Timestamp, TradingPhase,
+    Report, Request, RestatedTerms, Sequence, SessionId, Symbol, Timestamp, TradingPhase,
 };
 
 /// A member request that was committed and applied.
@@ -17,6 +17,8 @@ pub struct AppliedRequest {
     /// The request. A successful cancel names the order that it removed, which differs from the
     /// one the member named if that id came from a replace that failed.
     pub request: Request,
+    /// What a FIX replace repeats of its order.
+    pub restated_terms: Option<RestatedTerms>,
     /// The acknowledgement's sequence number, which is 0 for a protection request, or the reason
     /// for the rejection.
     pub outcome: Result<Sequence, RejectReason>,

@@ -1,7 +1,7 @@
 //! Text names for orders. Books know orders by number, so a protocol with text ids sends each
 //! request with a label, which is journaled and returned with the reports.
 
-use crate::{OrderId, Price, Quantity, Report, Sequence, Side};
+use crate::{OrderId, OrderOptions, Price, Quantity, Report, Sequence, Side, TimeInForce};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,9 @@ pub const MAX_CLIENT_ORDER_ID_LENGTH: usize = 40;
 
 /// A member's text name for an order or a request.
 pub type ClientOrderId = ArrayString<MAX_CLIENT_ORDER_ID_LENGTH>;
+
+/// A member's text name for the account of an order. The venue only repeats it.
+pub type Account = ArrayString<32>;
 
 impl OrderId {
     /// Returns the number by which books know `client_order_id`. A decimal number below 2^63
@@ -28,6 +31,26 @@ impl OrderId {
     }
 }
 
+/// The terms of its order that a replace repeats. It cannot change them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestatedTerms {
+    /// The time in force, if the replace names one.
+    pub time_in_force: Option<TimeInForce>,
+    /// The displayed quantity, or 0 if it names none.
+    pub display_quantity: u32,
+    /// Whether it asks for a post-only order.
+    pub is_post_only: bool,
+}
+
+impl RestatedTerms {
+    /// Returns whether one of these differs from an order's `time_in_force` and `options`.
+    pub fn changes_order(self, time_in_force: TimeInForce, options: OrderOptions) -> bool {
+        self.time_in_force.is_some_and(|value| value != time_in_force)
+            || ![0, options.display_quantity].contains(&self.display_quantity)
+            || (self.is_post_only && !options.is_post_only)
+    }
+}
+
 /// The kind of message that a label came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestKind {
@@ -36,7 +59,7 @@ pub enum RequestKind {
     /// A cancel.
     Cancel,
     /// A replace.
-    Replace,
+    Replace(RestatedTerms),
     /// An order status request.
     Status,
     /// A mass cancel in one instrument.
@@ -58,6 +81,8 @@ pub struct RequestLabel {
     pub client_order_id: ClientOrderId,
     /// The order that a cancel or replace names, or the optional id of a status request.
     pub original_client_order_id: ClientOrderId,
+    /// Empty if the request names none.
+    pub account: Account,
 }
 
 /// What a partition keeps for a live order that was entered or replaced with a label.
@@ -71,6 +96,10 @@ pub struct OrderLabel {
     pub price: Option<Price>,
     /// Whether any of the order has traded.
     pub has_executed: bool,
+    /// Empty if no request named one.
+    pub account: Account,
+    /// `None` if the order was entered without a label.
+    pub terms: Option<(TimeInForce, OrderOptions)>,
 }
 
 /// The labels that belong to one report.

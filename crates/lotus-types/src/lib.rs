@@ -20,8 +20,8 @@ pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use feed::{FeedEvent, FeedMessage};
 pub use label::{
-    ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
-    RequestKind, RequestLabel,
+    Account, ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
+    RequestKind, RequestLabel, RestatedTerms,
 };
 pub use market::{
     Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,

@@ -227,7 +227,8 @@ pub enum RejectReason {
     /// The options do not fit the order.
     #[error(
         "post-only and iceberg orders must be day or good-till-cancel limit orders, and the \
-         display quantity must be a multiple of the lot size and at least 1% of the quantity"
+         display quantity must be a multiple of the lot size and at least 1% of the quantity; a \
+         replace cannot change the options or the time in force"
     )]
     InvalidOptions,
     /// A post-only order crosses.

@@ -107,6 +107,11 @@ impl Connection {
         Self { socket, idle_deadline: (now + LOGIN_TIMEOUT).into(), idle_timeout }
     }
 
+    /// Starts the login timeout again.
+    pub fn restart_login(&self, now: Time) {
+        self.idle_deadline.set(now + LOGIN_TIMEOUT);
+    }
+
     /// Passes at most `max_count` complete messages to `handle`, each with its earliest possible
     /// arrival time. Returns whether more may be waiting.
     #[inline]

@@ -228,10 +228,11 @@ pub fn create_snapshot(entries: &[&[u8]]) -> Vec<u8> {
 fn create_label() -> RequestLabel {
     let client_order_id = "order-1".parse().expect("the id is short");
     RequestLabel {
-        kind: RequestKind::Replace,
+        kind: RequestKind::Replace(Default::default()),
         message_number: 2,
         side: None,
         client_order_id,
         original_client_order_id: client_order_id,
+        account: Default::default(),
     }
 }

@@ -144,7 +144,8 @@ impl History {
         events: &[ReferenceEvent],
     ) {
         let Origin { timestamp, firm, .. } = create_origin(session);
-        let applied = AppliedRequest { timestamp, session, firm, request, outcome };
+        let applied =
+            AppliedRequest { timestamp, session, firm, request, restated_terms: None, outcome };
         self.journal.push(JournalRecord::Request(applied));
         if let Err(reason) = outcome {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());

@@ -5,7 +5,7 @@ use crate::machine::convert_to_ns;
 use crate::retry::Timeout;
 use crate::{ConnectionId, DisconnectReason, SessionEvent, SessionOptions};
 use lotus_fix::message_type::*;
-use lotus_fix::{Disconnect, FieldError, Link, Message, Output, REPLAY_COMPLETE_ID, tag};
+use lotus_fix::{Disconnect, FieldError, Link, Message, Output, REPLAY_COMPLETE_ID, Received, tag};
 use lotus_protocol::LogoutReason;
 use lotus_types::RequestId;
 
@@ -106,14 +106,17 @@ impl Connection {
             }
             Ok(None)
         };
-        let result =
-            self.link.handle_message(output, (message, output.now), |link, output, received| {
+        let result = self.link.handle_message(
+            output,
+            (message, output.now),
+            |link: &mut Link, output: &mut Output, received: Received| {
                 let describe =
                     |error: FieldError| Some(create_logout(LogoutReason::ProtocolError, error));
                 let reason = handle(link, output, received.message).unwrap_or_else(describe);
                 failure = failure.take().or(reason);
                 Ok(())
-            });
+            },
+        );
         // A gap fill in either direction may have covered the request or its reply.
         if !self.is_replay_complete && matches!(message.get_type(), RESEND_REQUEST | SEQUENCE_RESET)
         {

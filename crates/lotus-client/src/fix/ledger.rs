@@ -154,6 +154,7 @@ impl Ledger {
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), FieldError> {
         let id_tag = match message.get_type() {
+            _ if message.find_field(tag::EXEC_TYPE)? == Some("I") => tag::SECONDARY_ORDER_ID,
             message_type::EXECUTION_REPORT => tag::EXEC_ID,
             message_type::ORDER_CANCEL_REJECT => tag::SECONDARY_ORDER_ID,
             _ => tag::ORDER_ID,

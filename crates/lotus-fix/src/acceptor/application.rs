@@ -4,12 +4,13 @@ use super::checkpoint::{Checkpoint, Confirmation};
 use super::in_doubt::{InDoubt, RequestKey};
 use super::outcomes::MassCancel;
 use super::requests::{DecodedRequest, decode_request};
+use super::resend::ResendQueue;
 use super::store::{StoreLink, StoredMessage};
 use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
-use crate::{FieldError, Received, Writer, tag};
+use crate::{Disconnect, FieldError, Received, Writer, tag};
 use lotus_types::{PartitionId, RefuseReason, RequestId, Symbol};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,8 +49,9 @@ pub(super) struct Application {
     pub stored_reports: StoreLink,
     /// The other application messages, which no partition can supply.
     pub stored_responses: StoreLink,
-    /// Whether the member lacks one of those that is no longer stored.
-    pub has_lost_response: bool,
+    pub resend_queue: ResendQueue,
+    /// Why a `ResendRequest` has ended the connection.
+    pub failure: Option<Disconnect>,
     /// Outbound numbers whose reports are sent again after them, so that a gap fill loses none.
     pub replayed_numbers: Range<u32>,
     pub logout_deadline: Option<u64>,
@@ -71,7 +73,8 @@ impl Application {
             mass_cancels: BTreeMap::new(),
             stored_reports: StoreLink::default(),
             stored_responses: StoreLink::default(),
-            has_lost_response: false,
+            resend_queue: ResendQueue::default(),
+            failure: None,
             replayed_numbers: confirmed.outbound_number..checkpoint.next_outbound,
             logout_deadline: None,
             checkpoint,
@@ -114,7 +117,7 @@ impl Application {
                 REPLAY_COMPLETE_ID if !self.is_replayed(None) => self.is_replay_awaited = true,
                 id => sender.send_heartbeat(id),
             },
-            RESEND_REQUEST => self.resend_messages(sender, sender.link.get_resend_range(message)?),
+            RESEND_REQUEST => self.queue_resend(sender, sender.link.get_resend_range(message)?),
             LOGOUT => _ = self.logout_deadline.get_or_insert(sender.output.now + LOGOUT_TIMEOUT),
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
             _ => self.handle_request(sender, received)?,

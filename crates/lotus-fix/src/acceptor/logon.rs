@@ -82,6 +82,13 @@ impl Logon {
         })
     }
 
+    /// Returns whether `message` is a `Logon` that restarts the sequence numbers.
+    pub fn is_reset_request(message: &Message) -> bool {
+        message.get_type() == message_type::LOGON
+            && message.get_flag(tag::RESET_SEQ_NUM_FLAG) == Ok(true)
+            && message.get_flag(tag::POSS_DUP_FLAG) == Ok(false)
+    }
+
     /// Answers a `Logon` that is refused before the session's numbers are known, with a `Logout`
     /// numbered 1. Any other `message` gets no answer.
     pub fn refuse(output: &mut Output, message: &Message, explanation: impl Display) {

@@ -13,14 +13,16 @@ mod store;
 pub use logon::{Logon, VENUE_COMP_ID};
 pub use outcomes::Decline;
 
-use crate::{Disconnect, Link, Message, Output, SECOND, message_type, tag};
+use crate::{
+    Disconnect, FieldError, Handler, Link, Message, Output, Received, SECOND, message_type, tag,
+};
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
 use lotus_types::{Action, PartitionId, RequestId, RequestLabel, Symbol};
 
 use std::collections::VecDeque;
-use store::MessageStore;
+use store::{MessageStore, StoredMessage};
 
 /// A `TestRequest` with this id is answered once the member has every report from before its logon.
 pub const REPLAY_COMPLETE_ID: &str = "ReplayComplete";
@@ -172,13 +174,9 @@ impl Acceptor {
         arrival_time: u64,
     ) -> Result<(), Disconnect> {
         let AcceptorContext { output, effects, store, .. } = context;
-        self.link.handle_message(output, (message, arrival_time), |link, output, received| {
-            self.application.handle_message(&mut Sender { link, output, effects, store }, received)
-        })?;
-        match self.application.has_lost_response {
-            true => Err(Disconnect::TooFarBehind),
-            false => Ok(()),
-        }
+        let handler = Receiver { application: &mut self.application, effects, store };
+        self.link.handle_message(output, (message, arrival_time), handler)?;
+        self.application.failure.clone().map_or(Ok(()), Err)
     }
 
     /// Does what is due, and returns when to call it again. Call it also after any other input, once
@@ -191,13 +189,15 @@ impl Acceptor {
         if !self.is_logged_on {
             return Ok(u64::MAX);
         }
+        let resend_time = self.application.poll_resends(&mut context.create_sender(&mut self.link));
+        self.application.failure.clone().map_or(Ok(()), Err)?;
         let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
         let Application { logout_deadline, confirmation, .. } = &self.application;
         let now = context.output.now;
         if logout_deadline.is_some_and(|time| now >= time || confirmation.is_complete()) {
             return Err(Disconnect::Requested);
         }
-        let deadline = deadline.min(logout_deadline.unwrap_or(u64::MAX));
+        let deadline = deadline.min(resend_time).min(logout_deadline.unwrap_or(u64::MAX));
         Ok(deadline.min(self.link.check_timers(&mut context.output)?))
     }
 
@@ -257,6 +257,29 @@ struct Sender<'a> {
     output: &'a mut Output,
     effects: &'a mut VecDeque<Effect>,
     store: &'a mut MessageStore,
+}
+
+/// Connects the application layer to its link.
+struct Receiver<'a> {
+    application: &'a mut Application,
+    effects: &'a mut VecDeque<Effect>,
+    store: &'a mut MessageStore,
+}
+
+impl Handler for Receiver<'_> {
+    fn handle_message(
+        &mut self,
+        link: &mut Link,
+        output: &mut Output,
+        received: Received,
+    ) -> Result<(), FieldError> {
+        let Self { application, effects, store } = self;
+        application.handle_message(&mut Sender { link, output, effects, store }, received)
+    }
+
+    fn store_reject(&mut self, number: u32, frame: &[u8]) {
+        self.store.insert(&mut self.application.stored_responses, StoredMessage { number, frame });
+    }
 }
 
 impl AcceptorContext {

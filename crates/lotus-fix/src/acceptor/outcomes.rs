@@ -84,7 +84,7 @@ impl Acceptor {
         };
         match label.kind {
             RequestKind::CancelAll => {
-                application.collect_mass_cancel(sender, (symbol, label), Err(refusal), false);
+                application.collect_mass_cancel(sender, label, Err(refusal), false);
             }
             _ => application.refuse_request(sender, label, refusal, false),
         }
@@ -139,7 +139,7 @@ impl Application {
                     ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
                     _ => Err((RefuseReason::Unavailable, 0)),
                 };
-                return self.collect_mass_cancel(sender, (symbol, request), outcome, is_resend);
+                return self.collect_mass_cancel(sender, request, outcome, is_resend);
             }
             (Some(request), ReportKind::MassCanceled { canceled_count, .. }) => {
                 self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
@@ -170,7 +170,7 @@ impl Application {
     fn collect_mass_cancel(
         &mut self,
         sender: &mut Sender,
-        (symbol, request): (Symbol, &RequestLabel),
+        request: &RequestLabel,
         outcome: Result<u64, (RefuseReason, u32)>,
         is_resend: bool,
     ) {
@@ -179,17 +179,23 @@ impl Application {
         progress.outcome_count += 1;
         progress.canceled_count += outcome.unwrap_or(0);
         progress.refusal = progress.refusal.or(outcome.err());
-        let MassCancel { outcome_count, canceled_count, refusal } = *progress;
-        if outcome_count < self.partitions.len() {
-            return;
+        if progress.outcome_count == self.partitions.len() {
+            self.answer_mass_cancel(sender, request, is_resend);
         }
-        self.mass_cancels.remove(&key);
+    }
+
+    /// Answers a mass cancel in all instruments, once it can have no further effect.
+    fn answer_mass_cancel(&mut self, sender: &mut Sender, request: &RequestLabel, is_resend: bool) {
+        let progress = self.mass_cancels.remove(&(get_request_key(request), is_resend));
+        let MassCancel { outcome_count, canceled_count, refusal } = progress.unwrap_or_default();
+        let is_interrupted = outcome_count < self.partitions.len();
+        let refusal = refusal.or(is_interrupted.then_some((RefuseReason::DeadlineExpired, 0)));
         self.in_doubt.record_outcome(request);
         if let (Some(refusal), 0) = (refusal, canceled_count) {
             return self.refuse_request(sender, request, refusal, is_resend);
         }
         let id = ResponseId::Request(self.logon.epoch, request.message_number);
-        let labels = &ReportLabels::default();
+        let (symbol, labels) = (Symbol([0; 8]), &ReportLabels::default());
         let response = Response { id, symbol, time: sender.output.wall_time, labels };
         let delivery = Delivery { is_report: false, is_resend };
         self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
@@ -236,6 +242,9 @@ impl Application {
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
         match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
             (true, _) => {}
+            (false, false) if request.kind == RequestKind::CancelAll => {
+                self.answer_mass_cancel(sender, request, true)
+            }
             (false, false) => {
                 self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }

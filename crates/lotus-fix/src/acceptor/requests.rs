@@ -3,18 +3,24 @@
 use crate::{FieldError, FieldProblem, Message, message_type, tag};
 use lotus_types::{
     Action, CancelScope, ClientOrderId, OrderId, OrderOptions, Price, ProtectionAction, Quantity,
-    RequestKind, RequestLabel, Symbol, TimeInForce,
+    RequestKind, RequestLabel, RestatedTerms, Symbol, TimeInForce,
 };
 
 /// Ignoring one of these would enter a different order than the member asked for.
-const UNSUPPORTED_ORDER_TAGS: [u32; 7] = [
+const UNSUPPORTED_ORDER_TAGS: [u32; 13] = [
+    tag::SYMBOL_SFX,
     tag::STOP_PX,
     tag::MIN_QTY,
     tag::EXPIRE_TIME,
+    tag::CASH_ORDER_QTY,
     tag::EFFECTIVE_TIME,
+    tag::MATURITY_MONTH_YEAR,
+    tag::STRIKE_PRICE,
     tag::MAX_SHOW,
+    tag::PEG_OFFSET_VALUE,
     tag::DISCRETION_INST,
     tag::EXPIRE_DATE,
+    tag::MATURITY_DATE,
 ];
 
 pub(super) struct DecodedRequest {
@@ -29,7 +35,7 @@ pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
     match kind {
         RequestKind::New(_) => message_type::NEW_ORDER_SINGLE,
         RequestKind::Cancel => message_type::ORDER_CANCEL_REQUEST,
-        RequestKind::Replace => message_type::ORDER_CANCEL_REPLACE_REQUEST,
+        RequestKind::Replace(_) => message_type::ORDER_CANCEL_REPLACE_REQUEST,
         RequestKind::Status => message_type::ORDER_STATUS_REQUEST,
         RequestKind::CancelInstrument | RequestKind::CancelAll => {
             message_type::ORDER_MASS_CANCEL_REQUEST
@@ -49,7 +55,11 @@ pub(super) fn decode_request(
     let kind = match message.get_type() {
         message_type::NEW_ORDER_SINGLE => RequestKind::New(message.get_field(tag::ORDER_QTY)?),
         message_type::ORDER_CANCEL_REQUEST => RequestKind::Cancel,
-        message_type::ORDER_CANCEL_REPLACE_REQUEST => RequestKind::Replace,
+        message_type::ORDER_CANCEL_REPLACE_REQUEST => {
+            let OrderOptions { display_quantity, is_post_only, .. } = decode_options(message)?;
+            let time_in_force = message.find_field(tag::TIME_IN_FORCE)?;
+            RequestKind::Replace(RestatedTerms { time_in_force, display_quantity, is_post_only })
+        }
         message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
         message_type::ORDER_MASS_CANCEL_REQUEST => {
             match message.get_field(tag::MASS_CANCEL_REQUEST_TYPE)? {
@@ -73,10 +83,13 @@ pub(super) fn decode_request(
         side: message.find_field(tag::SIDE)?,
         client_order_id: message.get_field(tag::CL_ORD_ID)?,
         original_client_order_id: match kind {
-            RequestKind::Cancel | RequestKind::Replace => message.get_field(tag::ORIG_CL_ORD_ID)?,
+            RequestKind::Cancel | RequestKind::Replace(_) => {
+                message.get_field(tag::ORIG_CL_ORD_ID)?
+            }
             RequestKind::Status => message.find_field(tag::ORD_STATUS_REQ_ID)?.unwrap_or_default(),
             _ => ClientOrderId::new(),
         },
+        account: message.find_field(tag::ACCOUNT)?.unwrap_or_default(),
     };
     let symbol =
         (kind != RequestKind::CancelAll).then(|| message.get_field(tag::SYMBOL)).transpose()?;
@@ -97,7 +110,7 @@ fn decode_action(message: &Message, label: &RequestLabel) -> Result<Action, Fiel
             options: decode_options(message)?,
         },
         RequestKind::Cancel => Action::Cancel { order_id: get_original_id(), side: side? },
-        RequestKind::Replace => Action::Replace {
+        RequestKind::Replace(_) => Action::Replace {
             order_id: get_original_id(),
             new_order_id: get_own_id(),
             side: side?,

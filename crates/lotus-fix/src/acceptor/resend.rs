@@ -6,12 +6,58 @@
 use super::application::{Application, Delivery};
 use super::store::StoreLink;
 use super::{Effect, Sender};
-use crate::{Frame, Message, Writer, split_frame, tag};
+use crate::{Disconnect, Frame, MILLISECOND, Message, Writer, split_frame, tag};
+use std::collections::VecDeque;
 use std::ops::Range;
 
+/// Limits a session to 20,000 resent messages per second.
+const TIME_PER_MESSAGE: u64 = MILLISECOND / 20;
+/// An idle session may use this much of that rate at once.
+const BURST_TIME: u64 = 100 * MILLISECOND;
+/// Overflow ends the connection.
+const MAX_QUEUED_REQUEST_COUNT: usize = 256;
+
+/// Paces the answers, because a request of 80 bytes can cost 400 KB. Some engines repeat their
+/// request for each message that arrives during a gap, and those copies get one answer.
+#[derive(Debug, Default)]
+pub(super) struct ResendQueue {
+    requests: VecDeque<Range<u32>>,
+    /// When the rate has paid for the answers so far.
+    idle_time: u64,
+}
+
 impl Application {
+    pub fn queue_resend(&mut self, sender: &mut Sender, numbers: Range<u32>) {
+        let requests = &mut self.resend_queue.requests;
+        if let Some(queued) = requests.iter_mut().find(|queued| queued.start == numbers.start) {
+            queued.end = queued.end.max(numbers.end);
+        } else if requests.len() < MAX_QUEUED_REQUEST_COUNT {
+            requests.push_back(numbers);
+        } else {
+            let text =
+                format!("more than {MAX_QUEUED_REQUEST_COUNT} ResendRequests are unanswered");
+            self.failure = Some(Disconnect::Violation(text));
+        }
+        self.poll_resends(sender);
+    }
+
+    /// Answers the oldest queued request if that is due, and returns when the next one is.
+    pub fn poll_resends(&mut self, sender: &mut Sender) -> u64 {
+        let (now, queue) = (sender.output.now, &mut self.resend_queue);
+        if queue.idle_time <= now + BURST_TIME
+            && let Some(numbers) = queue.requests.pop_front()
+        {
+            queue.idle_time = queue.idle_time.max(now);
+            self.resend_messages(sender, numbers);
+        }
+        match self.resend_queue.requests.is_empty() {
+            true => u64::MAX,
+            false => self.resend_queue.idle_time.saturating_sub(BURST_TIME).max(now + 1),
+        }
+    }
+
     pub fn resend_messages(&mut self, sender: &mut Sender, numbers: Range<u32>) {
-        if numbers.is_empty() {
+        if numbers.is_empty() || self.failure.is_some() {
             return;
         }
         let is_before_replay = numbers.start < self.replayed_numbers.start;
@@ -23,10 +69,11 @@ impl Application {
         let (mut messages, lost_number) = store.find_messages(self.stored_responses, first_number);
         if lost_number >= Some(self.checkpoint.confirmed.outbound_number) {
             // A gap fill would leave a request unanswered. The next connection answers it.
-            return self.has_lost_response = true;
+            return self.failure = Some(Disconnect::TooFarBehind);
         }
         self.confirmation.repeat_test_request();
         let (reports, missing_number) = store.find_messages(self.stored_reports, first_number);
+        self.resend_queue.idle_time += (messages.len() + reports.len()) as u64 * TIME_PER_MESSAGE;
         if is_before_replay || missing_number.is_some() {
             // Later gap fills cover the whole rewound range, including its part before `numbers`.
             let first_unconfirmed = self.checkpoint.confirmed.outbound_number;

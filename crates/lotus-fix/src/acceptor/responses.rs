@@ -4,8 +4,9 @@
 use super::requests::get_message_type;
 use crate::{FormatValue, ReportId, ValueBuffer, Writer, message_type, tag};
 use lotus_types::{
-    AveragePrice, CancelReason, Liquidity, OrderId, OrderLabel, Quantity, RejectReason, ReportKind,
-    ReportLabels, RequestKind, RequestLabel, Sequence, Side, Symbol, Timestamp,
+    AveragePrice, CancelReason, Liquidity, OrderId, OrderLabel, OrderOptions, Quantity,
+    RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel, Sequence, Side, Symbol,
+    Timestamp,
 };
 use std::fmt::Display;
 
@@ -14,7 +15,7 @@ const NO_ORDER_ID: &str = "NONE";
 /// `ExecType` and `OrdStatus`.
 const REJECTED: &str = "8";
 
-/// `ExecID`, or `SecondaryOrderID` in a message without that field.
+/// `ExecID`, or `SecondaryOrderID` in a status report or a message without that field.
 #[derive(Clone, Copy)]
 pub(super) enum ResponseId {
     Report(ReportId),
@@ -65,14 +66,12 @@ impl Response<'_> {
     /// Writes the body of the `ExecutionReport` for a report about an order.
     pub fn write_execution_report(&self, writer: &mut Writer, kind: &ReportKind) {
         let mut price = self.labels.order.and_then(|order| order.price);
+        let mut terms = self.labels.order.and_then(|order| order.terms);
         let (mut removed_quantity, mut final_status) = (0, None);
         let (execution_type, sequence): (_, Option<Sequence>) = match *kind {
             ReportKind::Accepted { sequence, price: limit, time_in_force, options, .. } => {
                 price = limit;
-                let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
-                writer.put_value(tag::TIME_IN_FORCE, time_in_force);
-                writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
-                writer.put_optional(tag::MAX_FLOOR, display_quantity);
+                terms = Some((time_in_force, options));
                 ("0", Some(sequence))
             }
             ReportKind::Replaced { sequence, order_id, price: limit, .. } => {
@@ -106,13 +105,20 @@ impl Response<'_> {
             }
             ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
                 price = Some(limit);
-                writer.put_value(tag::TIME_IN_FORCE, time_in_force);
+                terms.get_or_insert((time_in_force, OrderOptions::NONE));
                 ("I", None)
             }
             ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
                 unreachable!("{kind:?} is not about an order")
             }
         };
+        if let Some((time_in_force, options)) = terms {
+            let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
+            writer.put_text(tag::ORD_TYPE, if price.is_some() { "2" } else { "1" });
+            writer.put_value(tag::TIME_IN_FORCE, time_in_force);
+            writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
+            writer.put_optional(tag::MAX_FLOOR, display_quantity);
+        }
         let order = get_order_state(kind);
         let request_name = self.labels.request.as_ref().map(|label| label.client_order_id.as_str());
         put_name(writer, tag::CL_ORD_ID, request_name.or(self.get_order_name()), order.order_id);
@@ -130,7 +136,14 @@ impl Response<'_> {
         self.labels.order.as_ref().map(|order| order.client_order_id.as_str())
     }
 
+    /// Writes `OrderID`, and the `Account` of the order or else of the request.
     fn write_order_id(&self, writer: &mut Writer) {
+        let ReportLabels { request, order } = self.labels;
+        let account = order.as_ref().map(|order| &order.account);
+        let account = account.or(request.as_ref().map(|request| &request.account));
+        if let Some(account) = account.filter(|account| !account.is_empty()) {
+            writer.put_text(tag::ACCOUNT, account.as_str());
+        }
         match self.labels.order {
             Some(OrderLabel { entry_sequence, .. }) => {
                 writer.put_value(tag::ORDER_ID, (self.symbol, entry_sequence.0))
@@ -142,7 +155,11 @@ impl Response<'_> {
     /// Writes the required fields of an `ExecutionReport`.
     fn write_state(&self, writer: &mut Writer, [kind, status]: [&str; 2], order: OrderState) {
         self.write_order_id(writer);
-        writer.put_value(tag::EXEC_ID, self.id).put_text(tag::EXEC_TYPE, kind);
+        match kind {
+            "I" => writer.put_text(tag::EXEC_ID, "0").put_value(tag::SECONDARY_ORDER_ID, self.id),
+            _ => writer.put_value(tag::EXEC_ID, self.id),
+        };
+        writer.put_text(tag::EXEC_TYPE, kind);
         writer.put_text(tag::ORD_STATUS, status).put_value(tag::SYMBOL, self.symbol);
         writer.put_value(tag::SIDE, order.side).put_value(tag::LEAVES_QTY, order.open_quantity);
         writer
@@ -168,7 +185,7 @@ impl Response<'_> {
             RequestKind::New(_) | RequestKind::Status => {
                 self.write_order_rejection(writer, request, reason);
             }
-            RequestKind::Cancel | RequestKind::Replace => {
+            RequestKind::Cancel | RequestKind::Replace(_) => {
                 self.write_cancel_rejection(writer, request, reason);
             }
             RequestKind::CancelInstrument | RequestKind::CancelAll => {
@@ -296,7 +313,7 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
 pub(super) fn get_rejection_type(kind: RequestKind) -> &'static str {
     match kind {
         RequestKind::New(_) | RequestKind::Status => message_type::EXECUTION_REPORT,
-        RequestKind::Cancel | RequestKind::Replace => message_type::ORDER_CANCEL_REJECT,
+        RequestKind::Cancel | RequestKind::Replace(_) => message_type::ORDER_CANCEL_REJECT,
         RequestKind::CancelInstrument | RequestKind::CancelAll => {
             message_type::ORDER_MASS_CANCEL_REPORT
         }

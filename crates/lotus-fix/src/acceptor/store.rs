@@ -43,7 +43,7 @@ impl MessageStore {
         let record = &mut self.blocks[index][start..start + length];
         record[..8].copy_from_slice(&newest.position.to_le_bytes());
         record[8..12].copy_from_slice(&newest.number.to_le_bytes());
-        let frame_length = u16::try_from(frame.len()).expect("responses have under 1 KiB");
+        let frame_length = u16::try_from(frame.len()).expect("responses have under 16 KiB");
         record[12..14].copy_from_slice(&frame_length.to_le_bytes());
         record[HEADER_LENGTH..].copy_from_slice(frame);
         *newest = StoreLink { position: self.end_position, number };

@@ -22,6 +22,31 @@ pub struct Received<'a, 'b> {
     pub arrival_time: u64,
 }
 
+/// The layer above a [`Link`].
+pub trait Handler {
+    /// Processes the next message. If that fails, the peer gets a `Reject`.
+    fn handle_message(
+        &mut self,
+        link: &mut Link,
+        output: &mut Output,
+        received: Received,
+    ) -> Result<(), FieldError>;
+
+    /// Keeps a sent `Reject`, the only session message that a `ResendRequest` recovers.
+    fn store_reject(&mut self, _number: u32, _frame: &[u8]) {}
+}
+
+impl<F: FnMut(&mut Link, &mut Output, Received) -> Result<(), FieldError>> Handler for F {
+    fn handle_message(
+        &mut self,
+        link: &mut Link,
+        output: &mut Output,
+        received: Received,
+    ) -> Result<(), FieldError> {
+        self(link, output, received)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Gap {
     /// When to send the next `ResendRequest`, and how many have had no effect.
@@ -118,20 +143,19 @@ impl Link {
         }
     }
 
-    /// Passes `message` to `handle` if it is next, and then the queued messages that follow it. A
-    /// `ResendRequest` or `Logout` never waits for a gap, because the peer may have one too. If
-    /// `handle` fails, the peer gets a `Reject`.
+    /// Passes `message` to `handler` if it is next, and then the queued messages that follow it. A
+    /// `ResendRequest` or `Logout` never waits for a gap, because the peer may have one too.
     pub fn handle_message(
         &mut self,
         output: &mut Output,
         (message, arrival_time): (&Message, u64),
-        mut handle: impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
+        mut handler: impl Handler,
     ) -> Result<(), Disconnect> {
         (self.last_receive_time, self.probe_time) = (output.now, None);
         let (number, expected) = (message.get_number()?, self.inbound.next_number);
         let header = self.check_header(message, output.wall_time);
         if let Err(error) = header {
-            self.send_reject(output, (message, number), error);
+            self.send_reject(output, (message, number), error, &mut handler);
             if matches!(error.problem, FieldProblem::WrongCompId | FieldProblem::WrongTime) {
                 return Err(error.into());
             }
@@ -143,9 +167,9 @@ impl Link {
                 self.dispatch_message(
                     output,
                     Received { message, number, arrival_time },
-                    &mut handle,
+                    &mut handler,
                 );
-                self.drain_queue(output, &mut handle);
+                self.drain_queue(output, &mut handler);
                 return Ok(());
             }
             LOGON if !is_duplicate => {
@@ -159,7 +183,7 @@ impl Link {
                 self.dispatch_message(
                     output,
                     Received { message, number, arrival_time },
-                    &mut handle,
+                    &mut handler,
                 );
                 true
             }
@@ -185,21 +209,17 @@ impl Link {
                 self.dispatch_message(
                     output,
                     Received { message, number, arrival_time },
-                    &mut handle,
+                    &mut handler,
                 );
             }
-            self.drain_queue(output, &mut handle);
+            self.drain_queue(output, &mut handler);
         }
         Ok(())
     }
 
     /// Passes on the queued messages up to the next number. That includes those that a gap fill has
     /// skipped, unless `discards_skipped_messages` is set: the peer expects their responses.
-    fn drain_queue(
-        &mut self,
-        output: &mut Output,
-        handle: &mut impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
-    ) {
+    fn drain_queue(&mut self, output: &mut Output, handler: &mut impl Handler) {
         while let Inbound { gap: Some(gap), next_number, last_arrival_time } = &mut self.inbound {
             if gap.attempt_count > 0 {
                 (gap.request_time, gap.attempt_count) = (output.now + RESEND_INTERVAL, 1);
@@ -218,7 +238,7 @@ impl Link {
             }
             (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
             if let Frame::Message(message) = &split_frame(&frame) {
-                self.dispatch_message(output, Received { message, number, arrival_time }, handle);
+                self.dispatch_message(output, Received { message, number, arrival_time }, handler);
             }
         }
     }
@@ -227,15 +247,15 @@ impl Link {
         &mut self,
         output: &mut Output,
         received: Received,
-        handle: &mut impl FnMut(&mut Self, &mut Output, Received) -> Result<(), FieldError>,
+        handler: &mut impl Handler,
     ) {
         let Received { message, number, .. } = received;
         let result = match message.get_type() {
             SEQUENCE_RESET => self.apply_sequence_reset(message, number),
-            _ => handle(self, output, received),
+            _ => handler.handle_message(self, output, received),
         };
         if let Err(error) = result {
-            self.send_reject(output, (message, number), error);
+            self.send_reject(output, (message, number), error, handler);
         }
     }
 

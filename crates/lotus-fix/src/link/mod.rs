@@ -3,7 +3,7 @@
 
 mod inbound;
 
-pub use inbound::Received;
+pub use inbound::{Handler, Received};
 
 use crate::{FieldError, Message, SECOND, Writer, message_type, tag};
 use arrayvec::ArrayString;
@@ -194,14 +194,18 @@ impl Link {
         output: &mut Output,
         (message, number): (&Message, u32),
         error: FieldError,
+        handler: &mut impl Handler,
     ) {
-        self.send_message(output, message_type::REJECT, |writer| {
+        let frame = self.send_message(output, message_type::REJECT, |writer| {
             writer.put_value(tag::REF_SEQ_NUM, number).put_value(tag::REF_TAG_ID, error.tag);
             writer.put_text(tag::REF_MSG_TYPE, message.get_type());
             writer
                 .put_value(tag::SESSION_REJECT_REASON, error.problem.get_code())
                 .put_explanation(error);
         });
+        if let Some(frame) = frame {
+            handler.store_reject(self.next_outbound - 1, frame);
+        }
     }
 
     /// Sends the heartbeats and requests that are due, and returns when to call it again. Call it

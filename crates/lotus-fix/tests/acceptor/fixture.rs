@@ -29,6 +29,7 @@ pub struct Gateway {
     pub context: AcceptorContext,
     pub acceptor: Option<Acceptor>,
     checkpoint: Vec<u8>,
+    partition_count: u16,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
 }
@@ -36,7 +37,11 @@ pub struct Gateway {
 impl Gateway {
     /// Returns a gateway whose session has exchanged message 1 in both directions.
     pub fn start() -> Self {
-        let mut gateway = Self::default();
+        Self::start_with(1)
+    }
+
+    pub fn start_with(partition_count: u16) -> Self {
+        let mut gateway = Self { partition_count, ..Self::default() };
         gateway.context.output.now = MILLISECOND;
         gateway.context.output.wall_time = Timestamp(1_800_000_000_000_000_000);
         gateway.log_on("34=1");
@@ -52,7 +57,8 @@ impl Gateway {
         let output = &mut self.context.output;
         output.bytes.clear();
         let logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
-        self.acceptor = Some(Acceptor::new(logon, &self.checkpoint, 1, output).unwrap());
+        self.acceptor =
+            Some(Acceptor::new(logon, &self.checkpoint, self.partition_count, output).unwrap());
         self.run(|_, _| Ok(()));
     }
 

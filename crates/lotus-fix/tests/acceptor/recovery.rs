@@ -1,8 +1,8 @@
 //! What a session keeps from one connection to the next.
 
 use crate::fixture::*;
-use lotus_fix::{Decline, Effect};
-use lotus_types::RefuseReason;
+use lotus_fix::{Decline, Effect, LabeledRequest};
+use lotus_types::*;
 
 /// Returns a gateway whose member has confirmed order `a` and its report. Both next numbers are 4.
 fn start_with_confirmed_order() -> Gateway {
@@ -191,4 +191,30 @@ fn never_uses_a_number_that_it_could_not_reserve() {
     gateway.is_cut_off = false;
     gateway.log_on("34=3");
     gateway.expect_messages(&["35=A|34=100001", "35=2|7=1"]);
+}
+
+#[test]
+fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
+    for (canceled_count, expected) in [(0, "35=j|379=m|380=4"), (3, "35=r|11=m|531=0|533=3")] {
+        let (mut gateway, mass_cancel) = (Gateway::start_with(2), "35=q|34=2|11=m|530=7");
+        gateway.send(mass_cancel);
+        let LabeledRequest { symbol, label, min_request_id, .. } = gateway.take_requests()[0];
+        let kind = ReportKind::MassCanceled { request_id: min_request_id, canceled_count };
+        let report = LabeledReport {
+            report: Report { number: 1, timestamp: Timestamp(0), symbol, kind },
+            labels: Some(Box::new(ReportLabels { request: Some(label), order: None })),
+        };
+
+        gateway.log_on("34=3");
+        gateway.resend(mass_cancel);
+        gateway.take_messages();
+        gateway.run(|acceptor, context| {
+            acceptor.handle_report(context, &report);
+            acceptor.handle_replay_complete(context, PartitionId(1), 0);
+            Ok(())
+        });
+        gateway.complete_replay(1);
+
+        gateway.expect_messages(&[expected]);
+    }
 }

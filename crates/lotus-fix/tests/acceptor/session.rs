@@ -41,6 +41,8 @@ fn rejects_an_invalid_message_and_continues() {
         (order.replace("|44=1.25", ""), "371=44|373=1"),
         (format!("{order}|43=Y"), "371=122|373=1"),
         (format!("{order}|110=5"), "371=110|373=2"),
+        (format!("{order}|65=B"), "371=65|373=2"),
+        (format!("{order}|202=150"), "371=202|373=2"),
         (format!("{order}|1="), "371=1|373=4"),
         (order.replace("1.25", "1.00001"), "371=44|373=5"),
         (order.replace("40=2", "40=1"), "371=44|373=5"),
@@ -208,4 +210,47 @@ fn executes_a_cancel_but_no_order_that_is_marked_as_a_possible_resend() {
 
     gateway.expect_messages(&["35=j|379=a|380=0"]);
     assert_eq!(take_names(&mut gateway), ["b"]);
+}
+
+#[test]
+fn resends_a_reject_instead_of_filling_its_gap() {
+    let mut gateway = Gateway::start();
+    gateway.send(&create_order(2, "a").replace("1.25", "x"));
+    gateway.send(&format!("{}|1=", create_order(3, "b")));
+    gateway.take_messages();
+
+    gateway.send("35=2|34=4|7=2|16=0");
+
+    gateway.expect_messages(&["35=3|34=2|43=Y|45=2|371=44", "35=3|34=3|43=Y|45=3|371=1"]);
+}
+
+fn start_with_thousand_reports() -> Gateway {
+    let mut gateway = Gateway::start();
+    let request = gateway.enter_order(2, "a", 1);
+    (2..=1000).for_each(|number| gateway.accept_order(&request, number));
+    gateway.take_messages();
+    gateway
+}
+
+#[test]
+fn merges_redundant_resend_requests_and_keeps_trading() {
+    let mut gateway = start_with_thousand_reports();
+
+    (3..1000).for_each(|number| gateway.send(&format!("35=2|34={number}|7=2|16=0")));
+    gateway.send(&create_order(1000, "b"));
+
+    assert_eq!((gateway.take_messages().len(), take_names(&mut gateway).len()), (3000, 1));
+    for expected_count in [1000, 0] {
+        gateway.advance_time(100);
+        assert_eq!(gateway.take_messages().len(), expected_count);
+    }
+}
+
+#[test]
+fn logs_out_when_too_many_different_resend_requests_wait() {
+    let mut gateway = start_with_thousand_reports();
+
+    (3..263).for_each(|number| gateway.send(&format!("35=2|34={number}|7={number}|16=0")));
+
+    assert!(gateway.take_messages().last().unwrap().contains("256 ResendRequests are unanswered"));
 }

@@ -1,8 +1,8 @@
 //! The text names of a partition's live orders, so that any gateway can name an order in a report.
 
 use lotus_types::{
-    OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestLabel, SessionId,
-    Symbol,
+    Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestLabel,
+    SessionId, Symbol,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -65,8 +65,10 @@ impl LabelTable {
         request: Option<&RequestLabel>,
     ) -> Option<OrderLabel> {
         let get_key = |order_id| (session, order_id, report.symbol);
+        let (mut terms, mut account) = (None, Account::new());
         let (order_id, entry_sequence, price, has_executed) = match report.kind {
-            ReportKind::Accepted { order_id, sequence, price, .. } => {
+            ReportKind::Accepted { order_id, sequence, price, time_in_force, options, .. } => {
+                terms = Some((time_in_force, options));
                 (order_id, sequence, price, false)
             }
             ReportKind::Replaced {
@@ -78,6 +80,9 @@ impl LabelTable {
                 ..
             } => {
                 let previous = self.orders.remove(&get_key(order_id));
+                if let Some(previous) = previous {
+                    (terms, account) = (previous.terms, previous.account);
+                }
                 let entry_sequence = previous.map_or(sequence, |order| order.entry_sequence);
                 (new_order_id, entry_sequence, Some(price), executed_quantity.0 > 0)
             }
@@ -95,7 +100,9 @@ impl LabelTable {
             }
         };
         let client_order_id = request?.client_order_id;
-        let order = OrderLabel { client_order_id, entry_sequence, price, has_executed };
+        let account = Some(request?.account).filter(|named| !named.is_empty()).unwrap_or(account);
+        let order =
+            OrderLabel { client_order_id, entry_sequence, price, has_executed, account, terms };
         self.orders.insert(get_key(order_id), order);
         Some(order)
     }

@@ -40,7 +40,7 @@ use continuation::{Continuation, EVENTS_PER_STEP};
 use lotus_book::{Book, Event};
 use lotus_types::{
     Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
-    RequestId, Symbol, Timestamp, TradingPhase,
+    RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -224,6 +224,10 @@ impl Ledger {
         self.follow_market_phase(instrument, step)?;
         let origin = Origin { session, firm, timestamp: step.timestamp };
         let is_skipped = self.pending_skips.contains(&step.position);
+        let restated_terms = command.label.as_ref().and_then(|label| match label.kind {
+            RequestKind::Replace(terms) => Some(terms),
+            _ => None,
+        });
         self.events.clear();
         let result = if is_skipped {
             Err(RejectReason::InternalError)
@@ -241,6 +245,12 @@ impl Ledger {
                 if self.protection.risk.has_rules() {
                     self.protection.risk.check_order(firm, open_order_count, &action, book)?;
                 }
+                if let Some(terms) = restated_terms
+                    && let Some(order) = book.get_order(session, action.get_order_id())
+                    && terms.changes_order(order.time_in_force, order.options)
+                {
+                    return Err(RejectReason::InvalidOptions);
+                }
                 book.apply(origin, &action, &mut self.events)
             })?
         };
@@ -249,6 +259,7 @@ impl Ledger {
             session,
             firm,
             request: Request { request_id, symbol, action },
+            restated_terms,
             outcome: result.map(|()| self.events[0].sequence),
         });
         if let Err(reason) = result {

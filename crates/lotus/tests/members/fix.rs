@@ -154,3 +154,20 @@ fn refuses_orders_above_the_session_rate() {
     let mut responses = (0..100).filter_map(|_| client.receive_message());
     assert!(responses.any(|text| text.contains("|380=4|58=Throttled")));
 }
+
+#[test]
+fn restarts_the_numbers_of_a_live_connection_and_keeps_its_orders() {
+    let venue = Venue::start();
+    let mut session = RawSession::log_on(&venue, 0, [0, 0], 1);
+    session.send("D", ORDER);
+    session.expect_messages(&["35=A|34=1", "150=0"]);
+    // The timeout of the first login has passed.
+    std::thread::sleep(Duration::from_millis(5100));
+
+    session.link = Link::new(["0", "LOTUS"].map(|id| CompId::from(id).unwrap()), 1, 1, 300, 0);
+    let secret = venue.get_credentials(0).secret.expose_hex();
+    session.send("A", &format!("98=0|108=300|141=Y|554={secret}"));
+    session.send("F", "11=c|41=resting|55=AAPL|54=1");
+
+    session.expect_messages(&["35=A|34=1|141=Y", "34=2|150=0|97=Y", "34=3|150=4|41=resting"]);
+}

@@ -96,7 +96,10 @@ fn trades_with_every_request_type() {
     submit_action(&mut seller, create_order(2, Side::Sell, 10, "101"));
     fix.expect_message("150=F|11=second|44=102.25|31=102.25|32=10|151=40|14=40|6=101.5");
     for (request, expected) in [
-        ("35=H|11=second|55=AAPL|54=1|790=s", "150=I|39=1|37=AAPL-1|151=40|14=40|6=101.5|790=s"),
+        (
+            "35=H|11=second|55=AAPL|54=1|790=s",
+            "150=I|17=0|39=1|37=AAPL-1|151=40|14=40|6=101.5|790=s",
+        ),
         ("35=G|41=second|11=x|55=AAPL|54=1|38=9|40=2|44=1.001", "35=9|39=1|434=2|102=99|11=x"),
         ("35=D|11=second|55=AAPL|54=1|38=1|40=2|44=100", "150=8|39=8|103=6|37=NONE"),
         ("35=F|41=second|11=c|55=AAPL|54=1|38=80", "150=4|39=4|11=c|41=second|38=80|151=0|14=40"),
@@ -120,6 +123,25 @@ fn trades_with_every_request_type() {
     fix.expect_message("35=r|11=m|530=7|531=7|533=2");
     fix.exchange_messages("35=D|11=n|55=AAPL|54=1|38=5|40=1|59=3", "150=0|59=3");
     fix.expect_message("150=4|11=n|38=5|58=Unfilled");
+}
+
+#[test]
+fn repeats_the_account_and_terms_of_an_order_and_rejects_a_change_of_its_terms() {
+    let venue = Venue::start();
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));
+    let (order, terms) = ("55=AAPL|54=1|38=50|40=2|44=100", "1=desk 7|40=2|59=1|111=5");
+    fix.exchange_messages(&format!("35=D|11=a|{order}|{terms}"), &format!("150=0|{terms}"));
+
+    for change in ["59=0", "111=10", "18=6"] {
+        let replace = format!("35=G|41=a|11=b|{order}|{change}");
+        let rejection = fix.exchange_messages(&replace, "35=9|39=0|1=desk 7");
+        assert!(rejection[&58].starts_with("InvalidOptions"), "{rejection:?}");
+    }
+    fix.exchange_messages(&format!("35=G|41=a|11=b|{order}|{terms}"), &format!("150=5|{terms}"));
+    fix.exchange_messages(&format!("35=G|41=b|11=c|{order}"), &format!("150=5|{terms}"));
+    submit_action(&mut seller, create_order(1, Side::Sell, 1, "100"));
+    fix.expect_message(&format!("150=F|{terms}"));
+    fix.exchange_messages("35=F|41=c|11=d|55=AAPL|54=1", &format!("150=4|{terms}"));
 }
 
 #[test]
@@ -238,6 +260,38 @@ impl Account {
                 None => assert_eq!(message[&150], "0", "{message:?}"),
             }
         }
+    }
+}
+
+/// The venue repeats at most 1,024 reports under their own numbers.
+#[test]
+fn resends_three_thousand_reports_in_order_at_the_same_gateway_and_at_another() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.disable_protection());
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 2));
+    for id in 0..30 {
+        let order = format!("35=D|11={id}|55=AAPL|54=1|38=100|40=2|44=100|111=1");
+        fix.exchange_messages(&order, "150=0");
+    }
+    submit_action(&mut seller, create_order(1, Side::Sell, 3000, "100"));
+    let fills = Vec::from_iter((0..3000).map(|_| fix.expect_message("150=F")));
+
+    for is_killed in [false, true] {
+        if is_killed {
+            venue.cluster.kill_nodes(&[0]).unwrap();
+            while fix.0.read_line() != "logout" {}
+        }
+        fix.0.write_line(&format!("expect {}", fills[0][&34]));
+
+        let messages = std::iter::repeat_with(|| fix.receive_message());
+        let copies = messages.filter(|message| message[&150] == "F");
+        for (expected, actual) in fills.iter().zip(copies) {
+            assert_eq!(actual[&97], "Y");
+            for tag in [11, 14, 17, 527] {
+                assert_eq!(actual[&tag], expected[&tag], "{actual:?} differs from {expected:?}");
+            }
+        }
+        fix.0.write_line(&format!("35=H|11=0|55=AAPL|54=1|790={is_killed}"));
+        while fix.expect_message("150=I")[&790] != is_killed.to_string() {}
     }
 }
 

@@ -245,6 +245,17 @@ impl Session {
         arrival_time: u64,
         context: &Context<Self>,
     ) -> Result<(), Logout> {
+        if let Some(member) = self.member.as_ref().filter(|_| Logon::is_reset_request(message)) {
+            let wall_time = Timestamp(self.gateway.system.get_wall_time());
+            let logon = Logon::decode(message, arrival_time, wall_time)?;
+            if logon.session != member.session || member.find_oldest_message_number().is_some() {
+                let text = "a reset needs the same SenderCompID and no unanswered request";
+                return Err(Disconnect::Violation(text.to_owned()).into());
+            }
+            // The session starts over as it would on a new connection.
+            self.connection.restart_login(context.get_time());
+            return self.log_on(logon, context);
+        }
         let result = self.run_fix(|state, member, shared| {
             if let FixState::Open(open) = state {
                 open.1.handle_message(shared, message, arrival_time)?;

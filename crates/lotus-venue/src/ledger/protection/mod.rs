@@ -196,6 +196,7 @@ impl Ledger {
             None => (self.get_symbol(instrument, step.position)?, instrument..instrument + 1),
         };
         let applied = AppliedRequest {
+            restated_terms: None,
             timestamp: step.timestamp,
             session,
             firm,

@@ -91,7 +91,7 @@ impl<T: Display> Display for Field<T> {
 }
 
 fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
-    let AppliedRequest { timestamp, session, firm, request, outcome } = applied;
+    let AppliedRequest { timestamp, session, firm, request, outcome, .. } = applied;
     let (name, side, new_order_id, price, quantity, time_in_force) = match request.action {
         Action::New { side, price, quantity, time_in_force, .. } => {
             ("new", Some(side), None, price, Some(quantity), Some(time_in_force))
