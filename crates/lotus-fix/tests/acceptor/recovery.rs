@@ -206,6 +206,7 @@ fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
         };
 
         gateway.log_on("34=3");
+        gateway.resend("35=4|34=1|123=Y|36=2");
         gateway.resend(mass_cancel);
         gateway.take_messages();
         gateway.run(|acceptor, context| {
