@@ -73,7 +73,7 @@ pub struct Login {
     pub password: Password,
     /// A [`SessionName`] or spaces. Other text is well-formed, but names no session.
     pub session: [u8; 10],
-    /// The first message to send, or 0 for the next one published.
+    /// The first message to send, or 0 for the most recent one.
     pub sequence: u64,
 }
 

@@ -21,7 +21,8 @@ use std::net::SocketAddr;
 pub struct StreamPosition {
     /// With `day` 0, the current session. With GLIMPSE content, a snapshot and then ITCH.
     pub session: SessionName,
-    /// Number of a message in the session, or 0 for the next one published.
+    /// Number of a message in the session. With 0, SoupBinTCP starts at the most recent message,
+    /// and MoldUDP64 at the next packet.
     pub sequence: u64,
 }
 

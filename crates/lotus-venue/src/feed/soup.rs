@@ -142,7 +142,7 @@ impl SoupConnection {
             (1, Phase::ComputingSnapshot(job))
         } else {
             cursor.position = match login.sequence {
-                0 => session.live_position,
+                0 => session.positions.start.max(session.live_position - 1),
                 sequence => session.convert_to_position(sequence),
             };
             (session.convert_to_sequence(cursor.position), Phase::Streaming { day })

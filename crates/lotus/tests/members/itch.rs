@@ -3,7 +3,7 @@
 use crate::venue::*;
 use lotus_client::*;
 use lotus_config::Settings;
-use lotus_itch::mold::{Header, Packet};
+use lotus_itch::mold::{END_OF_SESSION, Header, Packet};
 use lotus_itch::soup::{ClientPacket, Login, Password, RejectReason, ServerPacket, Username};
 use lotus_itch::{Content, SessionName};
 use lotus_testing::{Tool, create_python_command};
@@ -217,6 +217,47 @@ fn prints_the_same_messages_over_every_transport() {
     let itch = run_feed(" --itch");
     assert_eq!(run_feed(" --itch --transport mold"), itch);
     assert!(itch.contains("price=995000") && !itch.contains("GOOG"), "{itch}");
+}
+
+#[test]
+fn repeats_the_end_of_a_mold_session_before_it_names_the_next_session() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| configure_lines(settings, 3));
+    let mut address = venue.cluster.get_config().settings.itch_line_b[0];
+    address.set_port(address.port() + get_session(Content::Itch).partition.0);
+    let socket = UdpSocket::bind(address).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut headers = std::iter::repeat_with(|| {
+        let mut datagram = [0; 2000];
+        let length = socket.recv(&mut datagram).unwrap();
+        Packet::decode(&datagram[..length]).unwrap().header
+    });
+    headers.next();
+
+    venue.run_command("admin end-day", 0);
+
+    let first_day = headers.by_ref().take_while(|header| header.session.day == 1);
+    let end_count = first_day.filter(|header| header.count == END_OF_SESSION).count();
+    assert!(end_count > 1, "the end of the session was sent {end_count} times");
+    assert_eq!(headers.next().unwrap().session.day, 2);
+}
+
+#[test]
+fn starts_at_the_most_recent_message_for_soup_sequence_0() {
+    let venue = Venue::start();
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 30, "99.50"));
+    let (secret, session) = (venue.get_credentials(0).secret, get_session(Content::Itch));
+
+    // The order is message 6. The first login waits until the node has it.
+    for sequence in [6, 0] {
+        let (mut stream, mut bytes) =
+            (log_in(&venue, &secret, session.to_bytes(), sequence), [0; 33]);
+        stream.read_exact(&mut bytes).unwrap();
+        let expected = ServerPacket::LoginAccepted { session, sequence: 6 };
+        assert_eq!(ServerPacket::decode(&mut &bytes[..]), Ok(Some(expected)));
+        while bytes[2] != b'S' {
+            stream.read_exact(&mut bytes[..3]).unwrap();
+        }
+    }
 }
 
 pub fn log_in(venue: &Venue, secret: &Secret, session: [u8; 10], sequence: u64) -> TcpStream {

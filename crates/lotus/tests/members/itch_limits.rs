@@ -3,6 +3,7 @@
 use crate::itch::{get_session, log_in};
 use crate::venue::*;
 use lotus_itch::Content;
+use lotus_types::Symbol;
 use std::io::Read;
 
 /// Restarts the cluster with `extended_range` inverted by an edit of its file.
@@ -64,4 +65,22 @@ fn extended_range_admits_large_orders_and_permanently_has_no_itch() {
             .unwrap();
         assert_eq!(bytes, b"\0\x02JS");
     }
+}
+
+#[test]
+fn refuses_to_list_an_instrument_when_its_partition_has_no_locate_code_left() {
+    let symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
+    let mut symbols = symbols.filter(|symbol| symbol.get_partition(PARTITION_COUNT).0 == 2);
+    let venue = Venue::start_with(&Vec::from_iter(symbols.by_ref().take(21_844)), |_| {});
+    let mut list_next = |status| {
+        let symbol = symbols.next().unwrap();
+        venue.run_command(
+            &format!("admin list-instrument {symbol} --tick-size 1 --lot-size 1"),
+            status,
+        )
+    };
+
+    list_next(0);
+
+    assert!(list_next(1).contains("partition 2 already has 21845 instruments"));
 }

@@ -18,8 +18,10 @@ use std::time::Duration;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEAT_BACKOFF_FACTOR: u32 = 4;
-/// The end of a session is repeated with this many heartbeats.
-const SESSION_END_REPEAT_COUNT: u32 = 8;
+/// A line repeats the end of a session for this long, and sends nothing else. A receiver may abort
+/// at another session's name, so it must first have time to request the last messages.
+const SESSION_END_DURATION: Duration = Duration::from_secs(1);
+const SESSION_END_INTERVAL: Duration = Duration::from_millis(100);
 /// Once a turn has queued this many datagrams, each channel adds only one packet.
 const DATAGRAMS_PER_TURN: usize = 16;
 
@@ -62,8 +64,8 @@ pub(super) struct LineSender {
     day: u32,
     heartbeat_interval: Duration,
     next_heartbeat_time: Time,
-    /// The packet that ended the previous session, and how often it is still repeated.
-    session_end: (Vec<u8>, u32),
+    /// The packet that ended the previous session, and until when it is repeated.
+    session_end: (Vec<u8>, Time),
 }
 
 impl LineSender {
@@ -74,7 +76,7 @@ impl LineSender {
             day: 0,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
             next_heartbeat_time: Time::ZERO,
-            session_end: (Vec::new(), 0),
+            session_end: (Vec::new(), Time::ZERO),
         }
     }
 
@@ -90,10 +92,17 @@ impl LineSender {
         // A stale replica stays silent, so that its heartbeats do not hide a failure.
         let is_active = !self.destinations.is_empty() && self.cursor.partition.is_current();
         if !is_active || self.day == 0 {
-            self.skip_backlog();
+            self.skip_backlog(now);
         }
         if !is_active {
             return Ok(Time::MAX);
+        }
+        if now < self.session_end.1 {
+            if now >= self.next_heartbeat_time {
+                self.next_heartbeat_time = now + SESSION_END_INTERVAL;
+                self.send_packet(endpoint, &self.session_end.0);
+            }
+            return Ok(self.next_heartbeat_time.min(self.session_end.1));
         }
         let Some(session) = self.cursor.open_session(self.day) else { return Ok(Time::MAX) };
         loop {
@@ -109,10 +118,9 @@ impl LineSender {
             match wait {
                 Wait::Wakeup => return Ok(self.next_heartbeat_time),
                 // A line is live. Receivers ask for what has left memory.
-                Wait::History | Wait::Unavailable => self.skip_backlog(),
+                Wait::History | Wait::Unavailable => self.skip_backlog(now),
                 Wait::Nothing if self.cursor.position >= session.positions.end => {
-                    self.session_end = (encode_session_end(&session), SESSION_END_REPEAT_COUNT);
-                    self.send_packet(endpoint, &self.session_end.0);
+                    self.end_session(&session, now);
                     self.day += 1;
                 }
                 Wait::Nothing if endpoint.socket.get_output_count() < DATAGRAMS_PER_TURN => {
@@ -124,18 +132,24 @@ impl LineSender {
         }
     }
 
-    fn skip_backlog(&mut self) {
+    fn end_session(&mut self, session: &Session, now: Time) {
+        self.session_end = (encode_session_end(session), now + SESSION_END_DURATION);
+        self.next_heartbeat_time = now;
+    }
+
+    fn skip_backlog(&mut self, now: Time) {
         if let Some(session) = self.cursor.open_session(0) {
+            if (1..session.name.day).contains(&self.day)
+                && let Some(ended_session) = self.cursor.open_session(self.day)
+            {
+                self.end_session(&ended_session, now);
+            }
             (self.day, self.cursor.position) = (session.name.day, session.live_position);
         }
     }
 
     /// Sends the packet without messages that `endpoint` holds.
     fn send_heartbeat(&mut self, endpoint: &Endpoint, now: Time) {
-        if self.session_end.1 > 0 {
-            self.session_end.1 -= 1;
-            self.send_packet(endpoint, &self.session_end.0);
-        }
         self.send_packet(endpoint, &endpoint.buffer);
         self.heartbeat_interval =
             MAX_HEARTBEAT_INTERVAL.min(self.heartbeat_interval * HEARTBEAT_BACKOFF_FACTOR);
