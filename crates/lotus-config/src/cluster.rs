@@ -164,6 +164,11 @@ impl ClusterConfig {
         Ok(ReferenceData { instruments, firms, logins })
     }
 
+    /// Returns the bearer token that is valid only for `GET /metrics`.
+    pub fn derive_metrics_secret(&self) -> Secret {
+        self.admin_secret.derive_secret("Lotus Exchange metrics secret")
+    }
+
     /// Iterates over the nodes that were not removed.
     pub fn iterate_members(&self) -> impl Iterator<Item = &NodeConfig> {
         self.nodes.iter().filter(|node| !node.removed)

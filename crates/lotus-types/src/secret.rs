@@ -14,6 +14,11 @@ pub struct Secret(pub [u8; 32]);
 pub struct ParseSecretError;
 
 impl Secret {
+    /// Returns the secret for a lesser `purpose`. It reveals nothing about this one.
+    pub fn derive_secret(&self, purpose: &str) -> Self {
+        Self(blake3::derive_key(purpose, &self.0))
+    }
+
     /// Returns the secret as text, for writing to a credentials file.
     pub fn expose_hex(&self) -> String {
         hex::encode(self.0)

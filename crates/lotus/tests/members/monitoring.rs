@@ -83,6 +83,22 @@ fn metrics_count_each_request_once_and_satisfy_promtool_and_the_alerts() {
 }
 
 #[test]
+fn metrics_secret_reads_the_metrics_and_nothing_else() {
+    let venue = Venue::start();
+    let path = venue.directory.path().join("metrics.secret");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lotus"));
+    command.args(["admin", "metrics-secret"]).arg(&path).arg("--dir").arg(venue.directory.path());
+    run_tool(&mut command);
+    let secret = lotus_config::read_secret(&path).unwrap();
+    let header = format!("Authorization: Bearer {}", secret.expose_hex());
+
+    assert!(venue.send_http(1, "GET /metrics", &[&header]).body.contains("lotus_sessions"));
+    for request in ["GET /status", "GET /cluster-files", "GET /events", "POST /market"] {
+        assert_eq!(venue.send_http(1, request, &[&header]).status, 401, "{request}");
+    }
+}
+
+#[test]
 fn timeline_explains_a_restart_a_handover_and_a_failover() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         settings.fault_injection = true;

@@ -2,6 +2,7 @@
 
 mod directory;
 mod market;
+mod metrics_secret;
 pub mod nodes;
 mod protection;
 mod recovery;
@@ -30,6 +31,7 @@ enum Command {
     Directory(directory::Command),
     #[command(flatten)]
     Reference(reference::Command),
+    MetricsSecret(metrics_secret::Arguments),
     TradeFile(trade_file::Arguments),
     #[command(flatten)]
     Nodes(nodes::Command),
@@ -43,6 +45,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Protection(command) => protection::run(command),
         Command::Directory(command) => directory::run(command),
         Command::Reference(command) => reference::run(command),
+        Command::MetricsSecret(arguments) => metrics_secret::run(&arguments),
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),
         Command::RollingRestart(arguments) => restart::run(arguments),

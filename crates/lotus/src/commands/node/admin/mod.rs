@@ -45,6 +45,7 @@ type Answer<T> = Result<axum::Json<T>, ApiError>;
 #[derive(Clone)]
 struct Api {
     secret: Secret,
+    metrics_secret: Secret,
     allows_faults: bool,
     requests: mpsc::Sender<SchedulerRequest>,
 }
@@ -90,7 +91,12 @@ pub(super) fn start_server(
 ) -> Result<mpsc::Receiver<SchedulerRequest>> {
     let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let allows_faults = config.settings.fault_injection;
-    let api = Api { secret: config.admin_secret, allows_faults, requests };
+    let api = Api {
+        secret: config.admin_secret,
+        metrics_secret: config.derive_metrics_secret(),
+        allows_faults,
+        requests,
+    };
     let router = Router::new()
         .merge(backup::create_routes())
         .merge(faults::create_routes())
@@ -118,7 +124,9 @@ pub(super) fn start_server(
 }
 
 async fn authenticate_request(State(api): State<Api>, request: Request, next: Next) -> Response {
-    if has_bearer_token(request.headers(), api.secret) {
+    let is_scraper = request.uri().path() == "/metrics"
+        && has_bearer_token(request.headers(), api.metrics_secret);
+    if is_scraper || has_bearer_token(request.headers(), api.secret) {
         return next.run(request).await;
     }
     let message = "expected the header `Authorization: Bearer <admin secret>`";
