@@ -43,6 +43,24 @@ Three runs each with 3,000 sessions per node peaked at 187 to 191 MB without TLS
 Half of a small record's 2,850 instructions are in the cipher, so a record layer of our own could save at most
 0.2 µs per record. It was not built.
 
+## Reconnect storms in the client
+
+One handshake per iteration was not enough. With default options all sessions of a failed gateway started their
+handshakes within 5 ms, most of them waited past the 100 ms login timeout, and each retry generated new keys.
+
+A poller now starts a handshake only in an iteration that had none to finish, so the login timeout starts when there
+is time for the work. A fixed limit of open handshakes was rejected by reasoning: attempts at a silent gateway would
+fill it. One poller with 3,750 sessions whose gateway is killed, alternating runs of a debug build on a busy host:
+
+| | Last login | Login of the one trading session | Failed attempts | Longest iteration |
+|---|---|---|---|---|
+| All at once | 10.6, 12.2, 10.3 s | 9.4, 10.6, 9.6 s | 33,000 to 35,000 | 289 to 372 ms |
+| Paced, trading sessions first | 2.6, 2.0, 1.7 s | 137, 113, 93 ms | 0 | 25 to 39 ms |
+
+The rest is the client's 0.4 ms per handshake, so one thread cannot return more than about 2,000 sessions within a
+second. Resumption would need a ticket key shared by all nodes, and was not built. The load generator no longer
+spreads its idle sessions 1 ms apart for TLS.
+
 ## Eviction
 
 Closing the oldest unauthenticated connection lets a fast flood evict a member between its connect and its login.

@@ -6,7 +6,12 @@
 
 use lotus_client::{Credentials, OrderBook, Start, Subscriber, SubscriberEvent, SubscriberOptions};
 use lotus_types::{SessionId, Side, Symbol};
-use std::{env, error::Error, time::Duration};
+use std::{
+    env,
+    error::Error,
+    io::{self, Write},
+    time::Duration,
+};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, address, session, symbol] = &env::args().collect::<Vec<_>>()[..] else {
@@ -15,7 +20,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let symbol: Symbol = symbol.parse()?;
     let secret = env::var("LOTUS_SECRET").map_err(|_| "LOTUS_SECRET is not set")?.parse()?;
     let credentials = Credentials { session: SessionId(session.parse()?), secret };
-    let options = SubscriberOptions::new([address.parse()?], credentials);
+    watch_book(SubscriberOptions::new([address.parse()?], credentials), symbol, io::stdout())
+}
+
+/// Writes each quote to `output`, until an error occurs.
+pub fn watch_book(
+    options: SubscriberOptions,
+    symbol: Symbol,
+    mut output: impl Write,
+) -> Result<(), Box<dyn Error>> {
     let timeout = Duration::from_secs(5);
     let mut subscriber = Subscriber::connect(options, timeout)?;
 
@@ -31,12 +44,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             None => "none".to_owned(),
         });
         if previous_quote.as_ref() != Some(&quote) {
-            println!(
+            writeln!(
+                output,
                 "{symbol} #{}: bid {}, offer {}",
                 book.get_last_sequence(),
                 quote[0],
                 quote[1]
-            );
+            )?;
         }
         previous_quote = Some(quote);
         if let Some(SubscriberEvent::Message { message, .. }) = subscriber.receive(timeout)?

@@ -60,7 +60,9 @@ pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};
 pub use fix::FixSessionState;
 pub use lotus_tls::{TlsOptions, TlsScope};
-pub use machine::{Command, ConnectionId, Credentials, DisconnectReason, StateMachine};
+pub use machine::{
+    Command, ConnectionId, Credentials, DisconnectReason, ReconnectPriority, StateMachine,
+};
 pub use order_session::OrderSession;
 pub use poller::Poller;
 pub use session::{

@@ -56,9 +56,24 @@ pub trait StateMachine {
     /// Returns when [`handle_timer`](Self::handle_timer) is next due.
     fn get_next_deadline(&self) -> Option<u64>;
 
+    /// Returns `None` unless the next timer starts a login attempt. A driver may delay that timer,
+    /// and serves the machines in the order of this value.
+    fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        None
+    }
+
     /// Passes the queued commands to `execute`, in order. Consecutive messages on one connection
     /// form one [`Command::Send`].
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>));
+}
+
+/// How urgently a machine must log in again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReconnectPriority {
+    /// It was trading when its connection ended.
+    Busy,
+    /// It was not.
+    Idle,
 }
 
 /// Why a connection ended.

@@ -1,8 +1,8 @@
 //! An order session in either protocol.
 
 use crate::{
-    Command, ConnectionId, FixSessionState, SendError, SentRequest, SessionEvent, SessionPosition,
-    SessionState, StateMachine,
+    Command, ConnectionId, FixSessionState, ReconnectPriority, SendError, SentRequest,
+    SessionEvent, SessionPosition, SessionState, StateMachine,
 };
 use lotus_types::{Action, Symbol};
 use std::net::SocketAddr;
@@ -104,6 +104,10 @@ impl StateMachine for OrderSession {
 
     fn get_next_deadline(&self) -> Option<u64> {
         delegate!(self, get_next_deadline())
+    }
+
+    fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        delegate!(self, get_reconnect_priority())
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

@@ -1,7 +1,7 @@
 //! Runs any number of state machines on real sockets, on the caller's thread.
 
 use crate::{
-    Command, ConnectionId, StateMachine,
+    Command, ConnectionId, ReconnectPriority, StateMachine,
     machine::convert_to_ns,
     socket::{BufferedSocket, ReadStatus},
 };
@@ -60,6 +60,8 @@ pub struct Poller<M: StateMachine> {
     /// Connection attempts that failed at once, for the next iteration to report.
     failed_attempts: Vec<(usize, ConnectionId)>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// Timers that are due and would each start a TLS handshake.
+    delayed_timers: BinaryHeap<Reverse<(ReconnectPriority, u64, usize)>>,
     scratch: Vec<u8>,
     events: Vec<M::Event>,
     connection_count: u64,
@@ -102,6 +104,7 @@ impl<M: StateMachine> Poller<M> {
             readable_keys: Vec::new(),
             failed_attempts: Vec::new(),
             timers: BinaryHeap::new(),
+            delayed_timers: BinaryHeap::new(),
             scratch: vec![0; READ_LENGTH],
             events: Vec::new(),
             connection_count: 0,
@@ -191,17 +194,40 @@ impl<M: StateMachine> Poller<M> {
             && time <= now
         {
             self.timers.pop();
-            let slot = &mut self.slots[index];
-            if slot.timer.take_if(|timer| *timer == time).is_some() {
-                slot.machine.handle_timer(now, &mut self.events);
-                self.deliver_events(index, now, &mut handle_event);
+            match self.slots[index].machine.get_reconnect_priority() {
+                Some(priority) if self.tls.is_enabled() => {
+                    self.delayed_timers.push(Reverse((priority, time, index)));
+                }
+                _ => self.fire_timer(index, time, now, &mut handle_event),
             }
+        }
+        // Starting handshakes faster than they finish would expire their login timeouts.
+        if !has_run_handshake && let Some(Reverse((_, time, index))) = self.delayed_timers.pop() {
+            self.fire_timer(index, time, now, &mut handle_event);
         }
         Ok(())
     }
 
+    /// Runs the machine's timer for `time`, unless an earlier one has replaced it.
+    fn fire_timer(
+        &mut self,
+        index: usize,
+        time: u64,
+        now: u64,
+        handle_event: &mut impl FnMut(usize, u64, M::Event),
+    ) {
+        let slot = &mut self.slots[index];
+        if slot.timer.take_if(|timer| *timer == time).is_some() {
+            slot.machine.handle_timer(now, &mut self.events);
+            self.deliver_events(index, now, handle_event);
+        }
+    }
+
     fn wait_for_sockets(&mut self, mut timeout: Duration) -> io::Result<()> {
-        if !self.readable_keys.is_empty() || !self.failed_attempts.is_empty() {
+        if !self.readable_keys.is_empty()
+            || !self.failed_attempts.is_empty()
+            || !self.delayed_timers.is_empty()
+        {
             timeout = Duration::ZERO;
         } else if let Some(Reverse((time, _))) = self.timers.peek() {
             timeout = timeout.min(Duration::from_nanos(time.saturating_sub(self.get_time())));

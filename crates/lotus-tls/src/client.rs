@@ -84,6 +84,11 @@ impl TlsClient {
         self.options.scope
     }
 
+    /// Returns whether any connection can use TLS.
+    pub fn is_enabled(&self) -> bool {
+        self.config.is_some()
+    }
+
     /// Starts the session of a connection to `address`, or returns `None` if it needs none.
     pub fn start_session(&self, address: SocketAddr) -> io::Result<Option<TlsSession>> {
         let (Some(_), Some(config)) = (self.options.get_ca_file(address)?, &self.config) else {

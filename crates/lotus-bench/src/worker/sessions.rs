@@ -80,15 +80,13 @@ impl<Tag: Copy> Sessions<Tag> {
         let now = poller.get_time();
         let gateways: Arc<[SocketAddr]> =
             fix_addresses.unwrap_or(&environment.order_addresses).into();
-        let has_tls = gateways.iter().any(|&address| environment.tls.scope.contains(address));
-        let login_interval = Duration::from_micros(if has_tls { 1000 } else { 100 });
         let mut sessions = Vec::new();
         for (index, plan) in plans.iter().enumerate() {
             let mut options = SessionOptions::new(gateways.clone(), plan.get_credentials());
             options.first_gateway_index = choose_gateway(index);
             // An open loop sends whatever is outstanding.
             options.max_outstanding_count = usize::MAX;
-            options.idle_reconnect_spread = login_interval * plans.len() as u32;
+            options.idle_reconnect_spread = Duration::from_micros(100) * plans.len() as u32;
             poller.add(match fix_addresses {
                 None => OrderSession::Native(SessionState::new(options, None, now, Timestamp(now))),
                 Some(_) => {

@@ -9,8 +9,8 @@ use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
 use crate::rotation::GatewayRotation;
 use crate::{
-    Command, ConnectionId, DisconnectReason, SendError, SentRequest, SessionEvent, SessionOptions,
-    StateMachine,
+    Command, ConnectionId, DisconnectReason, ReconnectPriority, SendError, SentRequest,
+    SessionEvent, SessionOptions, StateMachine,
 };
 use connection::Connection;
 use ledger::Ledger;
@@ -308,6 +308,13 @@ impl StateMachine for FixSessionState {
 
     fn get_next_deadline(&self) -> Option<u64> {
         self.deadline
+    }
+
+    fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        self.connection.is_none().then_some(match self.ledger.outstanding_count {
+            0 => ReconnectPriority::Idle,
+            _ => ReconnectPriority::Busy,
+        })
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

@@ -13,7 +13,7 @@ pub use types::{
 
 use crate::rotation::GatewayRotation;
 use crate::{
-    Command, ConnectionId, DisconnectReason, StateMachine,
+    Command, ConnectionId, DisconnectReason, ReconnectPriority, StateMachine,
     machine::{CommandQueue, MILLISECOND, convert_to_ns},
     retry::{Backoff, Timeout},
 };
@@ -417,6 +417,13 @@ impl StateMachine for SessionState {
             }
             Phase::LoggedIn { liveness, .. } => Some(liveness.get_deadline()),
         }
+    }
+
+    fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        let Phase::Waiting { retry_time } = self.phase else { return None };
+        let is_busy =
+            retry_time < self.busy_until + 1000 * MILLISECOND || self.get_outstanding_count() > 0;
+        Some(if is_busy { ReconnectPriority::Busy } else { ReconnectPriority::Idle })
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

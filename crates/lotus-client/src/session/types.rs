@@ -31,7 +31,7 @@ pub struct SessionOptions {
     /// A session that was idle when it lost its connection waits a random part of this before it
     /// logs in again, so that the busy sessions of a failed gateway get in first. It is zero by
     /// default, because a lone session only loses by waiting. Allow about 0.1 ms for each session
-    /// of a process that has thousands, or 1 ms with TLS; `journal/latency.md` has the measurement.
+    /// of a process that has thousands; `journal/latency.md` has the measurement.
     pub idle_reconnect_spread: Duration,
     /// The expiry stamped on new orders and replaces.
     pub order_lifetime: OrderLifetime,

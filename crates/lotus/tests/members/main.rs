@@ -1,5 +1,6 @@
 //! What members see of a real three-node cluster, through the library, raw sockets and commands.
 
+mod client_example;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
@@ -21,5 +22,6 @@ mod reference_data;
 mod sbe;
 mod security;
 mod storage;
+mod tls_failover;
 mod trading_day;
 mod venue;

@@ -32,10 +32,19 @@ impl Venue {
 
     /// Like [`start`](Self::start), with other symbols and settings.
     pub fn start_with(symbols: &[Symbol], adjust_settings: impl FnOnce(&mut Settings)) -> Self {
+        Self::start_with_logins(SESSION_COUNT, symbols, adjust_settings)
+    }
+
+    /// Like [`start_with`](Self::start_with), with `login_count` sessions and firms.
+    pub fn start_with_logins(
+        login_count: u32,
+        symbols: &[Symbol],
+        adjust_settings: impl FnOnce(&mut Settings),
+    ) -> Self {
         let create_login =
             |id| Login { session: SessionId(id), firm: FirmId(id), secret: generate_secret() };
         let create_firm = |id| Firm { id: FirmId(id), name: format!("Firm {id}") };
-        let logins: Vec<_> = (0..SESSION_COUNT).map(create_login).collect();
+        let logins: Vec<_> = (0..login_count).map(create_login).collect();
         let create_instrument =
             |&symbol| Instrument { symbol, tick_size: Price(100), lot_size: Quantity(1) };
         // A busy test machine must cause neither refusals nor failovers.
@@ -54,7 +63,7 @@ impl Venue {
             settings,
             reference_data: ReferenceData {
                 instruments: symbols.iter().map(create_instrument).collect(),
-                firms: (0..SESSION_COUNT).map(create_firm).collect(),
+                firms: (0..login_count).map(create_firm).collect(),
                 logins: logins.clone(),
             },
         };
