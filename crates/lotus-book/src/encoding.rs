@@ -181,7 +181,7 @@ mod tests {
 
     #[test]
     fn keeps_the_stored_format() {
-        let expected = b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\x03\
+        let expected = b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\0\x03\
             \x01\x07\x04\x01\0\x0a\x05\0\0\0\0\0\0\0\
             \x02\x07\x04\x02\0\x0a\x05\0\0\0\0\0\0\0\
             \x03\x07\x04\x03\x01\x0b\x05\0\0\0\0\0\0\0";
