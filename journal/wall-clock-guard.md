@@ -23,7 +23,11 @@ entries to commit later. The cost is two lookups per log entry, and none per ord
 
 The margin of 1 s is above the delay of a heartbeat, so synchronized clocks are used unchanged.
 
+At first there was no lower bound, on the view that an operator can correct a late transition. But the partition then
+trades after the close, which nobody can correct. A leader that knows both other clocks now also stays within 1 s of the
+earlier one.
+
 ## Not covered
 
-A leader whose clock is behind is late, which an operator can correct. Two replicas with fast clocks
+Two replicas with fast clocks
 confirm each other, as do nodes on one machine.

@@ -182,6 +182,23 @@ fn keeps_the_day_and_the_log_time_when_the_leaders_clock_is_a_day_ahead() {
     });
 }
 
+#[test]
+fn closes_on_time_when_the_leaders_clock_is_a_day_behind() {
+    let schedule_one_night = |plan: &mut Plan| {
+        let times = (8..).map(|second| second * SECOND);
+        plan.market.calendar = Some(create_calendar(times.zip(OVERNIGHT)));
+    };
+    assert_correct(0, schedule_one_night, |simulation, Roles { leader, .. }| {
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        simulation.start_fault(&Fault::StepClock { node: leader, offset: -86_400 * SECOND as i64 });
+
+        run_until(simulation, 15 * SECOND)?;
+
+        assert_eq!(list_expired_orders(simulation), [1]);
+        Ok(())
+    });
+}
+
 fn list_expired_orders(simulation: &Simulation) -> Vec<u64> {
     let get_order_id = |report| match report {
         ReportKind::Canceled { order_id, reason: CancelReason::Expired, .. } => Some(order_id.0),
