@@ -30,13 +30,14 @@ impl Default for DetectorOptions {
 pub(crate) struct RoundTrip {
     mean: Duration,
     deviation: Duration,
+    pub latest_sample: Duration,
 }
 
 impl RoundTrip {
     /// Starts an estimate from its first `sample`.
     pub fn new(sample: Duration) -> Self {
         let sample = sample.min(MAX_ADAPTIVE_TIMEOUT);
-        Self { mean: sample, deviation: sample / 2 }
+        Self { mean: sample, deviation: sample / 2, latest_sample: sample }
     }
 
     /// Adds a measurement.
@@ -44,6 +45,7 @@ impl RoundTrip {
         let sample = sample.min(MAX_ADAPTIVE_TIMEOUT);
         self.deviation = (self.deviation * 3 + self.mean.abs_diff(sample)) / 4;
         self.mean = (self.mean * 7 + sample) / 8;
+        self.latest_sample = sample;
     }
 
     /// Returns the smoothed round trip.

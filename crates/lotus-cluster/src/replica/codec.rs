@@ -138,6 +138,7 @@ fn has_valid_counters(message: &Message) -> bool {
         Message::Readiness(_)
         | Message::Resync
         | Message::ReadinessRequest
+        | Message::SlowLinks { .. }
         | Message::Forced { .. }
         | Message::ReserveTerm { .. }
         | Message::TermReserved { .. }

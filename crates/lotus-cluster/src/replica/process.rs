@@ -148,6 +148,9 @@ impl ReplicaProcess {
         let mut consensus = state.consensus.borrow_mut();
         let nodes = consensus.get_peer_nodes();
         self.update_peers(&mut consensus, now, nodes);
+        let Services { peers, options, .. } = &*self.services;
+        let is_slow = |node| peers.get_latest_round_trip(node) > Some(options.max_round_trip);
+        consensus.update_slow_links(now, is_slow);
         self.poll_journal(&mut consensus, now);
         self.archiver.poll_jobs(&mut consensus, now);
         let mut effects = std::mem::take(&mut self.effects);

@@ -238,6 +238,11 @@ impl Peers {
         self.read_link(node, |link| link.round_trip.get_mean())
     }
 
+    /// Returns the last measured round trip to the remote `node`, if it has a link.
+    pub(crate) fn get_latest_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.read_link(node, |link| link.round_trip.latest_sample)
+    }
+
     pub(crate) fn get_time(&self) -> Time {
         self.state.system.get_time()
     }

@@ -6,7 +6,7 @@ use super::scenarios::{
     list_reports, run_fault, run_scenario, send_action,
 };
 use crate::clock::WALL_TIME_ORIGIN;
-use crate::fault::{Fault, list_links};
+use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::network::{Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
@@ -267,4 +267,51 @@ fn journals_a_request_once_when_its_batch_is_flushed_after_the_link_has_closed()
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
     assert!(accepted_count > 0, "no seed sent the order again");
+}
+
+/// Returns a delay of 10 ms each way between `node` and each of `others`, which causes no suspicion.
+fn create_slow_links(node: usize, others: &[usize]) -> Fault {
+    Fault::Delay { links: list_two_way_links(&[node], others), delay: 10 * MILLISECOND }
+}
+
+#[test]
+fn moves_leadership_off_a_node_whose_links_are_slower_than_the_deadline() {
+    run_scenario(|simulation, Roles { leader, successor, third }| {
+        let delay = create_slow_links(leader, &[successor, third, GATEWAY]);
+        simulation.start_fault(&delay);
+        simulation.run_for(SECOND - ROUND_TRIP)?;
+        let term = get_status(simulation, successor).term;
+
+        for order_id in 1..=15 {
+            send_action(simulation, create_order(order_id, Side::Buy, 10))?;
+            assert_eq!(list_reports(simulation).len() as u64, order_id);
+            simulation.run_for(SECOND)?;
+        }
+
+        assert_eq!(get_status(simulation, successor).term, term);
+        simulation.end_fault(&delay);
+        simulation.run_for(15 * SECOND)?;
+        assert_eq!(simulation.find_leader(PARTITION), Some(leader));
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_its_leader_while_one_link_or_every_link_is_slow() {
+    run_scenario(|simulation, Roles { leader, successor, third }| {
+        let term = get_status(simulation, leader).term;
+        run_fault(simulation, &create_slow_links(leader, &[third]), 3 * SECOND)?;
+        simulation.run_for(SECOND)?;
+        let delays = [
+            create_slow_links(leader, &[successor, third]),
+            create_slow_links(successor, &[third]),
+        ];
+        delays.iter().for_each(|delay| simulation.start_fault(delay));
+        simulation.run_for(10 * SECOND)?;
+        delays.iter().for_each(|delay| simulation.end_fault(delay));
+        simulation.run_for(3 * SECOND)?;
+
+        assert_eq!(get_status(simulation, leader).term, term);
+        Ok(())
+    });
 }

@@ -2,7 +2,7 @@
 
 use crate::venue::*;
 use lotus_config::Durability;
-use lotus_control::NodeFault;
+use lotus_control::{ClusterStatus, NodeFault};
 use lotus_types::{PartitionId, Symbol};
 use std::fs;
 
@@ -202,4 +202,22 @@ fn clears_faults_while_a_node_is_starting() {
     venue.cluster.start_node(0).unwrap();
     lotus_bench::fault::clear_faults(&venue.cluster).unwrap();
     assert_eq!(venue.cluster.list_running_nodes().unwrap(), [0, 1, 2]);
+}
+
+#[test]
+fn hands_over_the_partitions_of_a_node_with_slow_links() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.fault_injection = true;
+        settings.set("order_deadline", "100ms").unwrap();
+    });
+    let count_leaderships = |status: &ClusterStatus| {
+        status.partitions.iter().filter(|partition| partition.leader == Some(0)).count()
+    };
+    venue.wait_for_status(|status| count_leaderships(status) > 0);
+
+    venue.run_operator_command("fault delay=60:node=0", 0);
+
+    venue.wait_for_status(|status| status.is_trading && count_leaderships(status) == 0);
+    venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99"), 0);
+    venue.verify_journals();
 }

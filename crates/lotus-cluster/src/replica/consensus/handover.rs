@@ -183,14 +183,17 @@ impl Consensus {
     }
 
     /// Returns the best standby that is more ready than this leader, or as ready if a hand-over
-    /// was requested or this leader is leaving.
+    /// was requested or this leader is leaving or has slow links.
     fn find_replacement(&self) -> Option<&Peer> {
         let is_requested =
             self.now < self.handover.request_expiry || self.find_leaving_voter() == Some(self.node);
         let own = self.announced_readiness;
         self.iterate_voting_peers()
             .filter(|peer| peer.is_caught_up() && peer.readiness > Readiness::Stalled)
-            .filter(|peer| peer.readiness > own || (is_requested && peer.readiness == own))
+            .filter(|peer| {
+                peer.readiness > own
+                    || (peer.readiness == own && (is_requested || self.has_slower_links_than(peer)))
+            })
             .min_by_key(|peer| Reverse((peer.readiness, self.is_prompt(peer))))
     }
 
@@ -204,6 +207,8 @@ impl Consensus {
         } else {
             Duration::ZERO
         };
-        (self.now - peer.standby.stable_since? >= delay && self.is_prompt(peer)).then_some(peer)
+        let is_stable =
+            self.now - peer.standby.stable_since? >= delay && self.now >= peer.slow_until;
+        (is_stable && self.is_prompt(peer)).then_some(peer)
     }
 }

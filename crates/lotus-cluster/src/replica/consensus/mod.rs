@@ -21,6 +21,7 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
+mod slow_links;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
@@ -38,6 +39,7 @@ pub(super) use self::peer::PeerView;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
 use self::reservation::Reservation;
+use self::slow_links::SlowLinks;
 pub(super) use self::transfer::Priority;
 use self::transfer::Transfer;
 use super::chunk::{ArchiveQuery, ArchiveUpdate};
@@ -92,6 +94,7 @@ pub(super) struct Consensus {
     persistence: Persistence,
     election: Election,
     handover: Handover,
+    slow_links: SlowLinks,
     reservation: Option<Reservation>,
     recovery: Option<Recovery>,
     transfer: Option<Transfer>,
@@ -197,6 +200,7 @@ impl Consensus {
             persistence: Persistence::new(),
             election: Election::default(),
             handover: Handover::default(),
+            slow_links: SlowLinks::default(),
             reservation: None,
             recovery: None,
             transfer: None,
@@ -226,6 +230,7 @@ impl Consensus {
         match message {
             Message::Raft { term, body } => self.handle_raft_message(from, term, body),
             Message::Readiness(readiness) => self.handle_readiness(from, readiness),
+            Message::SlowLinks { is_sustained } => self.handle_slow_links(from, is_sustained),
             Message::Resync => self.handle_resync(from),
             Message::ReadinessRequest => {
                 self.send(from, Message::Readiness(self.announced_readiness));
@@ -259,6 +264,7 @@ impl Consensus {
             self.tick_recovery();
             self.tick_transfer();
             self.tick_peers();
+            self.tick_slow_links();
         }
         self.advance_transfer();
         self.advance_recovery();

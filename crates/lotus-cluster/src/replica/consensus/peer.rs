@@ -48,6 +48,8 @@ pub(super) struct Peer {
     pub readiness: Readiness,
     /// Whether the peer stopped being ready, reachable or leader after it had been ready.
     pub has_failed: bool,
+    /// Until when the peer's links count as [slow](super::slow_links).
+    pub slow_until: Time,
     /// A vote request that arrived while this replica still had a leader: arrival, term, request.
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
     /// The term of a granted vote that arrived before this replica's own vote was durable.
@@ -78,6 +80,7 @@ impl Peer {
             view: PeerView::default(),
             readiness: Readiness::Unavailable,
             has_failed: false,
+            slow_until: Time::ZERO,
             deferred_request: None,
             deferred_vote_term: None,
             standby: Standby::default(),

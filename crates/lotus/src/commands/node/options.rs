@@ -48,6 +48,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         replica: ReplicaOptions {
             election_timeout: settings.election_timeout,
             leader_return_delay: settings.leader_return_delay,
+            max_round_trip: settings.order_deadline,
             ..ReplicaOptions::default()
         },
         venue: VenueOptions {

@@ -81,7 +81,8 @@ fn refuses_a_logon_of_another_fix_version() {
     let body = "35=A|34=1|49=0|52=20270101-00:00:00|56=LOTUS|98=0|108=30|";
     let message = format!("8=FIX.4.2|9={}|{body}", body.len()).replace('|', "\x01");
     let checksum = message.bytes().fold(0, u8::wrapping_add);
-    let mut stream = TcpStream::connect(venue.cluster.get_config().list_fix_addresses()[0]).unwrap();
+    let mut stream =
+        TcpStream::connect(venue.cluster.get_config().list_fix_addresses()[0]).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
 
     stream.write_all(format!("{message}10={checksum:03}\x01").as_bytes()).unwrap();
