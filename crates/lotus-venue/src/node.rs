@@ -130,6 +130,17 @@ impl Node {
         }
     }
 
+    /// Tells the sessions to move and then hands over every leadership. Call it after each turn
+    /// until it returns true: a stop then causes no failover and strands no held request.
+    pub fn prepare_to_stop(&self) -> bool {
+        self.peers.prepare_to_stop();
+        if self.dispatcher.gateway.iter().any(|gateway| gateway.get_session_count() > 0) {
+            return false;
+        }
+        self.replicas.prepare_to_stop();
+        !self.replicas.is_handing_over()
+    }
+
     /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
     /// has shut down.
     pub fn close(self) -> lotus_journal::Result<()> {

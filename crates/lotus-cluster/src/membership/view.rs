@@ -22,6 +22,7 @@ pub(crate) struct View {
     /// Indexed by group id.
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
+    is_stopping: bool,
     suspicion_subscribers: Vec<Waker>,
     leader_subscribers: Vec<Waker>,
 }
@@ -36,6 +37,7 @@ impl View {
             suspicion_count: 0,
             leaders: Vec::new(),
             is_isolated: false,
+            is_stopping: false,
             suspicion_subscribers: Vec::new(),
             leader_subscribers: Vec::new(),
         }
@@ -59,10 +61,19 @@ impl Peers {
         self.state.view.borrow().is_isolated
     }
 
-    /// Returns whether clients should use another node, because this one is isolated or draining.
+    /// Returns whether clients should leave, because this node is isolated, draining or stopping.
     pub fn should_move_clients(&self) -> bool {
         let state = self.get_placement().get_node_state(self.get_local_node());
-        self.is_isolated() || state != crate::NodeState::Active
+        self.is_isolated()
+            || state != crate::NodeState::Active
+            || self.state.view.borrow().is_stopping
+    }
+
+    /// Makes [`should_move_clients`](Self::should_move_clients) true for good, and wakes the
+    /// subscribers of [`subscribe_suspicion`](Self::subscribe_suspicion).
+    pub fn prepare_to_stop(&self) {
+        self.state.view.borrow_mut().is_stopping = true;
+        self.wake_suspicion_subscribers();
     }
 
     /// Fires `waker` whenever the placement, [`is_suspected`](Self::is_suspected) or

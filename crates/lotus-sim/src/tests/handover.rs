@@ -1,5 +1,6 @@
 //! Planned hand-overs, as a member sees them.
 
+use super::administration::{restart_nodes, run_cluster};
 use super::scenarios::{
     PARTITION, REPLICAS, ROUND_TRIP, Roles, create_kill, create_order, find_violations,
     list_reports, run_fault,
@@ -10,7 +11,7 @@ use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::{GroupId, NodeId, ReplicaOptions};
 use lotus_types::{Instrument, Side};
-use lotus_venue::VenueOptions;
+use lotus_venue::{Node, VenueOptions};
 
 const SEED_COUNT: u64 = 40;
 const ORDER_INTERVAL: u64 = 50 * MICROSECOND;
@@ -106,8 +107,31 @@ fn hands_over_before_a_stop_in_under_five_milliseconds_without_a_refusal() {
     check_handover(
         |roles| roles.successor,
         |simulation, Roles { leader, .. }| {
-            simulation.nodes[leader]
-                .access_venue(simulation.now, |venue| venue.get_replicas().prepare_to_stop());
+            simulation.nodes[leader].access_venue(simulation.now, Node::prepare_to_stop);
         },
     );
+}
+
+#[test]
+fn moves_its_sessions_to_other_gateways_before_a_stop() {
+    run_cluster((3, 3), set_typical_timing, |simulation| {
+        let count_sessions = |simulation: &Simulation| {
+            let statuses = REPLICAS.map(|node| simulation.nodes[node].get_status().unwrap());
+            statuses.map(|status| status.gateway.unwrap().session_count)
+        };
+        let before = count_sessions(simulation);
+        let node = before.iter().position(|&count| count > 0).unwrap();
+        simulation.poll_until(ROUND_TRIP, ORDER_INTERVAL, |simulation| {
+            simulation.network.wake_host(node, simulation.now);
+            let is_prepared =
+                simulation.nodes[node].access_venue(simulation.now, Node::prepare_to_stop);
+            (is_prepared == Some(true)).then_some(()).ok_or("the node cannot stop".to_owned())
+        })?;
+        simulation.run_for(5 * ROUND_TRIP)?;
+
+        let after = count_sessions(simulation);
+        assert_eq!((after[node], after.iter().sum()), (0, before.iter().sum::<usize>()));
+        restart_nodes(simulation, &[node], None);
+        Ok(())
+    });
 }

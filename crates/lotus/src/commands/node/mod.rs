@@ -95,11 +95,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if interrupt.check().is_ok() { restart_process() } else { Ok(()) }
 }
 
-/// Moves every leadership to another node, so that the stop causes no failover.
+/// Moves every session and leadership to another node, so that the stop causes no failover.
 fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Result<()> {
-    let (replicas, start) = (node.get_replicas(), Instant::now());
-    replicas.prepare_to_stop();
-    while replicas.is_handing_over() {
+    let start = Instant::now();
+    while !node.prepare_to_stop() {
         if start.elapsed() > HANDOVER_TIMEOUT {
             tracing::warn!("stopping with a hand-over incomplete after {HANDOVER_TIMEOUT:?}");
             break;
