@@ -34,7 +34,18 @@ Only the chosen one was built.
 - A rolling restart makes the node execute itself again. Exiting would depend on a service manager, which
   a local cluster does not have.
 
+## Compaction
+
+The log grew by a whole layout with every move, and a voter read all of it at each start. Voters now write the records as an archive
+snapshot every 256 entries and declare the rest expired, so the partitions' catch-up, repair and removal of files apply unchanged.
+
+- The snapshot holds the node's current records, which gossip may have advanced beyond the entry. Any later state is as good, so no
+  second copy of the state is kept for an exact one.
+- Using the file `state` as the snapshot was rejected. It is written lazily and counts as empty when damaged, so a voter could vote
+  without holding what the log had dropped.
+- Compacting by size was rejected. Replicas would choose different indexes, and a peer could not replace a damaged snapshot.
+
 ## Costs
 
 A change takes one commit, and the leader makes one at a time. Each node rewrites its whole state file per
-batch of changes, and a voter reads the whole control log in the background at every start.
+batch of changes.

@@ -85,6 +85,8 @@ set of recent ids for each session, which is a lookup for every request, so ther
 | Crashes favor deep subtrees; 800 seeds instead of 400 | As strict. No kind of process left the list that must crash |
 | Damage and a full disk expect a repair or a wait, not an exit | Stricter: neither excuses an exit, and the product must do the repair |
 | A wipe keeps the archive directory; backups omit a full disk's limit | As strict |
+| The group scenarios' byte limits became entry counts, when entries grew | As strict. Each is the old limit divided by the old 72 bytes, and the memory bound has the same margin over the retention limit. The old limits would have held fewer entries |
+| This check waits for the control group between faults | Weaker. The wait is right before a loss of data, because wiping a majority is outside the promises. Before any other fault it removes overlaps with a control replica's Recovery |
 | Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
 
 ## A failed run
@@ -93,4 +95,4 @@ Seed 41 failed at `32df585`. The check waited only for the partitions between wi
 group within a second, and that group waited for an operator. Its nine durability findings were the checker's own: it took timed-out
 connections for final, and the full replays held every report. With a wait for the control group, the same seed passed.
 
-Open: `GET /ready` has the same omission, and one control replica was still recovering after 0.7 s for an unknown reason.
+`GET /ready` had the same omission, and one control replica had waited for a timeout; see [readiness](readiness.md).

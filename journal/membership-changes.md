@@ -69,8 +69,10 @@ million changes of voters. None broke a safety promise. Two made no progress:
 
 - **973,658**, since fixed. A tombstone had discarded the snapshot at which its history starts, and no
   peer had that snapshot. It now keeps it; 20,000 seeds were run after that change.
-- **554,025**, open. Repeated damage around replacements left an entry in no archive, and a learner
-  that holds it unarchived never skips it.
+- **554,025**, since fixed. Replacements had left a range of entries in no archive. A learner's log ended in that range with
+  uncommitted entries, and it waited forever for an archive to confirm them before it would skip to a snapshot. The same wait could
+  stop a group of three after one failure, if one standby lagged and the other was backfilling. A replica now gives such entries up once
+  no reachable peer has a complete history. With the fix enabled only after that seed's last fault, the seed passes.
 
 ## Planted bugs
 
