@@ -147,6 +147,10 @@ impl Node {
         self.journal.close()
     }
 
+    pub(crate) fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
+        self.dispatcher.partitions.find_partition(id)
+    }
+
     pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
         self.dispatcher.partitions.list_partitions()
     }
@@ -198,19 +202,14 @@ impl Node {
 
     /// Captures the committed history of this node's replica of `partition`, if it has one.
     pub fn capture_backup(&self, partition: PartitionId) -> Option<Backup> {
-        let partitions = self.list_partitions();
-        partitions
-            .iter()
-            .find(|hosted| hosted.id == partition)
-            .map(|hosted| Backup::capture(hosted))
+        self.find_partition(partition).map(|hosted| Backup::capture(&hosted))
     }
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
     /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
     /// replica.
     pub fn force_recovery(&self, partition: PartitionId) -> bool {
-        let partition = self.dispatcher.partitions.find_partition(partition);
-        partition.is_some_and(|partition| partition.group.force_recovery())
+        self.find_partition(partition).is_some_and(|partition| partition.group.force_recovery())
     }
 
     /// Fault injection: ends the process registered as `name` as a panic would. The owner of an
@@ -227,7 +226,7 @@ impl Node {
     /// replica. Returns false unless this node is trading the instrument.
     pub fn poison_instrument(&self, symbol: Symbol) -> bool {
         let id = symbol.get_partition(self.peers.get_placement().get_group_count() as u16);
-        self.dispatcher.partitions.find_partition(id).is_some_and(|partition| {
+        self.find_partition(id).is_some_and(|partition| {
             partition.applier.call(|applier, _| applier.poison_instrument(symbol)) == Ok(true)
         })
     }

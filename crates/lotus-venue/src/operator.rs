@@ -40,10 +40,7 @@ impl Node {
     }
 
     fn capture_history(&self, id: PartitionId) -> Option<(Rc<Partition>, History)> {
-        let partition = self
-            .list_partitions()
-            .into_iter()
-            .find(|partition| partition.id == id && partition.is_current())?;
+        let partition = self.find_partition(id).filter(|partition| partition.is_current())?;
         partition.capture_history().map(|history| (partition, history))
     }
 
@@ -67,13 +64,11 @@ impl Node {
 
     /// Returns, for each partition that this node leads, the firms whose state is not the default.
     pub fn list_firm_risks(&self) -> BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>> {
-        let mut risks = BTreeMap::new();
-        for partition in self.list_partitions() {
-            partition.propose_commands(|_, ledger| {
-                risks.insert(partition.id, ledger.protection.risk.get_firms().clone());
-                None
-            });
-        }
-        risks
+        let risks = self.list_partitions().into_iter().filter_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                (partition.id, ledger.protection.risk.get_firms().clone())
+            })
+        });
+        risks.collect()
     }
 }

@@ -1,11 +1,9 @@
 //! An operator's view of an instrument. Each call does a bounded amount of work.
 
-use super::Partition;
 use super::instrument::OwnedBooks;
 use crate::Node;
 use crate::ledger::Books;
 use lotus_types::{FeedEvent, PartitionId, Price, Quantity, Side, Symbol, TradingPhase};
-use std::rc::Rc;
 
 const LEVEL_COUNT: usize = 10;
 const SYMBOL_PAGE_LENGTH: usize = 1024;
@@ -41,13 +39,9 @@ pub struct RecentTrade {
 }
 
 impl Node {
-    fn find_replica(&self, id: PartitionId) -> Option<Rc<Partition>> {
-        self.list_partitions().into_iter().find(|partition| partition.id == id)
-    }
-
     /// Returns a page of the partition's symbols, from `offset`. `None` without a usable replica.
     pub fn list_symbols(&self, id: PartitionId, offset: usize) -> Option<Vec<Symbol>> {
-        self.find_replica(id)?.access_ledger(|ledger| {
+        self.find_partition(id)?.access_ledger(|ledger| {
             let page = ledger.get_instruments().iter().skip(offset).take(SYMBOL_PAGE_LENGTH);
             page.map(|instrument| instrument.symbol).collect()
         })
@@ -55,7 +49,7 @@ impl Node {
 
     /// Returns `None` unless this node has the book of `symbol`, which is in partition `id`.
     pub fn read_depth(&self, id: PartitionId, symbol: Symbol) -> Option<Depth> {
-        let partition = &self.find_replica(id)?;
+        let partition = &self.find_partition(id)?;
         let (index, book_count, feed_number) = partition.access_ledger(|ledger| {
             (ledger.find_instrument(symbol), ledger.get_instruments().len(), ledger.feed_number)
         })?;
@@ -80,7 +74,7 @@ impl Node {
     ) -> (Vec<RecentTrade>, Option<u64>) {
         let end_number = last_number.saturating_sub(SCAN_LENGTH).max(after_number);
         let mut trades = Vec::new();
-        let next_number = self.find_replica(id).and_then(|partition| {
+        let next_number = self.find_partition(id).and_then(|partition| {
             let result = partition.publisher.call(|publisher, _| {
                 let ring = publisher.get_ring()?;
                 for feed_number in (end_number.saturating_add(1)..=last_number).rev() {

@@ -59,12 +59,7 @@ impl Partition {
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let mut status = None;
-        self.propose_commands(|_, ledger| {
-            status = Some(create_status(ledger, self));
-            None
-        });
-        status
+        self.read_serving_ledger(|ledger| create_status(ledger, self))
     }
 
     /// Does nothing unless this replica serves.

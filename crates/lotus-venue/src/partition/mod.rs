@@ -188,6 +188,16 @@ impl Partition {
         let _ = self.applier.call(|applier, _| applier.propose_commands(decide));
     }
 
+    /// Returns the result of `read` if this replica serves.
+    pub fn read_serving_ledger<R>(&self, read: impl FnOnce(&Ledger) -> R) -> Option<R> {
+        let mut result = None;
+        self.propose_commands(|_, ledger| {
+            result = Some(read(ledger));
+            None
+        });
+        result
+    }
+
     /// Gives the feed access to the ledger, unless the replica is rebuilding. `access` must not
     /// change replicated state.
     pub fn access_ledger<R>(&self, access: impl FnOnce(&mut Ledger) -> R) -> Option<R> {

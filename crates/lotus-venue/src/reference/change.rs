@@ -132,16 +132,12 @@ impl Node {
     /// Returns the version of the reference data that this node's logins reflect, and the versions
     /// that the partitions which it leads have committed.
     pub fn get_reference_versions(&self) -> (u64, Vec<(PartitionId, u64)>) {
-        let mut versions = Vec::new();
-        for partition in self.list_partitions() {
-            partition.propose_commands(|_, ledger| {
-                versions.push((
-                    partition.id,
-                    ledger.protection.get_reference_version(self.reference.cluster_id),
-                ));
-                None
-            });
-        }
-        (self.reference.get_version(), versions)
+        let cluster_id = self.reference.cluster_id;
+        let versions = self.list_partitions().into_iter().filter_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                (partition.id, ledger.protection.get_reference_version(cluster_id))
+            })
+        });
+        (self.reference.get_version(), versions.collect())
     }
 }
