@@ -50,7 +50,7 @@ The base's deep median is an outlier: it was 170 and 183 in the next two session
   the idle machine, and at 1/64 for 170 to 210 µs, so it is 1/64. Moving slots one at a time would
   avoid the pause, but moving a level means updating all its orders.
 
-No gain, in an earlier session with shallow at 106: starting the descent at the best level instead
+No gain, in an earlier measurement with shallow at 106: starting the descent at the best level instead
 of the root (106), the cheaper `foldhash::fast` (107), skipping the division for a lot size of 1 (109).
 
 ## Result
