@@ -3,11 +3,11 @@
 //! A datagram that the kernel does not take is dropped. Waiting for the send buffer would let one
 //! unreachable destination delay all the others.
 
+use super::warning_limiter::WarningLimiter;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use lotus_runtime::{DatagramPort, ExitReason, System, Time};
+use lotus_runtime::{DatagramPort, ExitReason, System};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use socket2::SockRef;
@@ -18,14 +18,13 @@ pub(super) const DATAGRAM_TOKEN: Token = Token(super::LISTENER_TOKEN_OFFSET - 1)
 const MAX_READ_COUNT: usize = 16;
 /// The kernel lowers this to `net.core.wmem_max`.
 const SEND_BUFFER_SIZE: usize = 8 << 20;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct DatagramSockets {
     sockets: Vec<(DatagramPort, UdpSocket)>,
     /// Whether a socket may have input.
     pub is_readable: bool,
-    next_warning_time: Time,
+    warning_limiter: WarningLimiter,
 }
 
 impl DatagramSockets {
@@ -60,9 +59,8 @@ impl DatagramSockets {
         self.sockets.retain(|(port, socket)| {
             port.drain_output(|bytes, destination| {
                 if let Err(error) = socket.send_to(bytes, destination)
-                    && system.get_time() >= self.next_warning_time
+                    && self.warning_limiter.admit_warning(system.get_time())
                 {
-                    self.next_warning_time = system.get_time() + WARNING_INTERVAL;
                     tracing::warn!("dropped a datagram for {destination}: {error}");
                 }
             });

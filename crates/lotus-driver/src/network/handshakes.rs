@@ -4,11 +4,11 @@
 //! a read, the cryptography and a write. The socket stays registered with the scheduler's poller,
 //! which dates its input as usual. A step never waits, so a silent client occupies no thread.
 
+use super::warning_limiter::WarningLimiter;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use lotus_runtime::Time;
 use lotus_tls::{TlsClient, TlsServer};
@@ -23,7 +23,6 @@ const MAX_RUNNING_STEPS: usize = 32;
 /// While this many steps wait for one lane, new clients stay in the kernel's backlog.
 const MAX_WAITING_STEPS: usize = 128;
 const READ_SIZE: usize = 16 << 10;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A node's TLS configuration.
 #[derive(Clone, Debug)]
@@ -89,7 +88,7 @@ struct Lane {
     running_count: usize,
     /// The key and socket id of each connection that is ready for a step.
     waiting_connections: VecDeque<(usize, u64)>,
-    next_warning_time: Time,
+    warning_limiter: WarningLimiter,
 }
 
 impl Lane {
@@ -108,8 +107,8 @@ impl Lane {
                 let _ = waker.wake();
             }
         })?;
-        let (waiting_connections, next_warning_time) = Default::default();
-        Ok(Lane { steps, results, running_count: 0, waiting_connections, next_warning_time })
+        let (waiting_connections, warning_limiter) = Default::default();
+        Ok(Lane { steps, results, running_count: 0, waiting_connections, warning_limiter })
     }
 }
 
@@ -160,9 +159,8 @@ impl OsNetwork {
                 // A socket error is not logged, because connections are abandoned routinely.
                 if let Err(cause) = &result
                     && cause.kind() == ErrorKind::Other
-                    && now >= lane.next_warning_time
+                    && lane.warning_limiter.admit_warning(now)
                 {
-                    lane.next_warning_time = now + WARNING_INTERVAL;
                     tracing::warn!(address = %step.remote_address, %cause, "a handshake failed");
                 }
                 self.complete_handshake_step(step, result);

@@ -1,5 +1,6 @@
 //! One listening socket.
 
+use super::warning_limiter::WarningLimiter;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,7 +13,6 @@ use mio::{Interest, Registry, Token};
 const BACKLOG: i32 = 65_535;
 /// How long to wait after `accept` fails, typically because no descriptor is free.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Listener {
     pub port: ListenerPort,
@@ -20,7 +20,7 @@ pub(super) struct Listener {
     /// `Some` if the backlog may hold connections, none of which is older than this time.
     pub backlog_time: Option<Time>,
     retry_time: Time,
-    next_warning_time: Time,
+    warning_limiter: WarningLimiter,
 }
 
 impl Listener {
@@ -29,8 +29,8 @@ impl Listener {
         let mut socket = TcpListener::bind(port.get_address())?;
         rustix::net::listen(&socket, BACKLOG)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        let (retry_time, next_warning_time) = Default::default();
-        Ok(Listener { port, socket, backlog_time: None, retry_time, next_warning_time })
+        let (retry_time, warning_limiter) = Default::default();
+        Ok(Listener { port, socket, backlog_time: None, retry_time, warning_limiter })
     }
 
     /// Returns when `accept` should next be called, if the backlog may hold a connection.
@@ -55,8 +55,7 @@ impl Listener {
 
     /// Logs at a bounded rate.
     pub fn log_failure(&mut self, now: Time, cause: std::fmt::Arguments<'_>) {
-        if now >= self.next_warning_time {
-            self.next_warning_time = now + WARNING_INTERVAL;
+        if self.warning_limiter.admit_warning(now) {
             tracing::warn!("cannot accept connections on {}: {cause}", self.port.get_address());
         }
     }

@@ -12,6 +12,7 @@ mod handshakes;
 mod limits;
 mod listener;
 mod stream;
+mod warning_limiter;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
