@@ -1,6 +1,6 @@
 //! Passes the frames that arrive from other nodes to the gateway and the partitions.
 
-use crate::encoding::decode_sequence;
+use crate::encoding::Items;
 use crate::frames::{FrameHeader, Upstream};
 use crate::gateway::Gateway;
 use crate::partition::Partitions;
@@ -8,7 +8,6 @@ use crate::presence::Presence;
 use crate::reference::Logins;
 use lotus_cluster::{NodeId, PeerHandler};
 use lotus_runtime::Address;
-use serde::de::DeserializeOwned;
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
@@ -32,28 +31,37 @@ impl Dispatcher {
     }
 
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
-        let header = match postcard::from_bytes(frame) {
-            Ok(header) => header,
+        let (header, mut body) = match postcard::take_from_bytes(frame) {
+            Ok(parts) => parts,
             Err(error) => return Some(Err(error)),
         };
         match header {
             FrameHeader::Upstream(stream) => {
                 (self.partitions.find_partition(stream.partition)?.applier).call(|applier, _| {
-                    visit_items(frame, |item| {
-                        if self.admit_item(&item) {
-                            applier.handle_upstream(from, stream.nonce, item);
-                        }
-                    })
+                    Items::new(body).visit_all(
+                        #[inline(always)]
+                        |item| {
+                            if self.admit_item(&item) {
+                                applier.handle_upstream(from, stream.nonce, item);
+                            }
+                        },
+                    )
                 })
             }
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
-                visit_items(frame, |item| router.handle_downstream(from, stream, item))
+                Items::new(body).visit_all(
+                    #[inline(always)]
+                    |item| router.handle_downstream(from, stream, item),
+                )
             }),
             FrameHeader::Presence => self.presence.call(|presence, context| {
                 let now = context.get_time();
-                visit_items(frame, |(session, is_connected)| {
-                    presence.handle_announcement(session, is_connected, now)
-                })
+                while !body.is_empty() {
+                    let ((session, is_connected), remaining) = postcard::take_from_bytes(body)?;
+                    presence.handle_announcement(session, is_connected, now);
+                    body = remaining;
+                }
+                Ok(())
             }),
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)
@@ -63,14 +71,6 @@ impl Dispatcher {
         }
         .ok()
     }
-}
-
-#[inline]
-fn visit_items<T: DeserializeOwned>(
-    frame: &[u8],
-    mut visit: impl FnMut(T),
-) -> postcard::Result<()> {
-    decode_sequence::<FrameHeader, T>(frame)?.1.try_for_each(|item| item.map(&mut visit))
 }
 
 impl PeerHandler for Dispatcher {

@@ -1,5 +1,6 @@
 //! The compact encoding shared by log entries, snapshots and frames between nodes.
 
+use crate::packing::PACKED_TAG;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
@@ -36,13 +37,34 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     }
 }
 
-/// Iterates over consecutive encoded values and ends after the first error.
+/// An element of a frame or a log entry. Its frequent values may have a [packed](crate::packing)
+/// encoding; the others use `postcard`, where none may start with [`PACKED_TAG`].
+pub(crate) trait Item: Serialize + DeserializeOwned {
+    /// Returns false, and appends nothing, if this value has no packed encoding.
+    fn append_packed(&self, output: &mut Vec<u8>) -> bool;
+
+    /// Decodes the packed item at the start of `input`, and advances `input`.
+    fn take_packed(input: &mut &[u8]) -> Option<Self>;
+
+    #[inline(always)]
+    fn append_to(&self, output: &mut Vec<u8>) {
+        if !self.append_packed(output) {
+            append_encoded(output, self);
+        }
+    }
+}
+
+/// Consecutive encoded items.
 pub(crate) struct Items<'a, T> {
     remaining: &'a [u8],
     item_type: PhantomData<T>,
 }
 
-impl<T> Items<'_, T> {
+impl<'a, T> Items<'a, T> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { remaining: bytes, item_type: PhantomData }
+    }
+
     pub fn get_remaining_length(&self) -> usize {
         self.remaining.len()
     }
@@ -53,19 +75,39 @@ impl<T> Items<'_, T> {
     }
 }
 
-impl<T: DeserializeOwned> Iterator for Items<'_, T> {
-    type Item = postcard::Result<T>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        if self.remaining.is_empty() {
-            return None;
+impl<T: Item> Items<'_, T> {
+    /// Passes the next item to `visit`. Returns false if there is none.
+    #[inline(always)]
+    pub fn visit_next(&mut self, visit: impl FnOnce(T)) -> postcard::Result<bool> {
+        // Each arm has its own call, so that a packed item need not be stored as a whole `T`.
+        match self.remaining.first() {
+            None => return Ok(false),
+            Some(&PACKED_TAG) => match T::take_packed(&mut self.remaining) {
+                Some(item) => visit(item),
+                None => return Err(postcard::Error::DeserializeBadEncoding),
+            },
+            Some(_) => self.visit_unpacked(visit)?,
         }
-        let decoded = postcard::take_from_bytes(std::mem::take(&mut self.remaining));
-        Some(decoded.map(|(item, remaining)| {
-            self.remaining = remaining;
-            item
-        }))
+        Ok(true)
+    }
+
+    #[inline(never)]
+    fn visit_unpacked(&mut self, visit: impl FnOnce(T)) -> postcard::Result<()> {
+        let item;
+        (item, self.remaining) = postcard::take_from_bytes(self.remaining)?;
+        visit(item);
+        Ok(())
+    }
+
+    /// Passes every item before the first malformed one to `visit`.
+    #[inline(always)]
+    #[expect(clippy::redundant_closure, reason = "a call through `&mut` is not inlined")]
+    pub fn visit_all(mut self, mut visit: impl FnMut(T)) -> postcard::Result<()> {
+        while self.visit_next(
+            #[inline(always)]
+            |item| visit(item),
+        )? {}
+        Ok(())
     }
 }
 
@@ -74,5 +116,5 @@ pub(crate) fn decode_sequence<H: DeserializeOwned, T>(
     bytes: &[u8],
 ) -> postcard::Result<(H, Items<'_, T>)> {
     let (header, remaining) = postcard::take_from_bytes(bytes)?;
-    Ok((header, Items { remaining, item_type: PhantomData }))
+    Ok((header, Items::new(remaining)))
 }

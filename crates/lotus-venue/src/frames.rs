@@ -4,7 +4,7 @@
 //! committing a fence, and names it with the fence's nonce. Both ends ignore frames of any other
 //! stream, so a message that was delayed past a failover has no effect.
 
-use crate::encoding::append_encoded;
+use crate::encoding::{Item, append_encoded};
 use crate::ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
 use lotus_cluster::{NodeId, Peers, Service};
 use lotus_types::{
@@ -137,10 +137,10 @@ pub(crate) fn send_frame(
 }
 
 pub(crate) fn send_upstream(peers: &Peers, leader: NodeId, stream: StreamId, item: &Upstream) {
-    send_frame(peers, leader, FrameHeader::Upstream(stream), |output| append_encoded(output, item));
+    send_frame(peers, leader, FrameHeader::Upstream(stream), |output| item.append_to(output));
 }
 
 pub(crate) fn send_downstream(peers: &Peers, gateway: NodeId, stream: StreamId, item: &Downstream) {
     let header = FrameHeader::Downstream(stream);
-    send_frame(peers, gateway, header, |output| append_encoded(output, item));
+    send_frame(peers, gateway, header, |output| item.append_to(output));
 }

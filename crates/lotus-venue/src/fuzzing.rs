@@ -1,7 +1,7 @@
 //! Checks of the private formats, for the fuzz targets. Each `check_` function returns whether its
 //! input is valid and panics if an invariant fails. Each `create_` function returns valid inputs.
 
-use crate::encoding::{append_encoded, decode_sequence};
+use crate::encoding::{Item, append_encoded, decode_sequence};
 use crate::frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
 use crate::history::Replay;
 use crate::ledger::{
@@ -16,31 +16,34 @@ use lotus_types::{
     SessionId, Timestamp, TradingPhase, TradingRules,
 };
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 
 const SESSION: SessionId = SessionId(1);
 const FIRM: FirmId = FirmId(1);
 const LOGIN: Login = Login { epoch: 1, token: 2 };
 
-fn encode_sequence<T: Serialize>(header: &impl Serialize, items: &[T]) -> Vec<u8> {
+fn encode_sequence<T: Item>(header: &impl Serialize, items: &[T]) -> Vec<u8> {
     let mut bytes = Vec::new();
     append_encoded(&mut bytes, header);
-    items.iter().for_each(|item| append_encoded(&mut bytes, item));
+    items.iter().for_each(|item| item.append_to(&mut bytes));
     bytes
 }
 
 /// Decodes a frame between nodes and encodes it again.
 fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
-    fn normalize<T: Serialize + DeserializeOwned>(frame: &[u8]) -> postcard::Result<Vec<u8>> {
+    fn normalize<T: Item>(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         let (header, items) = decode_sequence::<FrameHeader, T>(frame)?;
-        Ok(encode_sequence(&header, &items.collect::<Result<Vec<T>, _>>()?))
+        let mut decoded = Vec::new();
+        items.visit_all(|item| decoded.push(item))?;
+        Ok(encode_sequence(&header, &decoded))
     }
     match postcard::from_bytes(frame)? {
         FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
         FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
-        FrameHeader::Presence => normalize::<(SessionId, bool)>(frame),
-        header @ FrameHeader::SkipVote(..) => Ok(encode_sequence::<()>(&header, &[])),
+        FrameHeader::Presence => {
+            postcard::to_stdvec(&postcard::from_bytes::<(FrameHeader, SessionId, bool)>(frame)?)
+        }
+        header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
     }
 }
 
@@ -95,8 +98,8 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     vec![
         encode_sequence(&FrameHeader::Upstream(stream), &upstream),
         encode_sequence(&FrameHeader::Downstream(stream), &downstream),
-        encode_sequence(&FrameHeader::Presence, &[(session, true)]),
-        encode_sequence::<()>(&vote, &[]),
+        encode_sequence::<Upstream>(&(FrameHeader::Presence, session, true), &[]),
+        encode_sequence::<Upstream>(&vote, &[]),
     ]
 }
 
@@ -136,8 +139,11 @@ fn apply_entries(replay: &mut Replay, entries: &[&[u8]], output: &mut Output) ->
 pub fn check_log(entries: &[&[u8]]) -> bool {
     // A poisoned command panics by design.
     let is_poisoned = |data: &&[u8]| {
-        decode_sequence::<EntryHeader, Command>(data).is_ok_and(|(_, mut commands)| {
-            commands.any(|item| matches!(item, Ok(Command::Poison(_))))
+        decode_sequence::<EntryHeader, Command>(data).is_ok_and(|(_, commands)| {
+            let mut has_poison = false;
+            // The commands before a malformed one may be applied.
+            let _ = commands.visit_all(|item| has_poison |= matches!(item, Command::Poison(_)));
+            has_poison
         })
     };
     let (prefix, suffix) = entries.split_at(entries.len() / 2);

@@ -26,6 +26,7 @@ mod market;
 mod node;
 mod operator;
 mod options;
+mod packing;
 mod partition;
 mod presence;
 mod reference;

@@ -1,7 +1,7 @@
 //! Gathers what the sessions send to a partition's leader during one turn into one frame.
 
 use super::route::Stream;
-use crate::encoding::append_encoded;
+use crate::encoding::Item;
 use crate::frames::{FrameHeader, MAX_FRAME_BYTES, StreamId, Upstream, send_frame};
 use lotus_cluster::Peers;
 use lotus_runtime::{Context, Outcome, Process};
@@ -44,7 +44,7 @@ impl Forwarder {
             self.pending_partitions.push(partition);
             context.wake();
         }
-        append_encoded(&mut self.batches[index].items, item);
+        item.append_to(&mut self.batches[index].items);
     }
 
     fn send_batch(&mut self, partition: PartitionId) {

@@ -48,7 +48,7 @@ impl Router {
     }
 
     /// Handles one item that `leader` sent on the stream `id`.
-    #[inline]
+    #[inline(always)]
     pub fn handle_downstream(&mut self, leader: NodeId, id: StreamId, item: Downstream) {
         let StreamId { partition, nonce } = id;
         let Some(cell) = self.gateway.routes.get(usize::from(partition.0)) else { return };

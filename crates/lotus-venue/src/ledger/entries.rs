@@ -1,5 +1,6 @@
 //! Applies a log entry, all at once or with pauses inside its long commands.
 
+use super::look_ahead::decode_batch;
 use super::{ApplyError, Books, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
 use crate::encoding::decode_sequence;
 use lotus_journal::Entry;
@@ -9,6 +10,8 @@ use lotus_journal::Entry;
 pub(super) struct EntryCursor {
     position: CommandPosition,
     remaining_length: usize,
+    /// The next of the commands that are already decoded.
+    batch_index: usize,
 }
 
 impl Ledger {
@@ -48,11 +51,11 @@ impl Ledger {
                     self.log_time = timestamp;
                     let position = CommandPosition { index, offset: 0 };
                     let mut step = Step { position, timestamp, books, sink };
+                    let mut batch = std::mem::take(&mut self.decoded_commands);
+                    let mut batch_index = batch.len();
                     if let Some(cursor) = self.entry_cursor.take() {
-                        step.position = cursor.position;
+                        (step.position, batch_index) = (cursor.position, cursor.batch_index);
                         commands.set_remaining_length(cursor.remaining_length);
-                    } else {
-                        self.decoded_commands.clear();
                     }
                     loop {
                         if self.continuation.is_some() {
@@ -60,17 +63,23 @@ impl Ledger {
                             if self.continuation.is_some() {
                                 let remaining_length = commands.get_remaining_length();
                                 self.entry_cursor =
-                                    Some(EntryCursor { position: step.position, remaining_length });
+                                    Some(EntryCursor { position: step.position, remaining_length, batch_index });
+                                self.decoded_commands = batch;
                                 return Ok(cost);
                             }
                         }
-                        let Some(command) = self.take_command(&mut commands, step.books) else {
-                            break;
-                        };
-                        self.apply_command(command.map_err(malformed)?, &mut step)?;
+                        if batch_index == batch.len() {
+                            decode_batch(&mut commands, &mut batch).map_err(malformed)?;
+                            self.prefetch_batch(&batch, step.books);
+                            batch_index = 0;
+                        }
+                        let Some(command) = batch.get(batch_index) else { break };
+                        self.apply_command(command, &mut step)?;
+                        batch_index += 1;
                         step.position.offset += 1;
                         cost += 1;
                     }
+                    self.decoded_commands = batch;
                 }
             }
         }

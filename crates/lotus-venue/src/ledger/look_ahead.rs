@@ -3,34 +3,30 @@
 use super::{Books, Command, Ledger};
 use crate::encoding::Items;
 use lotus_book::PrefetchStage;
-use std::collections::VecDeque;
 
-/// Commands that are decoded but not yet applied.
-pub(super) type DecodedCommands = VecDeque<postcard::Result<Command>>;
+/// Replaces `batch` with the next of `commands`.
+#[inline]
+pub(super) fn decode_batch(
+    commands: &mut Items<'_, Command>,
+    batch: &mut Vec<Command>,
+) -> postcard::Result<()> {
+    batch.clear();
+    while batch.len() < PrefetchStage::BATCH_LENGTH
+        && commands.visit_next(|command| batch.push(command))?
+    {}
+    Ok(())
+}
 
 impl Ledger {
-    /// Returns the next of `commands`. `decoded_commands` must be empty at the start of an entry.
-    #[inline]
-    pub(super) fn take_command(
-        &mut self,
-        commands: &mut Items<'_, Command>,
-        books: &mut impl Books,
-    ) -> Option<postcard::Result<Command>> {
-        if self.decoded_commands.is_empty() {
-            self.decoded_commands.extend(commands.take(PrefetchStage::BATCH_LENGTH));
-            self.prefetch_batch(books);
-        }
-        self.decoded_commands.pop_front()
-    }
-
-    fn prefetch_batch(&self, books: &mut impl Books) {
-        let requests = self.decoded_commands.iter().filter_map(|command| match command {
-            Ok(Command::Request(request)) => {
-                ((request.instrument as usize) < self.instruments.len()).then_some(request)
-            }
-            Ok(Command::Attach(attach)) => {
+    pub(super) fn prefetch_batch(&self, batch: &[Command], books: &mut impl Books) {
+        for command in batch {
+            if let Command::Attach(attach) = command {
                 self.sessions.prefetch(attach.session);
-                None
+            }
+        }
+        let requests = batch.iter().filter_map(|command| match command {
+            Command::Request(request) if (request.instrument as usize) < self.instruments.len() => {
+                Some(request)
             }
             _ => None,
         });
@@ -38,7 +34,7 @@ impl Ledger {
             self.sessions.prefetch(request.session);
             books.prefetch_book(request.instrument);
         }
-        if self.decoded_commands.len() == 1 {
+        if batch.len() == 1 {
             return;
         }
         for stage in PrefetchStage::ALL {

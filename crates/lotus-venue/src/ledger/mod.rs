@@ -108,7 +108,7 @@ pub(crate) struct Ledger {
     #[serde(skip)]
     events: Vec<Event>,
     #[serde(skip)]
-    decoded_commands: look_ahead::DecodedCommands,
+    decoded_commands: Vec<Command>,
 }
 
 impl Ledger {
@@ -147,23 +147,24 @@ impl Ledger {
         self.skipped.contains(&position).then_some(()).ok_or(ApplyError::SkipMissed(position))
     }
 
+    #[inline]
     fn apply_command(
         &mut self,
-        command: Command,
+        command: &Command,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        match command {
-            Command::Request(request) => return self.apply_request(&request, step),
+        match *command {
+            Command::Request(ref request) => return self.apply_request(request, step),
             Command::Attach(attach) => {
                 self.sessions.apply_attach(attach, step.timestamp, step.sink)
             }
-            Command::Protection(command) => self.apply_protection_command(command, step)?,
+            Command::Protection(ref command) => self.apply_protection_command(command.clone(), step)?,
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
             }
-            Command::Checkpoint(gateway, request) => {
-                self.checkpoints.apply_request(gateway, request, step.sink);
+            Command::Checkpoint(gateway, ref request) => {
+                self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }
             Command::Market(command) => self.apply_market_command(command, step)?,
             Command::List(listing) => self.apply_listing(listing, step)?,

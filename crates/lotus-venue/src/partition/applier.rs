@@ -137,7 +137,7 @@ impl Applier {
         self.skip_votes.handle_vote(voter, position, &self.partition);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn handle_upstream(&mut self, gateway: NodeId, nonce: u64, item: Upstream) {
         match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
             (Upstream::Fence { received }, _) => {
@@ -163,7 +163,7 @@ impl Applier {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn submit_request(
         &self,
         forwarded: ForwardedRequest,

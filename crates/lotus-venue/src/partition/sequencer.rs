@@ -7,7 +7,7 @@ use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission};
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
-use crate::encoding::append_encoded;
+use crate::encoding::{Item, append_encoded};
 use crate::frames::{DeclineReason, Downstream, StreamId, send_downstream};
 use crate::ledger::{Command, EntryHeader};
 use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
@@ -200,7 +200,7 @@ impl Sequencer {
             append_encoded(&mut self.batch, &EntryHeader::Commands { timestamp });
             self.partition.sequencer.wake();
         }
-        append_encoded(&mut self.batch, command);
+        command.append_to(&mut self.batch);
         self.batch_command_count += 1;
         if self.batch.len() >= MAX_BATCH_BYTES {
             self.propose_batch();

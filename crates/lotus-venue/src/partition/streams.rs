@@ -3,7 +3,7 @@
 //! A stream opens when the gateway's fence is applied. From then on it carries every report for
 //! that gateway, in order, until the link or the leadership changes.
 
-use crate::encoding::append_encoded;
+use crate::encoding::Item;
 use crate::frames::{Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, send_frame};
 use crate::history::Ring;
 use crate::ledger::{Command, GatewayState, RoutedReport};
@@ -126,10 +126,11 @@ impl Streams {
     }
 
     /// Buffers `item` if the gateway's stream is open.
+    #[inline]
     pub fn send(&mut self, gateway: NodeId, item: &Downstream) {
         if self.is_open(gateway) {
             let output = &mut self.streams[gateway.get_index()].output;
-            append_encoded(output, item);
+            item.append_to(output);
             self.has_output = true;
             if output.len() >= MAX_FRAME_BYTES {
                 self.flush();
