@@ -3,7 +3,7 @@
 //! [`Node::start`] builds a node's supervision tree. An order takes this path through it:
 //!
 //! 1. `gateway`: a session process gives it a deadline and forwards it to the partition's leader.
-//! 2. `partition`: it queues in its instrument owner's mailbox, and is sequenced into a log entry.
+//! 2. `partition`: it is sequenced into a log entry, after any wait in its instrument's mailbox.
 //! 3. `ledger`: once that entry is committed, every replica applies it to the owner's book.
 //! 4. `gateway` and `feed`: the leader's reports reach the sessions, and the events the subscribers.
 //!

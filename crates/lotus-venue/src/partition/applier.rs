@@ -208,7 +208,7 @@ impl Applier {
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
             sequencer
-                .enqueue(Submission { command, firm, origin, deadline, enqueue_time: now }, now);
+                .admit_request(Submission { command, firm, origin, deadline, enqueue_time: now }, now);
         });
     }
 

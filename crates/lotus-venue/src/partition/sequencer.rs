@@ -2,6 +2,7 @@
 //!
 //! Priority and expiry apply only before the log. So when too much is uncommitted, the sequencer
 //! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
+//! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
 
 use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission};
@@ -13,13 +14,16 @@ use crate::ledger::{Command, EntryHeader};
 use crate::options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use bytes::Bytes;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
-use lotus_types::{Action, ProtectionAction, RefuseReason};
+use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason};
 use rustc_hash::FxHashSet;
 use std::convert::Infallible;
 use std::rc::Rc;
 
 /// A batch of this size is proposed without waiting for the end of the turn.
 const MAX_BATCH_BYTES: usize = 32 << 10;
+/// Once a batch has this fraction of `mailbox_capacity`, the rest of the burst goes through the
+/// mailboxes, where cancels come first and firms get equal shares.
+const DIRECT_CAPACITY_DIVISOR: usize = 8;
 
 pub(super) struct Sequencer {
     partition: Rc<Partition>,
@@ -32,6 +36,8 @@ pub(super) struct Sequencer {
     batch_command_count: u32,
     window: CommitWindow,
     queued: QueuedOrders,
+    /// The requests in all of the partition's mailboxes.
+    mailbox_request_count: usize,
     barriers: Barriers,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
@@ -51,6 +57,7 @@ impl Sequencer {
             batch_command_count: 0,
             window: CommitWindow::default(),
             queued: QueuedOrders::new(partition.hash_seed),
+            mailbox_request_count: 0,
             barriers: Barriers::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
@@ -82,28 +89,43 @@ impl Sequencer {
         }
     }
 
-    /// Puts a request into its owner's mailbox, or refuses it.
-    #[inline]
-    pub fn enqueue(&mut self, mut submission: Submission, now: Time) {
-        let options = &self.partition.options;
-        if options.has_bug(PlantedBug::IgnoreDeadline) {
+    /// Sequences a request, puts it into its owner's mailbox, or refuses it.
+    #[inline(always)]
+    pub fn admit_request(&mut self, mut submission: Submission, now: Time) {
+        if self.partition.options.has_bug(PlantedBug::IgnoreDeadline) {
             submission.deadline = Time::MAX;
         }
-        let Some(order_id) = submission.command.action.get_created_order_id() else {
-            return self.enqueue_cancel(submission, now);
-        };
-        if self.is_low_on_space {
-            return self.refuse(&submission, RefuseReason::Unavailable);
+        let action = &submission.command.action;
+        if !action.is_cancel() {
+            if self.is_low_on_space {
+                return self.refuse(&submission, RefuseReason::Unavailable);
+            }
+            // An order is sequenced only while the time left covers a typical commit.
+            submission.deadline = submission.deadline - self.window.get_typical_latency();
         }
+        let direct_capacity = self.partition.options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR;
+        let must_wait = self.mailbox_request_count > 0
+            || self.batch_command_count as usize >= direct_capacity
+            || self.is_window_full(now);
+        if !must_wait && !matches!(action, Action::Protection(_)) {
+            return self.sequence(submission, now);
+        }
+        match action.get_created_order_id() {
+            Some(order_id) => self.enqueue_order(submission, order_id, now),
+            None => self.enqueue_cancel(submission, now),
+        }
+    }
+
+    fn enqueue_order(&mut self, submission: Submission, order_id: OrderId, now: Time) {
+        let options = &self.partition.options;
         let owner = self.partition.owners.get(submission.command.instrument).clone();
         if !self.queued.has_share(submission.firm, options.mailbox_capacity)
             || owner.get_depth(Lane::Normal) >= options.mailbox_capacity
         {
             return self.refuse(&submission, RefuseReason::Overloaded);
         }
-        // The order is sequenced only while the time left covers a typical commit.
-        let deadline = submission.deadline - self.window.get_typical_latency();
-        submission.deadline = deadline;
+        let deadline = submission.deadline;
+        self.mailbox_request_count += 1;
         self.queued.insert_order(&submission, order_id);
         self.block_if_full(&owner, now);
         // This fails only if the owner is down, and then the sequencer restarts with it.
@@ -127,7 +149,9 @@ impl Sequencer {
         {
             None => {
                 let owner = self.partition.owners.get(cancel.command.instrument);
-                owner.send(Lane::Urgent, cancel).err().map(|error| error.into_message())
+                let result = owner.send(Lane::Urgent, cancel);
+self.mailbox_request_count += usize::from(result.is_ok());
+result.err().map(|error| error.into_message())
             }
             Some(target) => {
                 let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
@@ -150,6 +174,7 @@ impl Sequencer {
         owner: &Address<InstrumentOwner>,
         now: Time,
     ) {
+        self.mailbox_request_count -= 1;
         let Some(order_id) = submission.command.action.get_created_order_id() else {
             return self.sequence(submission, now);
         };
@@ -161,7 +186,7 @@ impl Sequencer {
         self.block_if_full(owner, now);
     }
 
-    #[inline]
+    #[inline(always)]
     fn sequence(&mut self, submission: Submission, now: Time) {
         let max_count = self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR);
         if now >= submission.deadline {
@@ -189,7 +214,7 @@ impl Sequencer {
     }
 
     /// Adds a command to the batch, whatever the state of the window.
-    #[inline]
+    #[inline(always)]
     pub fn append_command(&mut self, command: &Command) {
         if self.term.is_none() {
             return;
