@@ -262,7 +262,7 @@ impl Member {
                 .ok()?,
         };
         let (_, send_time) = in_flight[index].sent?;
-        let mut entry = in_flight.remove(index)?;
+        let mut entry = if index == 0 { in_flight.pop_front() } else { in_flight.remove(index) }?;
         entry.permit.is_slow = self.is_overdue(send_time);
         self.recycle_queue(partition);
         Some((entry.request, entry.arrival_time))
