@@ -169,7 +169,11 @@ impl Generator {
                     if random.random_ratio(1, 10) {
                         market.midpoint_ticks = limit_ticks;
                     }
-                    (Price(100 * limit_ticks), Quantity(1 << 40), TimeInForce::ImmediateOrCancel)
+                    (
+                        Price(100 * limit_ticks),
+                        Quantity(Quantity::ITCH_MAX.0),
+                        TimeInForce::ImmediateOrCancel,
+                    )
                 } else {
                     (draw_price(random, side), quantity, TimeInForce::Day)
                 };
