@@ -35,11 +35,11 @@ impl<T: Slot> Arena<T> {
         self.slot_count as usize
     }
 
-    /// Prefetches the slot `index`, unless that is [`NIL`].
+    /// Prefetches the slot `index`. Any other value stands for slot 0, which needs no branch.
     #[inline(always)]
     pub fn prefetch_slot(&self, index: u32) {
-        if index != NIL {
-            prefetch(&self[index]);
+        if self.slot_count > 0 {
+            prefetch(&self[std::hint::select_unpredictable(index < self.slot_count, index, 0)]);
         }
     }
 

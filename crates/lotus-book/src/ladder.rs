@@ -10,7 +10,7 @@
 //!   Only fill-or-kill orders and auctions compute sums, so other orders pay one flag test.
 
 use crate::arena::{Arena, INDEX_LIMIT, NIL, Slot};
-use lotus_types::{Price, Side};
+use lotus_types::{Price, Side, prefetch};
 
 /// Set in a link to a level (and in [`NIL`]), clear in a link to a branch.
 const LEVEL_TAG: u32 = INDEX_LIMIT;
@@ -80,7 +80,7 @@ pub struct Ladder {
     /// Meaningless while `best_level` is [`NIL`].
     best_key: u64,
     /// Direct-mapped by price. An entry is a hint: its level may have been removed or reused.
-    recent_levels: [u32; 1 << RECENT_LEVEL_BITS],
+    recent_levels: Box<[u32; 1 << RECENT_LEVEL_BITS]>,
 }
 
 impl Ladder {
@@ -94,7 +94,7 @@ impl Ladder {
             root: NIL,
             best_level: NIL,
             best_key: 0,
-            recent_levels: [NIL; _],
+            recent_levels: Box::new([NIL; _]),
         }
     }
 
@@ -131,11 +131,15 @@ impl Ladder {
 
     /// Prefetches what a new level near the best one touches.
     #[inline(always)]
-    pub fn prefetch_insertion(&self) {
+    pub fn prefetch_insertion(&self, price: Price) {
+        prefetch(&self.recent_levels[compute_recent_index(price.0 ^ self.key_mask)]);
         self.levels.prefetch_vacant_slot();
-        if self.root < LEVEL_TAG {
-            self.branches.prefetch_slot(self.root);
-        }
+        self.branches.prefetch_slot(self.root);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_parent(&self, level: &Level) {
+        self.branches.prefetch_slot(level.parent);
     }
 
     /// Returns the level at `price`, which is created empty if it does not exist.

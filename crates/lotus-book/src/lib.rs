@@ -40,5 +40,5 @@ pub use book::Book;
 pub use encoding::DecodeError;
 pub use event::Event;
 pub use order::RestingOrder;
-pub use prefetch::PrefetchStage;
+pub use prefetch::{PREFETCH_BATCH_LENGTH, prefetch_actions};
 pub use removal::ExpiryCursor;

@@ -5,39 +5,47 @@
 //! stage for a whole batch of actions before the next stage overlaps the misses of the batch.
 
 use crate::Book;
-use lotus_types::{Action, SessionId};
+use lotus_types::{Action, Price, SessionId, Side};
 
-/// One read in an action's chain of dependent reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PrefetchStage {
-    /// The index bucket, and the slot and level of a new order.
-    Index,
-    /// The order that is named, or the one that a new order will follow.
-    Order,
-    /// The level and the neighbours of the order that is named.
-    Queue,
-}
+/// The number of actions whose stage takes about as long as one read from memory.
+pub const PREFETCH_BATCH_LENGTH: usize = 16;
 
-impl PrefetchStage {
-    /// The stages in order.
-    pub const ALL: [Self; 3] = [Self::Index, Self::Order, Self::Queue];
-    /// The number of actions whose stage takes about as long as one read from memory.
-    pub const BATCH_LENGTH: usize = 16;
-}
-
-impl Book {
-    /// Starts loading what [`apply`](Self::apply) will read. It has no other effect.
-    #[inline(always)]
-    pub fn prefetch(&self, stage: PrefetchStage, session: SessionId, action: &Action) {
-        let store = &self.store;
-        let create_key = |order_id| store.create_key(session, order_id);
+/// Starts loading what [`Book::apply`] will read for the first [`PREFETCH_BATCH_LENGTH`] of
+/// `actions`. The books' own fields should be loaded or loading. It has no other effect.
+#[inline]
+pub fn prefetch_actions<'a>(actions: impl Iterator<Item = (&'a Book, SessionId, &'a Action)>) {
+    // Separate lists keep the unpredictable kind of each action out of the later stages.
+    let mut removals = [None; PREFETCH_BATCH_LENGTH];
+    let mut insertions = [None::<(_, Side, Price)>; PREFETCH_BATCH_LENGTH];
+    let (mut removal_count, mut insertion_count) = (0, 0);
+    for (Book { store, .. }, session, action) in actions.take(PREFETCH_BATCH_LENGTH) {
         if let Action::Cancel { order_id, .. } | Action::Replace { order_id, .. } = *action {
-            store.prefetch_removal(stage, create_key(order_id));
+            removals[removal_count] = Some((store, store.prefetch_index(session, order_id)));
+            removal_count += 1;
         }
         if let Action::New { order_id, side, price: Some(price), .. }
         | Action::Replace { new_order_id: order_id, side, price, .. } = *action
         {
-            store.prefetch_insertion(stage, create_key(order_id), side, price);
+            store.prefetch_index(session, order_id);
+            store.prefetch_insertion(side, price);
+            insertions[insertion_count] = Some((store, side, price));
+            insertion_count += 1;
         }
+    }
+    let (removals, insertions) = (&mut removals[..removal_count], &insertions[..insertion_count]);
+    for removal in &mut *removals {
+        *removal = removal.and_then(|(store, hash)| Some((store, store.prefetch_order(hash)?)));
+    }
+    for &(store, side, price) in insertions.iter().flatten() {
+        store.prefetch_level(side, price);
+    }
+    for &(store, slot) in removals.iter().flatten() {
+        store.prefetch_queue(slot);
+    }
+    for &(store, side, price) in insertions.iter().flatten() {
+        store.prefetch_level_links(side, price);
+    }
+    for &(store, slot) in removals.iter().flatten() {
+        store.prefetch_branch(slot);
     }
 }

@@ -7,7 +7,6 @@ use crate::arena::{Arena, NIL, Slot};
 use crate::ladder::Ladder;
 use crate::order::RestingOrder;
 use crate::order_index::OrderIndex;
-use crate::prefetch::PrefetchStage;
 use foldhash::quality::FixedState;
 use lotus_types::{
     FirmId, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Sequence, SessionId, Side,
@@ -135,39 +134,57 @@ impl OrderStore {
         })
     }
 
+    /// Prefetches the index bucket of an order, and returns the order's hash.
     #[inline(always)]
-    pub fn prefetch_removal(&self, stage: PrefetchStage, key: OrderKey) {
-        if stage == PrefetchStage::Index {
-            return self.index.prefetch_bucket(key.hash);
-        }
-        let Some(slot) = self.index.find_slot(key.hash, |_| true) else { return };
+    pub fn prefetch_index(&self, session: SessionId, order_id: OrderId) -> u32 {
+        let hash = self.create_key(session, order_id).hash;
+        self.index.prefetch_bucket(hash);
+        hash
+    }
+
+    /// Prefetches the first order with `hash`, and returns its slot.
+    #[inline(always)]
+    pub fn prefetch_order(&self, hash: u32) -> Option<u32> {
+        self.index.find_slot(hash, |_| true).inspect(|&slot| prefetch(&self.orders[slot]))
+    }
+
+    /// Prefetches the level and the neighbours of the order in `slot`.
+    #[inline(always)]
+    pub fn prefetch_queue(&self, slot: u32) {
         let order = &self.orders[slot];
-        if stage == PrefetchStage::Order {
-            return prefetch(order);
-        }
         prefetch(self.ladders[order.side as usize].get_level(order.level));
         self.orders.prefetch_slot(order.previous);
         self.orders.prefetch_slot(order.next);
     }
 
+    /// Prefetches the branch that changes if the order in `slot` is the last of its level.
     #[inline(always)]
-    pub fn prefetch_insertion(
-        &self,
-        stage: PrefetchStage,
-        key: OrderKey,
-        side: Side,
-        price: Price,
-    ) {
+    pub fn prefetch_branch(&self, slot: u32) {
+        let order = &self.orders[slot];
+        let ladder = &self.ladders[order.side as usize];
+        ladder.prefetch_parent(ladder.get_level(order.level));
+    }
+
+    /// Prefetches the vacant slots that a new order takes, and the hint for its level.
+    #[inline(always)]
+    pub fn prefetch_insertion(&self, side: Side, price: Price) {
+        self.orders.prefetch_vacant_slot();
+        self.ladders[side as usize].prefetch_insertion(price);
+    }
+
+    /// Prefetches the level that is likely to be at `price`.
+    #[inline(always)]
+    pub fn prefetch_level(&self, side: Side, price: Price) {
+        self.ladders[side as usize].guess_level(price).inspect(|level| prefetch(*level));
+    }
+
+    /// Prefetches the last order and the branch of that level.
+    #[inline(always)]
+    pub fn prefetch_level_links(&self, side: Side, price: Price) {
         let ladder = &self.ladders[side as usize];
-        if stage == PrefetchStage::Index {
-            self.index.prefetch_bucket(key.hash);
-            self.orders.prefetch_vacant_slot();
-            ladder.prefetch_insertion();
-        }
-        match (stage, ladder.guess_level(price)) {
-            (PrefetchStage::Index, Some(level)) => prefetch(level),
-            (PrefetchStage::Order, Some(level)) => self.orders.prefetch_slot(level.tail),
-            _ => {}
+        if let Some(level) = ladder.guess_level(price) {
+            self.orders.prefetch_slot(level.tail);
+            ladder.prefetch_parent(level);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The typed handle through which others send to and call a process.
 
+use std::cell::Ref;
 use std::fmt;
 use std::rc::Rc;
 
@@ -71,6 +72,13 @@ impl<P: Process> Address<P> {
     #[inline]
     pub fn get_storage(&self) -> &impl Sized {
         &*self.cell
+    }
+
+    /// Borrows the process for reading, unless it is stopped or in a callback. The borrow must end
+    /// before any process is called, started or exited.
+    #[inline]
+    pub fn borrow_state(&self) -> Option<Ref<'_, P>> {
+        Ref::filter_map(self.cell.state.try_borrow().ok()?, Option::as_ref).ok()
     }
 
     /// Returns a waker for this address.

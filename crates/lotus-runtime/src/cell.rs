@@ -23,7 +23,7 @@ pub(crate) struct ProcessCell<P: Process> {
     pub header: Header,
     /// Indexed by `Lane`.
     pub lanes: [LaneQueue<P::Message>; 2],
-    state: RefCell<Option<P>>,
+    pub state: RefCell<Option<P>>,
 }
 
 impl<P: Process> ProcessCell<P> {

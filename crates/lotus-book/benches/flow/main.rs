@@ -3,7 +3,7 @@
 
 mod workload;
 
-use lotus_book::{Book, Event, PrefetchStage};
+use lotus_book::{Book, Event, PREFETCH_BATCH_LENGTH, prefetch_actions};
 use lotus_types::*;
 use std::time::{Duration, Instant};
 use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, create_origin, generate_workload};
@@ -56,11 +56,11 @@ impl Engine for PrefetchingLotus {
     fn prefetch_batch(&self, operations: &[Operation]) {
         let get_book = |operation: &Operation| &self.0.books[usize::from(operation.book)];
         operations.iter().map(get_book).for_each(prefetch);
-        for stage in PrefetchStage::ALL {
-            for operation in operations {
-                get_book(operation).prefetch(stage, operation.session, &operation.action);
-            }
-        }
+        prefetch_actions(
+            operations
+                .iter()
+                .map(|operation| (get_book(operation), operation.session, &operation.action)),
+        );
     }
 }
 
@@ -112,7 +112,7 @@ fn time_workload<E: Engine>(shape: Shape, workload: &Workload) -> f64 {
     let (mut engine, mut digest) = (E::new(shape.book_count), Digest::default());
     let [_, duration] = [&workload.preload, &workload.operations].map(|operations| {
         let start = Instant::now();
-        for batch in operations.chunks(PrefetchStage::BATCH_LENGTH) {
+        for batch in operations.chunks(PREFETCH_BATCH_LENGTH) {
             engine.prefetch_batch(batch);
             batch.iter().for_each(|operation| engine.apply_operation(operation, &mut digest));
         }

@@ -2,7 +2,7 @@
 
 use super::{HistoryError, LogView};
 use crate::encoding::append_encoded;
-use crate::ledger::{Books, InstrumentIndex, Ledger, OutputSink};
+use crate::ledger::{Books, InstrumentIndex, Ledger, OutputSink, RequestCommand};
 use lotus_book::Book;
 use lotus_journal::Archive;
 use lotus_types::Instrument;
@@ -24,6 +24,12 @@ impl Books for PlainBooks {
 
     fn prefetch_book(&self, index: InstrumentIndex) {
         lotus_types::prefetch(&self.books[index as usize]);
+    }
+
+    fn prefetch_orders(&self, requests: &[&RequestCommand]) {
+        lotus_book::prefetch_actions(requests.iter().map(|request| {
+            (&self.books[request.instrument as usize], request.session, &request.action)
+        }));
     }
 
     fn access_book<R>(

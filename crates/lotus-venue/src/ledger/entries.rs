@@ -62,8 +62,11 @@ impl Ledger {
                             self.continue_command(&mut step, &mut cost, max_cost)?;
                             if self.continuation.is_some() {
                                 let remaining_length = commands.get_remaining_length();
-                                self.entry_cursor =
-                                    Some(EntryCursor { position: step.position, remaining_length, batch_index });
+                                self.entry_cursor = Some(EntryCursor {
+                                    position: step.position,
+                                    remaining_length,
+                                    batch_index,
+                                });
                                 self.decoded_commands = batch;
                                 return Ok(cost);
                             }

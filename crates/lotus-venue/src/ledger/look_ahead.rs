@@ -2,7 +2,8 @@
 
 use super::{Books, Command, Ledger};
 use crate::encoding::Items;
-use lotus_book::PrefetchStage;
+use lotus_book::PREFETCH_BATCH_LENGTH;
+use smallvec::SmallVec;
 
 /// Replaces `batch` with the next of `commands`.
 #[inline]
@@ -11,38 +12,34 @@ pub(super) fn decode_batch(
     batch: &mut Vec<Command>,
 ) -> postcard::Result<()> {
     batch.clear();
-    while batch.len() < PrefetchStage::BATCH_LENGTH
+    while batch.len() < PREFETCH_BATCH_LENGTH
         && commands.visit_next(|command| batch.push(command))?
     {}
     Ok(())
 }
 
 impl Ledger {
-    pub(super) fn prefetch_batch(&self, batch: &[Command], books: &mut impl Books) {
+    pub(super) fn prefetch_batch(&self, batch: &[Command], books: &impl Books) {
+        let mut requests = SmallVec::<[_; PREFETCH_BATCH_LENGTH]>::new();
+        let mut previous_instrument = None;
         for command in batch {
-            if let Command::Attach(attach) = command {
-                self.sessions.prefetch(attach.session);
+            match command {
+                Command::Request(request)
+                    if (request.instrument as usize) < self.instruments.len() =>
+                {
+                    self.sessions.prefetch(request.session);
+                    if previous_instrument.replace(request.instrument) != Some(request.instrument) {
+                        books.prefetch_book(request.instrument);
+                    }
+                    requests.push(request);
+                }
+                Command::Attach(attach) => self.sessions.prefetch(attach.session),
+                _ => {}
             }
         }
-        let requests = batch.iter().filter_map(|command| match command {
-            Command::Request(request) if (request.instrument as usize) < self.instruments.len() => {
-                Some(request)
-            }
-            _ => None,
-        });
-        for request in requests.clone() {
-            self.sessions.prefetch(request.session);
-            books.prefetch_book(request.instrument);
-        }
-        if batch.len() == 1 {
-            return;
-        }
-        for stage in PrefetchStage::ALL {
-            for request in requests.clone() {
-                books.access_book(request.instrument, |book| {
-                    book.prefetch(stage, request.session, &request.action);
-                });
-            }
+        // One request has nothing to overlap with, and a book that gets a whole batch is cached.
+        if requests.iter().any(|request| Some(request.instrument) != previous_instrument) {
+            books.prefetch_orders(&requests);
         }
     }
 }

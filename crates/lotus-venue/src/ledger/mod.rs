@@ -55,6 +55,9 @@ pub(crate) trait Books {
     /// Starts loading a book's own fields into the CPU cache.
     fn prefetch_book(&self, index: InstrumentIndex);
 
+    /// Runs [`lotus_book::prefetch_actions`] for `requests`.
+    fn prefetch_orders(&self, requests: &[&RequestCommand]);
+
     /// Runs `operation` on a book. Returns `None` if it panicked or the book's owner is down.
     fn access_book<R>(
         &mut self,
@@ -158,7 +161,9 @@ impl Ledger {
             Command::Attach(attach) => {
                 self.sessions.apply_attach(attach, step.timestamp, step.sink)
             }
-            Command::Protection(ref command) => self.apply_protection_command(command.clone(), step)?,
+            Command::Protection(ref command) => {
+                self.apply_protection_command(command.clone(), step)?
+            }
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);

@@ -207,8 +207,10 @@ impl Applier {
         let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
-            sequencer
-                .admit_request(Submission { command, firm, origin, deadline, enqueue_time: now }, now);
+            sequencer.admit_request(
+                Submission { command, firm, origin, deadline, enqueue_time: now },
+                now,
+            );
         });
     }
 

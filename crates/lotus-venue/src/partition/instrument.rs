@@ -5,13 +5,14 @@
 
 use super::Partition;
 use super::admission::Submission;
-use crate::ledger::{Books, InstrumentIndex};
+use crate::ledger::{Books, InstrumentIndex, RequestCommand};
 use crate::options::CANCEL_CAPACITY_FACTOR;
-use lotus_book::Book;
+use lotus_book::{Book, PREFETCH_BATCH_LENGTH, prefetch_actions};
 use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessOptions, Restart, Supervisor,
 };
 use lotus_types::Instrument;
+use smallvec::SmallVec;
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
@@ -95,6 +96,17 @@ impl Books for OwnedBooks<'_> {
     #[inline]
     fn prefetch_book(&self, index: InstrumentIndex) {
         lotus_types::prefetch(self.partition.owners.get(index).get_storage());
+    }
+
+    fn prefetch_orders(&self, requests: &[&RequestCommand]) {
+        let addresses = self.partition.owners.addresses.borrow();
+        let owners: SmallVec<[_; PREFETCH_BATCH_LENGTH]> = requests
+            .iter()
+            .map(|request| addresses[request.instrument as usize].borrow_state())
+            .collect();
+        prefetch_actions(owners.iter().zip(requests).filter_map(|(owner, request)| {
+            Some((owner.as_ref()?.book.as_ref()?, request.session, &request.action))
+        }));
     }
 
     #[inline]

@@ -150,8 +150,8 @@ impl Sequencer {
             None => {
                 let owner = self.partition.owners.get(cancel.command.instrument);
                 let result = owner.send(Lane::Urgent, cancel);
-self.mailbox_request_count += usize::from(result.is_ok());
-result.err().map(|error| error.into_message())
+                self.mailbox_request_count += usize::from(result.is_ok());
+                result.err().map(|error| error.into_message())
             }
             Some(target) => {
                 let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
