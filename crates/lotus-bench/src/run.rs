@@ -14,7 +14,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lotus_check::CheckOptions;
-use lotus_config::{Settings, ZONE_COUNT};
+use lotus_config::{ClusterConfig, Settings, ZONE_COUNT};
 use lotus_control::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_types::PartitionId;
 use std::{fs::File, path::PathBuf, time::Duration};
@@ -113,15 +113,21 @@ impl Benchmark {
                 if should_pin(&options, &plan) {
                     cluster = cluster.with_pinned_nodes();
                 }
-                cluster.start()?;
                 cluster
             }
         };
+        // A node that starts keeps its background threads off the CPUs that are reserved by then.
+        let subscriber_count = count_subscribers(&options, &plan, cluster.get_config());
+        let pinned_count = subscriber_count + plan.load.generators.len();
+        let cpus = should_pin(&options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
+        if is_fresh {
+            cluster.start()?;
+        }
         let check_cluster = || check_nodes(&cluster, &options, interrupt);
         wait_until_replicated(&cluster, START_TIMEOUT, check_cluster)?;
 
         let (duration, symbols) = (plan.load.duration, plan.load.symbols.clone());
-        let mut workers = start_workers(&options, plan, &cluster)?;
+        let mut workers = start_workers(&options, plan, cluster.get_config(), cpus)?;
         workers.wait_until_ready(check_cluster)?;
         if is_fresh {
             wait_for_preferred_leaders(&cluster, check_cluster)?;
@@ -157,7 +163,7 @@ impl Benchmark {
             ..CheckOptions::default()
         };
         // Nodes may have been added or removed during the load.
-        let config = &lotus_config::ClusterConfig::load(&config.path)?;
+        let config = &ClusterConfig::load(&config.path)?;
         let history = check_history(config, recordings, check_options, interrupt)?;
         report.journaled_requests = Some(history.request_count);
         report.violations.extend(history.violations);
@@ -220,16 +226,26 @@ fn should_pin(options: &BenchOptions, plan: &Plan) -> bool {
     !options.no_pin && plan.load.peak_rate >= MIN_SPINNING_RATE
 }
 
-fn start_workers(options: &BenchOptions, plan: Plan, cluster: &LocalCluster) -> Result<Workers> {
-    let config = cluster.get_config();
+fn list_feed_partitions(options: &BenchOptions, config: &ClusterConfig) -> Vec<u16> {
     let is_subscribed =
         |index: &u16| options.feed_partitions.as_ref().is_none_or(|list| list.contains(index));
-    let feed_partitions = Vec::from_iter((0..config.partition_count).filter(is_subscribed));
-    let subscriber_count = ((plan.load.peak_rate / RATE_PER_SUBSCRIBER).ceil() as usize)
-        .clamp(1, (count_cores() / 8).clamp(1, feed_partitions.len()));
+    (0..config.partition_count).filter(is_subscribed).collect()
+}
+
+fn count_subscribers(options: &BenchOptions, plan: &Plan, config: &ClusterConfig) -> usize {
+    ((plan.load.peak_rate / RATE_PER_SUBSCRIBER).ceil() as usize)
+        .clamp(1, (count_cores() / 8).clamp(1, list_feed_partitions(options, config).len()))
+}
+
+fn start_workers(
+    options: &BenchOptions,
+    plan: Plan,
+    config: &ClusterConfig,
+    cpus: Option<CpuReservation>,
+) -> Result<Workers> {
+    let feed_partitions = list_feed_partitions(options, config);
+    let subscriber_count = count_subscribers(options, &plan, config);
     let message_count = worker::estimate_feed_message_count(estimate_accepted_count(&plan));
-    let pinned_count = subscriber_count + plan.load.generators.len();
-    let cpus = should_pin(options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
     let Plan { load, reserved_symbols, probe_logins, feed_login, replay_login, .. } = plan;
     let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
     let fix_addresses =

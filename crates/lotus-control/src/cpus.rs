@@ -4,11 +4,12 @@
 //! is longer than the order deadline.
 
 use anyhow::Result;
+use std::os::unix::net::UnixDatagram;
 
 /// CPUs that no other reservation on this host has. Dropping it releases them.
 pub struct CpuReservation {
     cpus: Vec<usize>,
-    _locks: Vec<std::os::unix::net::UnixDatagram>,
+    _locks: Vec<UnixDatagram>,
 }
 
 impl CpuReservation {
@@ -44,8 +45,6 @@ fn measure_idle_share() -> Option<f64> {
 #[cfg(target_os = "linux")]
 pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
     use rustix::thread::{CpuSet, sched_getaffinity};
-    use std::os::linux::net::SocketAddrExt;
-    use std::os::unix::net::{SocketAddr, UnixDatagram};
 
     if measure_idle_share()? < MIN_IDLE_SHARE {
         return None;
@@ -53,13 +52,42 @@ pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
     let allowed = sched_getaffinity(None).ok()?;
     // A container's quota can be far below the size of its affinity mask.
     let usable_count = std::thread::available_parallelism().ok()?.get().saturating_sub(2);
-    let lock_cpu = |cpu: usize| {
-        let name = SocketAddr::from_abstract_name(format!("lotus-cpu-{cpu}")).ok()?;
-        Some((cpu, UnixDatagram::bind_addr(&name).ok()?))
-    };
+    let lock_cpu = |cpu| Some((cpu, UnixDatagram::bind_addr(&create_lock_name(cpu)).ok()?));
     let candidates = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).take(usable_count);
     let (cpus, _locks): (Vec<_>, _) = candidates.filter_map(lock_cpu).take(count).unzip();
     (cpus.len() == count).then_some(CpuReservation { cpus, _locks })
+}
+
+#[cfg(target_os = "linux")]
+fn create_lock_name(cpu: usize) -> std::os::unix::net::SocketAddr {
+    use std::os::linux::net::SocketAddrExt;
+    std::os::unix::net::SocketAddr::from_abstract_name(format!("lotus-cpu-{cpu}"))
+        .expect("the name is short")
+}
+
+/// Keeps the calling thread, and the threads that it starts later, off `own_cpu` and off every
+/// reserved CPU, unless that leaves none. In a virtual machine the kernel does not count a halted
+/// CPU as idle, so a thread that wakes would often preempt a pinned one.
+pub fn avoid_pinned_cpus(own_cpu: usize) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+        let (mut cpus, probe) = (sched_getaffinity(None)?, UnixDatagram::unbound()?);
+        for cpu in 0..CpuSet::MAX_CPU {
+            if cpu == own_cpu
+                || cpus.is_set(cpu) && probe.connect_addr(&create_lock_name(cpu)).is_ok()
+            {
+                cpus.unset(cpu);
+            }
+        }
+        if cpus.count() > 0 {
+            sched_setaffinity(None, &cpus)?;
+        }
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = own_cpu;
+    Ok(())
 }
 
 /// Confines the calling thread, and the threads that it starts later, to `cpu`.
@@ -90,6 +118,19 @@ pub fn pin_thread(cpu: usize) -> Result<()> {
 mod tests {
     use super::*;
     use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu};
+
+    #[test]
+    fn avoids_its_own_cpu_unless_that_is_the_only_one() {
+        // No reservation takes the last CPU, so that one remains.
+        let allowed = sched_getaffinity(None).unwrap();
+        let cpu = (0..CpuSet::MAX_CPU).find(|&cpu| allowed.is_set(cpu)).unwrap();
+        avoid_pinned_cpus(cpu).unwrap();
+        assert_eq!(sched_getaffinity(None).unwrap().is_set(cpu), allowed.count() == 1);
+
+        pin_thread(cpu).unwrap();
+        avoid_pinned_cpus(cpu).unwrap();
+        assert!(sched_getaffinity(None).unwrap().is_set(cpu));
+    }
 
     #[test]
     fn pins_the_calling_thread_to_one_cpu() {

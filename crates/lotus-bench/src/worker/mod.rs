@@ -92,8 +92,11 @@ trait Worker {
 }
 
 /// Runs the worker that the coordinator describes on standard input.
-pub fn run_worker() -> Result<()> {
+/// `start_heap_thread` runs before the worker is pinned to a CPU.
+pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> {
     let (environment, role): (Environment, Role) = read_message(&mut std::io::stdin())?;
+    environment.cpu.map(lotus_control::avoid_pinned_cpus).transpose()?;
+    start_heap_thread()?;
     let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
         while let Ok(instruction) = read_message(&mut std::io::stdin())

@@ -6,5 +6,5 @@
 pub struct Arguments {}
 
 pub fn run(_: Arguments) -> anyhow::Result<()> {
-    lotus_bench::run_worker()
+    lotus_bench::run_worker(lotus_driver::Heap::start_populating)
 }

@@ -55,6 +55,7 @@ impl RunningNode {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    arguments.cpu.map(lotus_control::avoid_pinned_cpus).transpose()?;
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
