@@ -6,6 +6,7 @@ use crate::{
     socket::{BufferedSocket, ReadStatus},
 };
 use lotus_tls::{TlsClient, TlsOptions};
+use lotus_types::SendLimiter;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use std::{
@@ -30,6 +31,7 @@ struct Slot<M> {
     /// a deadline that moves later costs nothing.
     timer: Option<u64>,
     is_dirty: bool,
+    send_limiter: SendLimiter,
 }
 
 #[derive(Debug)]
@@ -122,7 +124,13 @@ impl<M: StateMachine> Poller<M> {
 
     /// Adds a machine and returns its index. Indexes count from 0.
     pub fn add(&mut self, machine: M) -> usize {
-        let slot = Slot { machine, connection_keys: Vec::new(), timer: None, is_dirty: false };
+        let slot = Slot {
+            machine,
+            connection_keys: Vec::new(),
+            timer: None,
+            is_dirty: false,
+            send_limiter: SendLimiter::default(),
+        };
         self.slots.push(slot);
         self.mark_dirty(self.slots.len() - 1);
         self.slots.len() - 1
@@ -147,9 +155,17 @@ impl<M: StateMachine> Poller<M> {
 
     /// Executes the commands of every machine that has changed.
     pub fn flush(&mut self) {
-        let mut dirty_indexes = std::mem::take(&mut self.dirty_indexes);
-        for index in dirty_indexes.drain(..) {
-            self.execute_commands(index);
+        self.flush_machines(false);
+    }
+
+    /// With `may_gather`, leaves out the machines that have sent too recently.
+    fn flush_machines(&mut self, may_gather: bool) {
+        let (mut dirty_indexes, now) = (std::mem::take(&mut self.dirty_indexes), self.get_time());
+        dirty_indexes.retain(|&index| {
+            if may_gather && now < self.slots[index].send_limiter.get_send_time(1) {
+                return true;
+            }
+            self.execute_commands(index, now);
             let slot = &mut self.slots[index];
             slot.is_dirty = false;
             if let Some(deadline) = slot.machine.get_next_deadline()
@@ -158,7 +174,8 @@ impl<M: StateMachine> Poller<M> {
                 slot.timer = Some(deadline);
                 self.timers.push(Reverse((deadline, index)));
             }
-        }
+            false
+        });
         self.dirty_indexes = dirty_indexes;
     }
 
@@ -167,12 +184,15 @@ impl<M: StateMachine> Poller<M> {
     ///
     /// The wait ends after `timeout`, which the operating system rounds up to a whole millisecond
     /// unless it is zero. An iteration can end earlier with no event.
+    ///
+    /// With a zero `timeout`, a machine that sends more than 5,000 times per second keeps its
+    /// output for a later iteration, for at most 200 µs. [`flush`](Self::flush) sends it at once.
     pub fn poll(
         &mut self,
         timeout: Duration,
         mut handle_event: impl FnMut(usize, u64, M::Event),
     ) -> io::Result<()> {
-        self.flush();
+        self.flush_machines(timeout.is_zero());
         self.wait_for_sockets(timeout)?;
         // Input comes before timers, so that a response that has arrived does not time out.
         let mut readable_keys = std::mem::take(&mut self.readable_keys);
@@ -296,8 +316,8 @@ impl<M: StateMachine> Poller<M> {
         self.events.drain(..).for_each(|event| handle_event(index, now, event));
     }
 
-    fn execute_commands(&mut self, index: usize) {
-        let Slot { machine, connection_keys, .. } = &mut self.slots[index];
+    fn execute_commands(&mut self, index: usize, now: u64) {
+        let Slot { machine, connection_keys, send_limiter, .. } = &mut self.slots[index];
         machine.drain_commands(|command| match command {
             Command::Connect(id, address) => {
                 self.connection_count += 1;
@@ -331,6 +351,7 @@ impl<M: StateMachine> Poller<M> {
                     return;
                 };
                 let connection = &mut self.connections[key];
+                send_limiter.record_send(now);
                 // The peer's last messages, such as its logout, are still read.
                 if !connection.is_closing
                     && let Err(error) = connection.socket.write(bytes)

@@ -14,6 +14,7 @@ mod report;
 mod request;
 mod scalar;
 mod secret;
+mod send_limiter;
 mod symbol;
 
 pub use audit::{AppliedRequest, JournalRecord};
@@ -39,4 +40,5 @@ pub use scalar::{
     Sequence, SessionId, Timestamp,
 };
 pub use secret::{ParseSecretError, Secret};
+pub use send_limiter::SendLimiter;
 pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};

@@ -4,7 +4,6 @@
 //! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
 //! connection, or of a newer one that reuses it; serving a connection needlessly is harmless.
 
-mod coalescing;
 mod connection;
 mod datagram;
 mod faults;
