@@ -61,7 +61,7 @@ impl Member {
         login: Login,
     ) -> Self {
         let partition_count = gateway.get_partition_count();
-        let create_windows = || FirmWindows::new(partition_count, gateway.options.firm_window);
+        let create_windows = || FirmWindows::new(partition_count, &gateway.options);
         let windows =
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
         Self {

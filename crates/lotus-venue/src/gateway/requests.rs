@@ -63,11 +63,9 @@ impl Member {
             return self.refuse(&request, RefuseReason::Throttled, delay);
         }
         let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
-        let is_backlogged = oldest
-            .and_then(|entry| entry.sent)
-            .is_some_and(|(_, send_time)| self.is_overdue(send_time));
+        let oldest_send_time = oldest.and_then(|entry| entry.sent).map(|(_, time)| time);
         let Some(permit) =
-            self.windows.try_acquire(partition, request.action.is_cancel(), is_backlogged)
+            self.windows.try_acquire(partition, request.action.is_cancel(), oldest_send_time, now)
         else {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
@@ -241,12 +239,6 @@ impl Member {
         }
     }
 
-    /// Returns whether a request has used so much of the deadline that its window must not grow.
-    #[inline]
-    fn is_overdue(&self, send_time: Time) -> bool {
-        self.get_time() - send_time > self.gateway.options.order_deadline * 3 / 5
-    }
-
     /// Removes a request that was sent, and returns it with its arrival time.
     #[inline]
     fn take_request(
@@ -262,8 +254,8 @@ impl Member {
                 .ok()?,
         };
         let (_, send_time) = in_flight[index].sent?;
-        let mut entry = if index == 0 { in_flight.pop_front() } else { in_flight.remove(index) }?;
-        entry.permit.is_slow = self.is_overdue(send_time);
+        let entry = if index == 0 { in_flight.pop_front() } else { in_flight.remove(index) }?;
+        entry.permit.release(send_time, self.get_time());
         self.recycle_queue(partition);
         Some((entry.request, entry.arrival_time))
     }
