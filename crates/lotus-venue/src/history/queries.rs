@@ -96,7 +96,17 @@ impl History {
                 .collect(),
             remaining_count: MAX_RESULT_COUNT.min(missing_count as usize),
         };
-        replay.run(&self.log, &mut collector, |_, collector| Ok(collector.remaining_count > 0))?;
+        // The next pass then skips the snapshot intervals in which no session has a report.
+        let (initial_count, snapshots) =
+            (collector.remaining_count, self.log.archive.list_snapshots());
+        let later_snapshots =
+            snapshots.into_iter().filter(|&index| index > replay.ledger.applied_index);
+        let end_index = later_snapshots.min().unwrap_or(u64::MAX);
+        replay.run(&self.log, &mut collector, |replay, collector| {
+            let may_stop = replay.ledger.applied_index >= end_index
+                && collector.remaining_count < initial_count;
+            Ok(collector.remaining_count > 0 && !may_stop)
+        })?;
         let reports =
             collector.reports.into_iter().map(|(session, (_, reports))| (session, reports));
         Ok(FoundReports::Reports(reports.collect()))
