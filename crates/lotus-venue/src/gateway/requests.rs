@@ -240,7 +240,7 @@ impl Member {
     }
 
     /// Removes a request that was sent, and returns it with its arrival time.
-    #[inline]
+    #[inline(always)]
     fn take_request(
         &mut self,
         partition: PartitionId,

@@ -29,7 +29,7 @@ impl<T: Clone> Ring<T> {
         (self.first_number, self.next_number) = (next_number, next_number);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, number: u64, item: T) {
         assert_eq!(number, self.next_number, "items must be numbered without gaps");
         self.slots[self.get_slot_index(number)] = Some(item);

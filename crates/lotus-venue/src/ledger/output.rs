@@ -46,7 +46,7 @@ pub(crate) struct RoutedReport {
 }
 
 impl RoutedReport {
-    #[inline]
+    #[inline(always)]
     pub fn to_labeled_report(&self) -> LabeledReport {
         LabeledReport { report: self.report, labels: self.labels.clone() }
     }

@@ -193,6 +193,7 @@ impl SessionTable {
 
     /// Returns the sender's firm and its number of live orders, if the command's session and
     /// gateway epochs are both current.
+    #[inline(always)]
     pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
         let record = self.records.get_mut(command.session)?;
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
@@ -209,7 +210,7 @@ impl SessionTable {
     }
 
     /// Numbers a report for a session that has attached at some time.
-    #[inline]
+    #[inline(always)]
     pub fn number_report(
         &mut self,
         session: SessionId,

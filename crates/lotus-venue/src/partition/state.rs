@@ -110,7 +110,7 @@ struct LiveSink<'a> {
 }
 
 impl OutputSink for LiveSink<'_> {
-    #[inline]
+    #[inline(always)]
     fn handle_report(&mut self, routed: &RoutedReport) {
         self.reports.push(routed.position, routed.clone());
         self.streams.send_report(routed);
