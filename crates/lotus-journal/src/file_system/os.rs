@@ -59,6 +59,7 @@ impl FileSystem for OsFileSystem {
             .create(mode == OpenMode::Create)
             .truncate(mode == OpenMode::Create)
             .open(path)?;
+        platform::disable_read_ahead(&file);
         Ok(Arc::new(OsFile { file, is_direct: false }))
     }
 
@@ -154,6 +155,12 @@ mod platform {
         Ok(Some(file))
     }
 
+    /// The kernel would read megabytes ahead, and live log writes would queue behind that.
+    /// The call fails only on a pipe.
+    pub fn disable_read_ahead(file: &fs::File) {
+        let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+    }
+
     /// A `length` of 0 means the whole file. The call fails only on a pipe.
     pub fn evict_cache(file: &fs::File, length: u64) {
         let length = std::num::NonZeroU64::new(length);
@@ -185,6 +192,8 @@ mod platform {
     pub fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
         Ok(None)
     }
+
+    pub fn disable_read_ahead(_file: &fs::File) {}
 
     pub fn evict_cache(_file: &fs::File, _length: u64) {}
 
