@@ -37,8 +37,8 @@ impl Ledger {
                 _ => {}
             }
         }
-        // One request has nothing to overlap with, and a book that gets a whole batch is cached.
-        if requests.iter().any(|request| Some(request.instrument) != previous_instrument) {
+        // One request has nothing to overlap with.
+        if requests.len() > 1 {
             books.prefetch_orders(&requests);
         }
     }
