@@ -62,7 +62,7 @@ impl Default for ReplicaOptions {
             max_retained_bytes: 32 << 20,
             max_backlog_bytes: 64 << 20,
             catch_up_chunk_bytes: 512 << 10,
-            catch_up_bytes_per_second: 96 << 20,
+            catch_up_bytes_per_second: 64 << 20,
             scrub_step_bytes: 256 << 10,
             scrub_step_interval: Duration::from_secs(1),
             scrub_pause: Duration::from_mins(10),
