@@ -151,3 +151,20 @@ fn registry_finds_an_address_while_a_handle_exists() {
     drop(address);
     assert!(fixture.system.find_process("a").is_none());
 }
+
+#[test]
+fn message_ends_a_process_without_a_message_handler() {
+    struct Unhandled;
+    impl lotus_runtime::Process for Unhandled {
+        type Message = ();
+    }
+    let mut fixture = Fixture::new();
+    let address = fixture.system.create_address("unhandled", ProcessOptions::default());
+    fixture.root.start_temporary_child(&address, Unhandled);
+    fixture.start_temporary("a").call(|_, context| context.monitor(&address)).unwrap();
+
+    address.send(Lane::Normal, ()).unwrap();
+
+    let log = fixture.run_until_idle();
+    assert!(log[0].ends_with("Unhandled does not implement handle_message"), "{log:?}");
+}
