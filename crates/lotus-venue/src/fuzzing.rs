@@ -87,6 +87,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             session_epoch,
             last_report_number: 4,
             highest_request_id: request_id,
+            is_first_use: false,
         }),
         Downstream::Report { stream_number: 5, session, report: LabeledReport { report, labels } },
         Downstream::Declined { session, session_epoch, request_id, reason },

@@ -66,13 +66,8 @@ impl Node {
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
-        let options = PartitionOptions {
-            peers: peers.clone(),
-            venue,
-            market,
-            retention,
-            login_count: logins.get_count(),
-        };
+        let options =
+            PartitionOptions { peers: peers.clone(), venue, market, retention, cluster_id };
         let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
         let all_instruments = instruments.clone();
         let start_partition = move |supervisor: &Supervisor, id| {

@@ -2,7 +2,7 @@
 
 use super::member::Member;
 use crate::frames::DeclineReason;
-use crate::ledger::CheckpointReply;
+use crate::ledger::{CheckpointReply, RegisterKind};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
@@ -84,7 +84,12 @@ impl Member {
     }
 
     pub fn handle_checkpoint(&mut self, partition: PartitionId, reply: CheckpointReply) {
-        if let Some(adapter) = self.adapter.as_mut().filter(|_| reply.token == self.login.token) {
+        if reply.token != self.login.token {
+            return;
+        }
+        if reply.kind == RegisterKind::Usage {
+            self.handle_usage_reply(partition, reply);
+        } else if let Some(adapter) = &mut self.adapter {
             adapter.events.push_back(MemberEvent::Checkpoint(partition, reply));
         }
     }

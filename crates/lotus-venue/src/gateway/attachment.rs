@@ -3,6 +3,9 @@
 //! One rule covers logins, failovers and slow clients: a report is delivered only if it is the next
 //! one, and any gap is filled by asking the leader. Requests move only while there is no gap, so a
 //! request is never declared void while its acknowledgement could still arrive.
+//!
+//! An unused partition has no reports, so the first requests follow their attach without waiting for
+//! its answer. They carry the login's *provisional* epoch instead of the one that the answer brings.
 
 use super::member::Member;
 use super::requests::InFlight;
@@ -43,6 +46,10 @@ pub(super) struct Attachment {
     is_announced: bool,
     /// Whether the partition is among the member's active ones.
     pub is_active: bool,
+    /// Whether no request of the session has had or can have an effect in the partition.
+    pub is_unused: bool,
+    /// Whether an attach was answered. Until then `session_epoch` is 0 or provisional.
+    is_confirmed: bool,
     pub session_epoch: u32,
     /// The number of the last report that the client has.
     delivered: u64,
@@ -77,6 +84,14 @@ impl Attachment {
             && self.delivered == self.known
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.state == State::Idle
+    }
+
+    pub fn has_reports(&self) -> bool {
+        self.known > 0
+    }
+
     pub fn has_work(&self) -> bool {
         match self.state {
             State::Idle => false,
@@ -97,14 +112,15 @@ impl Member {
     }
 
     /// Starts every attach that is outstanding, and returns their number.
-    pub fn attach_everywhere(&mut self) -> usize {
+    pub fn attach_to_used_partitions(&mut self) -> usize {
         if !self.has_started {
             return 0;
         }
         let mut attach_count = 0;
         for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
             let generation = self.get_route(partition).generation;
-            if self.get_attachment(partition).state != State::Attached(generation) {
+            let attachment = self.get_attachment(partition);
+            if !attachment.is_unused && attachment.state != State::Attached(generation) {
                 self.require_attachment(partition);
                 attach_count += 1;
             }
@@ -125,8 +141,10 @@ impl Member {
 
     /// Takes the next step in a partition: attach, fill a gap, or settle the requests in flight.
     pub fn advance(&mut self, partition: PartitionId) {
+        if self.unannounced_count > 0 {
+            self.poll_usage();
+        }
         let route = self.get_route(partition);
-        let Self { session, firm, login, cancel_on_disconnect, .. } = *self;
         let attachment = self.get_attachment(partition);
         if let State::Attached(generation) | State::Replaying(generation, _) = attachment.state
             && generation != route.generation
@@ -140,10 +158,13 @@ impl Member {
         match attachment.state {
             State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
             State::Idle | State::Required | State::Attaching(_) => {
-                attachment.state = State::Attaching(stream.nonce);
-                let attach = Upstream::Attach { session, firm, login, cancel_on_disconnect };
-                self.send_upstream(partition, stream, &attach);
-                self.mark_active(partition);
+                self.send_attach(partition, stream, route.generation);
+            }
+            // The attach before the provisional requests may have been lost with its stream.
+            State::Attached(_)
+                if !attachment.is_confirmed && attachment.settled_nonce != Some(stream.nonce) =>
+            {
+                self.send_attach(partition, stream, route.generation);
             }
             State::Attached(_) | State::Replaying(..) => {
                 attachment.state = State::Attached(route.generation);
@@ -151,9 +172,36 @@ impl Member {
                     return self.request_replay(partition, stream, route.generation);
                 }
                 self.announce_replay_complete(partition);
-                self.settle_requests(partition, stream);
+                if self.try_use_partition(partition) {
+                    self.settle_requests(partition, stream);
+                }
             }
         }
+    }
+
+    fn send_attach(&mut self, partition: PartitionId, stream: Stream, generation: u32) {
+        let Self { session, firm, login, cancel_on_disconnect, .. } = *self;
+        let attach = Upstream::Attach { session, firm, login, cancel_on_disconnect };
+        self.send_upstream(partition, stream, &attach);
+        self.mark_active(partition);
+        let attachment = self.get_attachment(partition);
+        attachment.state = State::Attaching(stream.nonce);
+        if attachment.is_unused && !attachment.is_confirmed && self.try_use_partition(partition) {
+            let attachment = self.get_attachment(partition);
+            attachment.state = State::Attached(generation);
+            attachment.session_epoch = login.get_provisional_epoch();
+            self.settle_requests(partition, stream);
+        }
+    }
+
+    /// Returns whether requests can go to the partition. An unused one becomes used if any wait.
+    fn try_use_partition(&mut self, partition: PartitionId) -> bool {
+        let attachment = self.get_attachment(partition);
+        if attachment.is_unused && !attachment.in_flight.is_empty() {
+            self.poll_usage();
+            self.get_attachment(partition).is_unused = !self.can_use_new_partition();
+        }
+        !self.get_attachment(partition).is_unused
     }
 
     #[inline]
@@ -186,7 +234,7 @@ impl Member {
         );
     }
 
-    fn announce_replay_complete(&mut self, partition: PartitionId) {
+    pub fn announce_replay_complete(&mut self, partition: PartitionId) {
         let attachment = self.get_attachment(partition);
         if std::mem::replace(&mut attachment.is_announced, true) {
             return;
@@ -212,10 +260,21 @@ impl Member {
         let (generation, token) = (self.get_route(partition).generation, self.login.token);
         let has_adapter = self.adapter.is_some();
         let attachment = self.get_attachment(partition);
-        if attached.token != token || !matches!(attachment.state, State::Attaching(_)) {
+        let is_provisional = !attachment.is_confirmed && attachment.session_epoch != 0;
+        let is_expected = is_provisional || matches!(attachment.state, State::Attaching(_));
+        if attached.token != token || !is_expected {
             return Ok(());
         }
-        if has_adapter && attachment.session_epoch == 0 {
+        // Only the usage register announces a partition before its attach is answered.
+        if !attachment.is_confirmed && attachment.is_announced && !attached.is_first_use {
+            // The register stays open, so the next login attaches everywhere.
+            self.usage = None;
+            let text = format_args!(
+                "the session's state in partition {partition} was recovered or revoked; log in again"
+            );
+            return Err(Logout::with_text(LogoutReason::Move, text));
+        }
+        if has_adapter && !attachment.is_confirmed {
             // After a forced recovery, the position that the venue saved can be beyond the log. The
             // member cannot choose another, so it must not be locked out.
             attachment.set_delivered(attachment.delivered.min(attached.last_report_number));
@@ -227,10 +286,14 @@ impl Member {
             );
             return Err(Logout::with_text(LogoutReason::InvalidReportNumber, text));
         }
-        if attachment.session_epoch == 0 {
-            attachment.highest_request_id = attached.highest_request_id;
+        if !std::mem::replace(&mut attachment.is_confirmed, true) {
             attachment.session_epoch = attached.session_epoch;
-            self.reject_resent_requests(partition);
+            // After provisional requests, the highest request id is one of this connection's.
+            if !is_provisional {
+                attachment.highest_request_id = attached.highest_request_id;
+                attachment.is_unused = attached.highest_request_id == RequestId(0);
+                self.reject_resent_requests(partition);
+            }
         } else if attachment.session_epoch != attached.session_epoch {
             let text = "the login was revoked and restored; log in again";
             return Err(Logout::with_text(LogoutReason::Move, text));
@@ -273,7 +336,7 @@ impl Member {
         is_replay: bool,
     ) {
         // Until its attach is applied, this connection is not the session's in the partition.
-        if self.get_attachment(partition).session_epoch == 0 {
+        if !self.get_attachment(partition).is_confirmed {
             return;
         }
         let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;

@@ -1,4 +1,4 @@
-//! The state of one logged-in connection. `attachment.rs` and `requests.rs` hold its logic.
+//! The state of one logged-in connection. Its logic is in `attachment.rs`, `requests.rs` and `usage.rs`.
 
 use super::Gateway;
 use super::adapter::Adapter;
@@ -6,6 +6,7 @@ use super::attachment::Attachment;
 use super::renames::Renames;
 use super::route::Route;
 use super::throttle::Throttle;
+use super::usage::Usage;
 use super::window::FirmWindows;
 use crate::connection::{Connection, Logout};
 use crate::ledger::Login;
@@ -36,6 +37,8 @@ pub(super) struct Member {
     pub has_started: bool,
     /// Indexed by partition.
     pub attachments: Box<[Attachment]>,
+    /// `None` before the start, and in a venue with too few partitions to need a usage register.
+    pub usage: Option<Box<Usage>>,
     pub windows: FirmWindows,
     pub renames: Renames,
     pub last_request_id: RequestId,
@@ -76,6 +79,7 @@ impl Member {
             firm,
             login,
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
+            usage: None,
             windows,
             renames: Renames::new(login.token),
             last_request_id: RequestId(0),
@@ -87,18 +91,18 @@ impl Member {
         }
     }
 
-    /// Attaches at once where the client has unanswered requests, and elsewhere in the background.
+    /// Attaches at once where the client has unanswered requests, and in the background to the other
+    /// partitions that the session may have used.
     pub fn start(&mut self, positions: &[PartitionPosition]) {
         self.has_started = true;
         for position in positions {
             self.get_attachment(position.partition).set_delivered(position.last_report_number);
         }
+        self.open_usage();
         for position in positions.iter().filter(|position| position.is_urgent) {
             self.get_attachment(position.partition).is_urgent = true;
             self.require_attachment(position.partition);
         }
-        self.gateway.attach_queue.borrow_mut().push(self.session);
-        self.gateway.router.wake();
     }
 
     /// Fails if `winner` is another connection that this one does not outrank.
@@ -178,6 +182,9 @@ impl Member {
     pub fn handle_timer(&mut self) {
         self.timer = (Time::MAX, false);
         self.flush_deferred();
+        if self.unannounced_count > 0 {
+            self.poll_usage();
+        }
         if self.active_partitions.is_empty() {
             return;
         }

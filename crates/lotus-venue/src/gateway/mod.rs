@@ -16,12 +16,14 @@ mod forwarder;
 mod member;
 mod metrics;
 mod native;
+mod register;
 mod renames;
 mod requests;
 mod route;
 mod router;
 mod session;
 mod throttle;
+mod usage;
 mod window;
 
 pub(crate) use router::Router;

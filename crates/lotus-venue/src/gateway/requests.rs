@@ -232,7 +232,9 @@ impl Member {
         request_id: RequestId,
         reason: DeclineReason,
     ) {
-        if self.get_attachment(partition).session_epoch == session_epoch
+        let epochs =
+            [self.get_attachment(partition).session_epoch, self.login.get_provisional_epoch()];
+        if epochs.contains(&session_epoch)
             && let Some((request, _)) = self.take_request(partition, request_id)
         {
             self.decline(&request, reason);

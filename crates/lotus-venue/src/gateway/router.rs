@@ -21,8 +21,8 @@ use std::time::Duration;
 /// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
 const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_FENCE_DOUBLINGS: u32 = 4;
-/// Background attaches are sent in batches of about this many, this often. Attaching 30,000 logins
-/// to every partition at once would outweigh the opening burst.
+/// Background attaches are sent in batches of about this many, this often. Attaching the sessions
+/// of a failed gateway to every partition at once would outweigh the opening burst.
 const ATTACH_BATCH_LENGTH: usize = 64;
 const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
 /// Sessions that are told to move in one activation.
@@ -183,7 +183,9 @@ impl Router {
             while attach_count < ATTACH_BATCH_LENGTH {
                 let Some(session) = self.gateway.attach_queue.borrow_mut().pop() else { break };
                 attach_count += 1;
-                self.visit_member(session, |member| attach_count += member.attach_everywhere());
+                self.visit_member(session, |member| {
+                    attach_count += member.attach_to_used_partitions()
+                });
             }
             self.next_attach_time =
                 now + ATTACH_INTERVAL * attach_count as u32 / ATTACH_BATCH_LENGTH as u32;

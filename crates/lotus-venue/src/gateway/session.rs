@@ -127,6 +127,7 @@ impl Process for Session {
     }
 
     fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
+        self.member.iter_mut().for_each(Member::close_usage);
         if let Some(member) = &self.member
             && self.gateway.find_session(member.session).as_ref() == Some(context.get_address())
         {

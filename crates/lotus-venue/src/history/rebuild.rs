@@ -46,7 +46,6 @@ pub(crate) fn rebuild_partition(
     log: &LogView,
     options: &VenueOptions,
     hash_seed: u64,
-    login_count: usize,
 ) -> Result<Rebuilt, HistoryError> {
     let mut replay = Replay::load_latest(log, hash_seed, |_| true)?;
     let skips = log.find_skips(replay.ledger.applied_index + 1)?;
@@ -61,7 +60,6 @@ pub(crate) fn rebuild_partition(
     let schedule =
         SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
     replay.run(log, &mut rings, |_, _| Ok(true))?;
-    replay.ledger.sessions.reserve(login_count);
     Ok(Rebuilt { replay, reports: rings.0, feed: rings.1, schedule })
 }
 

@@ -46,6 +46,8 @@ pub(crate) enum Command {
     Checkpoint(NodeId, CheckpointRequest),
     Protection(ProtectionCommand),
     Market(MarketCommand),
+    /// Names the cluster that writes the log from here on.
+    SetClusterId([u8; 16]),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.
@@ -87,4 +89,13 @@ pub(crate) struct Login {
     pub epoch: u64,
     /// Chosen by the gateway, to distinguish connections that present the same epoch.
     pub token: u64,
+}
+
+impl Login {
+    /// Returns the session epoch of requests that follow an unanswered attach. It has 31 random
+    /// bits, and no count of attaches reaches it.
+    #[inline]
+    pub fn get_provisional_epoch(self) -> u32 {
+        self.token as u32 | 1 << 31
+    }
 }

@@ -21,7 +21,9 @@ mod sessions;
 mod tests;
 mod trading_day;
 
-pub(crate) use checkpoints::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
+pub(crate) use checkpoints::{
+    CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint, UsedPartitions,
+};
 pub use command::CommandPosition;
 pub(crate) use command::{
     Attach, Command, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
@@ -93,7 +95,7 @@ pub(crate) struct Ledger {
     pub feed_number: u64,
     pub itch: itch::ItchState,
     pub sessions: SessionTable,
-    checkpoints: CheckpointTable,
+    pub checkpoints: CheckpointTable,
     pub protection: protection::ProtectionState,
     pub trading_day: TradingDay,
     #[serde(skip)]
@@ -168,6 +170,7 @@ impl Ledger {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
             }
+            Command::SetClusterId(cluster_id) => self.checkpoints.set_cluster_id(cluster_id),
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }

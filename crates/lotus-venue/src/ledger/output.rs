@@ -60,6 +60,8 @@ pub(crate) struct Attached {
     pub session_epoch: u32,
     pub last_report_number: u64,
     pub highest_request_id: RequestId,
+    /// Whether requests with the login's provisional epoch take effect.
+    pub is_first_use: bool,
 }
 
 /// What a partition knows about one gateway.

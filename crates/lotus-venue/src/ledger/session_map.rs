@@ -2,12 +2,16 @@
 //!
 //! Every replica looks up the sender of every request, and a table of 60,000 sessions is never in
 //! the cache. A `HashMap` would read its control bytes first, and cannot prefetch an entry.
+//!
+//! The table grows one shard at a time, so no insertion moves more than 1% of the records.
 
 use lotus_types::{SessionId, prefetch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// 2^32 divided by the golden ratio. It spreads consecutive ids almost without collisions.
 const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
+const SHARD_BIT_COUNT: u32 = 7;
+const SHARD_COUNT: usize = 1 << SHARD_BIT_COUNT;
 
 /// A record that contains its key.
 pub(super) trait SessionKey {
@@ -19,84 +23,125 @@ pub(super) trait SessionKey {
 struct Slot<T>(Option<T>);
 
 /// Open addressing with linear probing. Nothing is removed, and one slot is always vacant.
-pub(super) struct SessionMap<T> {
-    slots: Box<[Slot<T>]>,
-    record_count: usize,
-}
+struct Shard<T>(Box<[Slot<T>]>);
 
-impl<T> Default for SessionMap<T> {
-    fn default() -> Self {
-        Self { slots: [Slot(None)].into(), record_count: 0 }
-    }
-}
-
-impl<T: SessionKey> SessionMap<T> {
-    /// Allocates for `record_count` records in all, and for a third more before the next rehash.
-    pub fn reserve(&mut self, record_count: usize) {
-        if record_count * 8 < self.slots.len() * 7 {
-            return;
-        }
-        let slots = (0..record_count * 3 / 2 + 1).map(|_| Slot(None)).collect();
-        for record in std::mem::replace(&mut self.slots, slots).into_iter().flat_map(|slot| slot.0)
-        {
-            let index = self.find_index(record.get_session());
-            self.slots[index].0 = Some(record);
-        }
-    }
-
+impl<T: SessionKey> Shard<T> {
     #[inline]
     fn get_first_index(&self, session: SessionId) -> usize {
-        let hash = session.0.wrapping_mul(FIBONACCI_MULTIPLIER);
-        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+        ((u64::from(hash_session(session) << SHARD_BIT_COUNT) * self.0.len() as u64) >> 32) as usize
     }
 
     /// Returns the index of the session's slot, or of the vacant one that it would take.
     #[inline]
     fn find_index(&self, session: SessionId) -> usize {
         let mut index = self.get_first_index(session);
-        while self.slots[index].0.as_ref().is_some_and(|record| record.get_session() != session) {
-            index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
+        while self.0[index].0.as_ref().is_some_and(|record| record.get_session() != session) {
+            index = if index + 1 == self.0.len() { 0 } else { index + 1 };
         }
         index
     }
 
+    #[cold]
+    fn resize(&mut self, slot_count: usize) {
+        let slots = (0..slot_count).map(|_| Slot(None)).collect();
+        for record in std::mem::replace(&mut self.0, slots).into_iter().flat_map(|slot| slot.0) {
+            let index = self.find_index(record.get_session());
+            self.0[index].0 = Some(record);
+        }
+    }
+
+    fn iterate_records(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flat_map(|slot| &slot.0)
+    }
+}
+
+#[inline]
+fn hash_session(session: SessionId) -> u32 {
+    session.0.wrapping_mul(FIBONACCI_MULTIPLIER)
+}
+
+#[inline]
+fn get_shard_index(session: SessionId) -> usize {
+    (hash_session(session) >> (u32::BITS - SHARD_BIT_COUNT)) as usize
+}
+
+/// Returns the shard's smallest size above `min_slot_count`. Sizes grow by half. The shards fill
+/// evenly, so each starts from another fraction of a slot, or they would all grow at once.
+fn compute_slot_count(shard_index: usize, min_slot_count: usize) -> usize {
+    let sizes =
+        std::iter::successors(Some(2 * SHARD_COUNT + shard_index), |size| Some(size * 3 / 2));
+    let mut slot_counts = sizes.map(|size| size / (SHARD_COUNT / 2));
+    slot_counts.find(|&count| count > min_slot_count).expect("the sequence is unbounded")
+}
+
+pub(super) struct SessionMap<T> {
+    shards: Box<[Shard<T>; SHARD_COUNT]>,
+    /// Indexed by shard.
+    record_counts: Box<[usize; SHARD_COUNT]>,
+}
+
+impl<T> Default for SessionMap<T> {
+    fn default() -> Self {
+        let shards = Box::new(std::array::from_fn(|_| Shard([Slot(None)].into())));
+        Self { shards, record_counts: Box::new([0; SHARD_COUNT]) }
+    }
+}
+
+impl<T: SessionKey> SessionMap<T> {
     #[inline]
     pub fn prefetch(&self, session: SessionId) {
-        prefetch(&self.slots[self.get_first_index(session)]);
+        let shard = &self.shards[get_shard_index(session)];
+        shard.0[shard.get_first_index(session)..].iter().take(2).for_each(|slot| prefetch(slot));
     }
 
     #[inline]
     pub fn get(&self, session: SessionId) -> Option<&T> {
-        self.slots[self.find_index(session)].0.as_ref()
+        let shard = &self.shards[get_shard_index(session)];
+        shard.0[shard.find_index(session)].0.as_ref()
     }
 
     #[inline]
     pub fn get_mut(&mut self, session: SessionId) -> Option<&mut T> {
-        self.slots[self.find_index(session)].0.as_mut()
+        let shard = &mut self.shards[get_shard_index(session)];
+        shard.0[shard.find_index(session)].0.as_mut()
     }
 
     /// Returns the record of the same session as `initial`, which is inserted if there is none.
     pub fn get_or_insert(&mut self, initial: T) -> &mut T {
-        self.reserve(self.record_count + 1);
-        let slot = &mut self.slots[self.find_index(initial.get_session())].0;
-        self.record_count += usize::from(slot.is_none());
+        let shard_index = get_shard_index(initial.get_session());
+        let (shard, record_count) =
+            (&mut self.shards[shard_index], &mut self.record_counts[shard_index]);
+        // At most five slots in eight are occupied.
+        let min_slot_count = (*record_count + 1) * 8 / 5;
+        if shard.0.len() <= min_slot_count {
+            shard.resize(compute_slot_count(shard_index, min_slot_count));
+        }
+        let slot = &mut shard.0[shard.find_index(initial.get_session())].0;
+        *record_count += usize::from(slot.is_none());
         slot.get_or_insert(initial)
     }
 
-    /// Visits the records in `slot_count` slots from `cursor` on, and returns where to continue.
+    /// Visits whole shards from `cursor` on, until it has passed `slot_count` slots. Returns where
+    /// to continue.
     pub fn scan_records(
         &self,
         cursor: usize,
-        slot_count: usize,
-        visit: impl FnMut(&T),
+        mut slot_count: usize,
+        mut visit: impl FnMut(&T),
     ) -> Option<usize> {
-        self.slots.iter().skip(cursor).take(slot_count).flat_map(|slot| &slot.0).for_each(visit);
-        Some(cursor + slot_count).filter(|&end| end < self.slots.len())
+        for (index, shard) in self.shards.iter().enumerate().skip(cursor) {
+            if slot_count == 0 {
+                return Some(index);
+            }
+            shard.iterate_records().for_each(&mut visit);
+            slot_count = slot_count.saturating_sub(shard.0.len());
+        }
+        None
     }
 
     /// Returns the records in order of session id, which does not depend on the table's size.
     pub fn list_records(&self) -> Vec<&T> {
-        let mut records: Vec<_> = self.slots.iter().filter_map(|slot| slot.0.as_ref()).collect();
+        let mut records: Vec<_> = self.shards.iter().flat_map(Shard::iterate_records).collect();
         records.sort_by_cached_key(|record| record.get_session());
         records
     }
@@ -111,7 +156,6 @@ impl<T: SessionKey + Serialize> Serialize for SessionMap<T> {
 impl<'de, T: SessionKey + Deserialize<'de>> Deserialize<'de> for SessionMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (records, mut map) = (Vec::<T>::deserialize(deserializer)?, Self::default());
-        map.reserve(records.len());
         records.into_iter().for_each(|record| _ = map.get_or_insert(record));
         Ok(map)
     }
@@ -127,16 +171,15 @@ mod tests {
         }
     }
 
-    fn create_map(ids: impl Iterator<Item = u32>, reserved_count: usize) -> SessionMap<(u32, u32)> {
+    fn create_map(ids: impl Iterator<Item = u32>) -> SessionMap<(u32, u32)> {
         let mut map = SessionMap::default();
-        map.reserve(reserved_count);
         ids.for_each(|id| map.get_or_insert((id << 16, 0)).1 += 1);
         map
     }
 
     #[test]
     fn keeps_one_record_per_session_while_it_grows() {
-        let map = create_map((0..1000).chain(0..500), 0);
+        let map = create_map((0..1000).chain(0..500));
         for id in 0..1100 {
             let expected = (id < 1000).then_some((id << 16, if id < 500 { 2 } else { 1 }));
             assert_eq!(map.get(SessionId(id << 16)).copied(), expected);
@@ -144,8 +187,37 @@ mod tests {
     }
 
     #[test]
-    fn encodes_equally_whatever_the_capacity_and_insertion_order() {
-        let maps = [create_map(0..100, 0), create_map((0..100).rev(), 5000)];
+    fn spreads_its_growth_over_the_insertions() {
+        let mut map = SessionMap::default();
+        for first_id in (0..250_000).step_by(100) {
+            let old_sizes = map.shards.each_ref().map(|shard| shard.0.len());
+            (first_id..first_id + 100).for_each(|id| _ = map.get_or_insert((id, 0)));
+
+            let sizes = map.shards.iter().map(|shard| shard.0.len());
+            let changes = sizes.clone().zip(old_sizes).filter(|(size, old_size)| size != old_size);
+            let allocated_count: usize = changes.map(|(size, _)| size).sum();
+            assert!(allocated_count < 10_000, "{allocated_count} slots from id {first_id}");
+            assert!(sizes.sum::<usize>() < first_id as usize * 5 / 2 + 1000);
+        }
+    }
+
+    #[test]
+    fn scans_every_record_once_while_it_grows() {
+        let (mut map, mut cursor, mut ids) = (create_map(0..1000), Some(0), Vec::new());
+        let mut new_ids = 1..;
+        while let Some(start) = cursor {
+            cursor = map.scan_records(start, 50, |&(id, count)| {
+                ids.extend((count > 0).then_some(id >> 16))
+            });
+            new_ids.by_ref().take(100).for_each(|id| _ = map.get_or_insert((id, 0)));
+        }
+        ids.sort_unstable();
+        assert_eq!(ids, Vec::from_iter(0..1000));
+    }
+
+    #[test]
+    fn encodes_equally_whatever_the_insertion_order() {
+        let maps = [create_map(0..100), create_map((0..100).rev())];
         let [small, large] = maps.map(|map| postcard::to_stdvec(&map).unwrap());
         assert_eq!(small, large);
     }

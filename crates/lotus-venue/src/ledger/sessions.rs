@@ -26,12 +26,21 @@ pub(crate) struct SessionRecord {
     cancel_on_disconnect: bool,
     /// Whether an order was accepted since the last cancel on disconnect.
     has_new_orders: bool,
+    /// Whether the session had no request before `login` attached, and was not revoked since.
+    is_first_use: bool,
 }
 
 impl SessionRecord {
     /// Returns whether the session may have orders that a disconnect must cancel.
     pub fn is_protected(&self) -> bool {
         self.cancel_on_disconnect && self.has_new_orders && self.open_order_count > 0
+    }
+
+    /// Returns whether `session_epoch` identifies the current connection.
+    #[inline]
+    fn has_epoch(&self, session_epoch: u32) -> bool {
+        self.epoch == session_epoch
+            || (self.is_first_use && self.login.get_provisional_epoch() == session_epoch)
     }
 }
 
@@ -53,11 +62,6 @@ pub(crate) struct SessionTable {
 }
 
 impl SessionTable {
-    /// Allocates for `session_count` sessions, so that logins cause no rehash.
-    pub fn reserve(&mut self, session_count: usize) {
-        self.records.reserve(session_count);
-    }
-
     #[inline]
     pub fn prefetch(&self, session: SessionId) {
         self.records.prefetch(session);
@@ -101,7 +105,9 @@ impl SessionTable {
     pub fn fence_session(&mut self, session: SessionId) -> bool {
         self.records
             .get_mut(session)
-            .map(|record| record.epoch = record.epoch.wrapping_add(1))
+            .map(|record| {
+                (record.epoch, record.is_first_use) = (record.epoch.wrapping_add(1), false)
+            })
             .is_some()
     }
 
@@ -159,6 +165,7 @@ impl SessionTable {
             open_order_count: 0,
             cancel_on_disconnect,
             has_new_orders: false,
+            is_first_use: true,
         });
         if (record.gateway, record.login) != (gateway, login) {
             if login.epoch <= record.login.epoch {
@@ -178,6 +185,7 @@ impl SessionTable {
                 gateway,
                 login,
                 epoch: record.epoch.wrapping_add(1),
+                is_first_use: record.highest_request_id == RequestId(0),
                 ..*record
             };
         }
@@ -187,6 +195,7 @@ impl SessionTable {
             session_epoch: record.epoch,
             last_report_number: record.last_report_number,
             highest_request_id: record.highest_request_id,
+            is_first_use: record.is_first_use,
         };
         sink.handle_attach(gateway, attached);
     }
@@ -198,7 +207,7 @@ impl SessionTable {
         let record = self.records.get_mut(command.session)?;
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         let is_current =
-            record.epoch == command.session_epoch && gateway.epoch == command.gateway_epoch;
+            record.has_epoch(command.session_epoch) && gateway.epoch == command.gateway_epoch;
         if !is_current && !is_accepted_by_planted_bug(command, record.epoch, gateway.epoch) {
             return None;
         }

@@ -265,6 +265,9 @@ impl Applier {
         {
             self.call_sequencer(|sequencer| {
                 sequencer.set_term(term);
+                if ledger.checkpoints.get_cluster_id() != Some(self.partition.cluster_id) {
+                    sequencer.append_command(&Command::SetClusterId(self.partition.cluster_id));
+                }
                 let limits = self.partition.options.risk_limits;
                 if ledger.protection.risk.default_limits != limits {
                     sequencer.append_command(&Command::Protection(
@@ -303,14 +306,12 @@ impl Applier {
         self.stop_serving();
         self.has_caught_up = false;
         self.replays = Replays::default();
-        let Partition {
-            group, system, applier, publisher, options, hash_seed, login_count, ..
-        } = &*self.partition;
+        let Partition { group, system, applier, publisher, options, hash_seed, .. } =
+            &*self.partition;
         group.set_eligible(false);
         let _ = publisher.call(|publisher, _| publisher.set_ring(None));
         let log = LogView::capture(group, group.get_commit_index());
-        let (last_index, options, hash_seed, login_count) =
-            (log.get_last_index(), *options, *hash_seed, *login_count);
+        let (last_index, options, hash_seed) = (log.get_last_index(), *options, *hash_seed);
         let discarded = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(state) => Some((state.ledger, state.reports)),
             _ => None,
@@ -320,7 +321,7 @@ impl Applier {
             applier.get_waker(),
             move || {
                 drop(discarded);
-                rebuild_partition(&log, &options, hash_seed, login_count)
+                rebuild_partition(&log, &options, hash_seed)
             },
         );
         self.phase = Phase::Rebuilding(job, last_index);

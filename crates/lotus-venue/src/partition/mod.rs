@@ -63,7 +63,7 @@ pub(crate) struct PartitionOptions {
     pub venue: VenueOptions,
     pub market: MarketOptions,
     pub retention: RetentionOptions,
-    pub login_count: usize,
+    pub cluster_id: [u8; 16],
 }
 
 /// What the processes of one replica share, and what survives their restarts.
@@ -81,7 +81,7 @@ pub(crate) struct Partition {
     market: MarketOptions,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
-    login_count: usize,
+    cluster_id: [u8; 16],
     hash_seed: u64,
     /// The configured instruments of this partition.
     instruments: Vec<Instrument>,
@@ -132,7 +132,7 @@ impl Partition {
                 ProcessOptions::with_class(Class::Background),
             ),
             retention_options: options.retention,
-            login_count: options.login_count,
+            cluster_id: options.cluster_id,
             hash_seed: system.generate_random(),
             instruments,
             last_failure: Cell::new(None),

@@ -92,10 +92,6 @@ impl Logins {
         self.find_valid_record(session).is_none() && self.records.borrow().contains_key(&session)
     }
 
-    pub(crate) fn get_count(&self) -> usize {
-        self.records.borrow().len()
-    }
-
     pub(super) fn list_sessions(&self, firm: FirmId) -> Vec<SessionId> {
         let records = self.records.borrow();
         let of_firm = records.iter().filter(|(_, record)| record.firm == firm);

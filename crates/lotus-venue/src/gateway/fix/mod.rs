@@ -1,13 +1,13 @@
 //! The front end for FIX 4.4. It moves data between the socket, a [`lotus_fix::Acceptor`], which
 //! holds the protocol, and the [`Member`].
 
-mod register;
-
 use super::adapter::MemberEvent;
 use super::member::Member;
+use super::register::{Completion, Register};
 use super::session::Session;
 use crate::connection::Logout;
 use crate::frames::DeclineReason;
+use crate::ledger::RegisterKind;
 use crate::options::PlantedBug;
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH, Message,
@@ -16,7 +16,6 @@ use lotus_fix::{
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
 use lotus_types::{PartitionId, Timestamp};
-use register::{Completion, Register};
 
 /// Messages read in one activation, which takes about as long as a native one.
 const MESSAGES_PER_ACTIVATION: usize = 64;
@@ -291,7 +290,8 @@ impl Session {
         }
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
         member.adapter = Some(Box::default());
-        self.fix = Some(FixState::ReadingCheckpoint(Box::new((Register::new(&member), logon))));
+        let register = Register::new(&member, RegisterKind::Fix, Box::default());
+        self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));
         self.member = Some(member);
         Ok(())
     }

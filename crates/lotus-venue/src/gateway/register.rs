@@ -1,19 +1,19 @@
-//! Reads and writes a session's checkpoint in a majority of three partitions, so that one
+//! Reads and writes one register of a session in a majority of three partitions, so that one
 //! unavailable partition neither blocks a logon nor stops the session's output.
 //!
 //! A read fences earlier connections in a majority. It therefore finds every write that they saw
 //! complete, and they can complete no other.
 
+use super::member::Member;
 use crate::frames::Upstream;
-use crate::gateway::member::Member;
-use crate::ledger::{CheckpointReply, CheckpointRequest, StoredCheckpoint};
+use crate::ledger::{CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint};
 use crate::options::PlantedBug;
 use lotus_runtime::Time;
 use lotus_types::PartitionId;
 use smallvec::SmallVec;
 use std::time::Duration;
 
-const COPY_COUNT: usize = 3;
+pub(super) const COPY_COUNT: u16 = 3;
 /// How often an unfinished operation looks for streams that have opened or changed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -25,15 +25,16 @@ enum CopyState {
     Answered,
 }
 
-pub(in crate::gateway) enum Completion {
+pub(super) enum Completion {
     /// Holds the latest checkpoint, which is empty if there is none.
     Read(Box<[u8]>),
     Write,
 }
 
 /// Starts with a read. One operation is in progress at a time.
-pub(in crate::gateway) struct Register {
-    copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT]>,
+pub(super) struct Register {
+    kind: RegisterKind,
+    copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT as usize]>,
     quorum_size: usize,
     revision: u32,
     /// The data of the operation in progress.
@@ -42,16 +43,21 @@ pub(in crate::gateway) struct Register {
 }
 
 impl Register {
-    pub fn new(member: &Member) -> Self {
+    /// The read also writes `initial_data`, unless that is empty.
+    pub fn new(member: &Member, kind: RegisterKind, initial_data: Box<[u8]>) -> Self {
         let partition_count = member.gateway.get_partition_count();
         let first = (member.session.0 % u32::from(partition_count)) as u16;
-        let partitions = (first..partition_count).chain(0..first).take(COPY_COUNT);
+        // Partitions with adjacent numbers share their nodes, and so fail together.
+        let stride = (partition_count / COPY_COUNT).max(1);
+        let partitions =
+            (first..partition_count).chain(0..first).step_by(stride.into()).take(COPY_COUNT.into());
         let is_minority = member.gateway.options.has_bug(PlantedBug::CheckpointMinority);
         Self {
+            kind,
             quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
             revision: 0,
-            pending_data: Some(Box::default()),
+            pending_data: Some(initial_data),
             latest: StoredCheckpoint::default(),
         }
     }
@@ -71,7 +77,13 @@ impl Register {
             {
                 *state = CopyState::Sent(stream.nonce);
                 let (session, login, revision) = (member.session, member.login, self.revision);
-                let request = CheckpointRequest { session, login, revision, data: data.clone() };
+                let request = CheckpointRequest {
+                    session,
+                    kind: self.kind,
+                    login,
+                    revision,
+                    data: data.clone(),
+                };
                 member.send_upstream(*partition, stream, &Upstream::Checkpoint(request));
             }
         }
