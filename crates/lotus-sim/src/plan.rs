@@ -77,11 +77,6 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn generate(random: &mut Random) -> Self {
         let partition_count = random.choose(&[1, 1, 2, 2, 3, 4]);
-        let create_instrument = |index| Instrument {
-            symbol: format!("S{index}").parse().expect("the symbol is valid"),
-            tick_size: Price([5, 1, 100][index as usize % 3]),
-            lot_size: Quantity([10, 1][index as usize % 2]),
-        };
         let settings = Settings {
             order_deadline: Duration::from_millis(random.choose(&[3, 5, 5, 5, 20, 50, 100])),
             cancel_deadline: Duration::from_millis(random.choose(&[100, 300, 1000, 1000])),
@@ -102,6 +97,7 @@ impl Plan {
             traffic: MemberOptions {
                 burst_interval: random.draw_logarithmic(8 * MILLISECOND..=60 * MILLISECOND),
                 max_burst_size: random.choose(&[1, 3, 7, 15]),
+                reconnect_percent: 0,
             },
             protection_percent: 0,
             market: MarketOptions::default(),
@@ -132,6 +128,20 @@ impl Plan {
         plan.replica.catch_up_chunk_bytes =
             plan.replica.catch_up_chunk_bytes.max(min_chunk_bytes as usize);
         plan
+    }
+
+    /// Makes members trade rarely in many partitions and log in often, so that first requests in a
+    /// partition coincide with faults and logins.
+    pub fn enable_sparse_traffic(&mut self, random: &mut Random) {
+        self.partition_count = random.choose(&[5, 7, 10]);
+        self.probe_symbols = list_probe_symbols(self.partition_count);
+        self.instruments = (0..30).map(create_instrument).collect();
+        self.member_count = random.choose(&[4, 8]);
+        self.traffic = MemberOptions {
+            burst_interval: random.draw_logarithmic(20 * MILLISECOND..=100 * MILLISECOND),
+            max_burst_size: random.choose(&[1, 3]),
+            reconnect_percent: random.choose(&[5, 20, 50]),
+        };
     }
 
     pub fn get_member_host(&self, index: usize) -> HostIndex {
@@ -252,6 +262,14 @@ impl Plan {
         let credentials = Credentials { session: SessionId(0), secret: SECRET };
         let seed = random.generate_seed();
         SubscriberOptions { seed, ..SubscriberOptions::new(addresses, credentials) }
+    }
+}
+
+fn create_instrument(index: u64) -> Instrument {
+    Instrument {
+        symbol: format!("S{index}").parse().expect("the symbol is valid"),
+        tick_size: Price([5, 1, 100][index as usize % 3]),
+        lot_size: Quantity([10, 1][index as usize % 2]),
     }
 }
 

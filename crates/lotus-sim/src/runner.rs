@@ -49,6 +49,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         if random.draw_chance(35) {
             crate::administration::enable_administration(plan, random.fork());
         }
+        if random.draw_chance(20) {
+            plan.enable_sparse_traffic(&mut random);
+        }
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

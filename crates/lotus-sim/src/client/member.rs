@@ -17,6 +17,8 @@ pub(crate) struct MemberOptions {
     /// Mean time between bursts.
     pub burst_interval: u64,
     pub max_burst_size: u64,
+    /// The share of bursts after which the member logs in again at once.
+    pub reconnect_percent: u32,
 }
 
 pub(crate) struct Member {
@@ -153,6 +155,12 @@ impl Member {
         if self.next_burst_time.is_some_and(|time| time <= now) {
             let request_count = self.random.draw_logarithmic(1..=self.options.max_burst_size);
             self.send_burst(request_count, context);
+            let percent = self.options.reconnect_percent;
+            if percent > 0 && self.driver.machine.is_logged_in() && self.random.draw_chance(percent)
+            {
+                let is_graceful = self.random.draw_chance(50);
+                self.reconnect(is_graceful, context);
+            }
             // A short gap sends the next burst while this one is in flight.
             let max_gap = match self.random.draw_chance(30) {
                 true => MILLISECOND,

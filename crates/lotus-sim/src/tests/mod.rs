@@ -5,6 +5,7 @@ mod control_log;
 mod data_loss;
 mod fix;
 mod handover;
+mod logins;
 mod market_data;
 mod planted_bugs;
 mod protection;
