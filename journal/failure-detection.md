@@ -50,3 +50,29 @@ CPU budget, and was not built.
   first would have made both survivors send their sessions away although every group has a quorum.
 - Round trips that span a pause or a cut are not sampled. One would raise the timeout just when the
   next fault is most likely.
+
+## Idle links
+
+With a heartbeat on every link at every tick, an idle node's cost grew with the cluster ([counts](cluster-size.md)). Only
+the last option was built; the others were rejected by counterexample.
+
+| Option | Why not |
+|---|---|
+| 15 ms between the voters of a group, 250 ms elsewhere | a cut between a gateway and a leader, or around a gateway, takes 300 ms to notice |
+| Also 15 ms for a second after any data | at 64 nodes and 2 requests per second and link, every link stays at 15 ms |
+| A sender expects any input after its frame | a heartbeat that crosses the frame satisfies it, although the frame was lost |
+| **An end declares itself idle with its count of received frames; an overdue link causes probes** | chosen |
+
+Each step of the probes closes one case. A node that is cut off must learn it from all links, not only from its four
+monitored ones. The other nodes must drop a paused leader's claims. And only the dialer can start a relay, but after a
+one-way cut it may be the end that expects nothing.
+
+- The first version took a repeated idle declaration for a sign of life. After a one-way cut the peer's idle heartbeat
+  then restarted the timeout, and the relay missed its 110 ms. A repeated declaration now answers nothing.
+- With a node count that is a multiple of three, the placement consists of closed triples, and a cut around one touches no
+  monitored link. Idle heartbeats are spread over the 16 ticks so that one of them is soon overdue. Without traffic, three
+  of 15 nodes notice within 150 ms instead of 75.
+- An idle link's clock bound is up to 240 ms old, so it has aged by up to 96 µs. The first frame carries a heartbeat,
+  without which the age could be twice that.
+
+If links are overdue all the time, as on an overloaded host, probes bring the cost back to about the old one.

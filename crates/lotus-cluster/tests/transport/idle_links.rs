@@ -85,6 +85,28 @@ fn isolates_a_matching_or_gateway_only_node_within_76_ms() {
 }
 
 #[test]
+fn isolates_nodes_whose_cut_links_are_all_idle_within_150_ms() {
+    for delay in (300..540).step_by(15) {
+        let mut fixture = Fixture::start(15, |_| {});
+        fixture.advance(milliseconds(delay));
+        // The last three nodes share groups only with each other.
+        for (inside, outside) in (12..15).flat_map(|inside| (0..12).map(move |id| (inside, id))) {
+            assert!(fixture.get_link_status(inside, outside).is_idle);
+            fixture.set_cut(inside, outside, true);
+        }
+        fixture.advance(milliseconds(150));
+
+        for node in 0..15 {
+            assert_eq!(
+                fixture.get_peers(node).is_isolated(),
+                node >= 12,
+                "node {node}, delay {delay}"
+            );
+        }
+    }
+}
+
+#[test]
 fn relays_within_110_ms_of_the_first_frame_that_a_cut_holds() {
     for (from, to) in [PAIR, (PAIR.1, PAIR.0)] {
         for blocked in [&[(from, to)][..], &[(to, from)], &[(from, to), (to, from)]] {
