@@ -330,7 +330,7 @@ mod tests {
     #[test]
     fn spreads_voters_over_nodes_and_zones_for_every_cluster_size() {
         for (node_count, zone_count) in (1..=64).flat_map(|n| (1..=5).map(move |z| (n, z))) {
-            for group_count in [1, 7, 4 * node_count] {
+            for group_count in [1, 7, 2 * node_count, 4 * node_count] {
                 let nodes = create_nodes(node_count, zone_count);
                 let placement = Placement::new(&nodes, group_count).unwrap();
                 for group in placement.iterate_groups() {
@@ -347,8 +347,9 @@ mod tests {
 
     #[test]
     fn balances_leaders_replicas_and_successors_with_few_peers_in_three_zones() {
-        for node_count in 3..=64 {
-            let group_count = 4 * node_count;
+        let sizes = (3..=64).map(|count| (count, 4)).chain((9..=64).map(|count| (count, 2)));
+        for (node_count, groups_per_node) in sizes {
+            let group_count = groups_per_node * node_count;
             let nodes = create_nodes(node_count, 3);
             let placement = Placement::new(&nodes, group_count).unwrap();
             for node in placement.iterate_nodes() {
@@ -359,7 +360,7 @@ mod tests {
                     led_groups.iter().map(|&group| placement.get_voters(group)[1]).collect();
 
                 assert!(replica_count.abs_diff(usize::from(group_count) / zone_size) <= 1);
-                assert_eq!(led_groups.len(), 4, "node {node} of {node_count}");
+                assert_eq!(led_groups.len(), groups_per_node.into(), "node {node} of {node_count}");
                 assert!(successors.len() >= 2, "node {node} of {node_count}");
                 assert!(count_peers(&placement, node) <= 5, "node {node} of {node_count}");
             }

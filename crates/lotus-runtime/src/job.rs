@@ -20,7 +20,7 @@ pub enum JobQueue {
     /// Reads on behalf of subscribers, at low CPU priority. A job that is dropped before its start
     /// is skipped, so a subscriber that reconnects in a loop leaves no backlog.
     Feed,
-    /// Short steps of long copies and scans of files, at low CPU priority.
+    /// Short computations, and short steps of long copies and scans of files, at low CPU priority.
     Bulk,
     /// Copies to storage outside the node, at low CPU priority. That storage may hang.
     Export,

@@ -43,7 +43,12 @@ pub fn create_control_messages() -> Vec<Vec<u8>> {
         Message::VersionRequest,
         Message::Fetch { after_version: 1 },
         Message::Page { after_version: 1, records, is_last: true },
-        Message::Report(Report { layout_version: 1, max_protocol_version: 1, groups: Vec::new() }),
+        Message::Report(Report {
+            layout_version: 1,
+            max_protocol_version: 1,
+            disk_level: lotus_journal::DiskLevel::Low,
+            groups: Vec::new(),
+        }),
         submit(Change::WriteRecords(vec![write])),
         submit(Change::Layout(LayoutChange::SetNodeState(NodeId(0), NodeState::Draining))),
     ];

@@ -171,6 +171,7 @@ impl Hosting {
         Report {
             layout_version: self.layout_version.unwrap_or(0),
             max_protocol_version: self.control.0.options.versions.max,
+            disk_level: self.replicas.get_disk_level(),
             groups: self.groups.values().filter_map(create_group_report).collect(),
         }
     }

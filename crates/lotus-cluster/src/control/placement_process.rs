@@ -4,9 +4,9 @@
 use super::hosting::Hosting;
 use super::message::Message;
 use super::planner::{Observer, Report, plan_change};
-use super::{Change, Control, Submission};
+use super::{Change, Control, LayoutChange, Submission};
 use crate::{CONTROL_GROUP, NodeId};
-use lotus_runtime::{Context, ExitReason, Outcome, Process, Time};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,12 +19,14 @@ pub(super) struct PlacementProcess {
     hosting: Rc<RefCell<Hosting>>,
     /// The term in which this node leads the control group, and what it has seen in it.
     leadership: Option<(u64, Observer)>,
+    /// Planning the repair of a zone takes milliseconds, so it runs off the scheduler thread.
+    planning: Option<Job<Option<LayoutChange>>>,
     submission: Option<Submission>,
 }
 
 impl PlacementProcess {
     pub fn new(control: Control, hosting: Rc<RefCell<Hosting>>) -> Self {
-        Self { control, hosting, leadership: None, submission: None }
+        Self { control, hosting, leadership: None, planning: None, submission: None }
     }
 
     fn observe_nodes(&mut self, now: Time) {
@@ -47,16 +49,29 @@ impl PlacementProcess {
         }
     }
 
-    fn run_planner(&mut self, now: Time) {
+    fn start_planning(&mut self, context: &Context<Self>) {
         self.submission.take_if(|submission| submission.take_result().is_some());
-        if let (Some((_, observer)), None) = (&mut self.leadership, &self.submission) {
+        if let (Some((_, observer)), None, None) =
+            (&mut self.leadership, &self.planning, &self.submission)
+        {
             let (layout, options) = (self.control.get_layout(), self.control.0.options);
-            let observation = observer.create_observation(now, &layout);
-            if let Some(change) = plan_change(&layout, &observation, options.balance_threshold) {
-                tracing::info!(?change, "changing the layout");
-                self.submission = Some(self.control.submit(Change::Layout(change)));
-            }
+            let observation = observer.create_observation(context.get_time(), &layout);
+            let plan = move || plan_change(&layout, &observation, options.balance_threshold);
+            self.planning =
+                Some(context.get_system().spawn_job(JobQueue::Bulk, context.get_waker(), plan));
         }
+    }
+
+    /// The control leader rejects the plan if the layout has changed since the job started.
+    fn submit_plan(&mut self) -> Outcome {
+        let Some(result) = self.planning.as_ref().and_then(Job::try_take) else { return Ok(()) };
+        self.planning = None;
+        if let (Some(change), Some(_)) = (result.map_err(ExitReason::from_error)?, &self.leadership)
+        {
+            tracing::info!(?change, "changing the layout");
+            self.submission = Some(self.control.submit(Change::Layout(change)));
+        }
+        Ok(())
     }
 }
 
@@ -84,7 +99,7 @@ impl Process for PlacementProcess {
         if self.hosting.borrow_mut().follow_layout() {
             self.send_report();
         }
-        Ok(())
+        self.submit_plan()
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
@@ -93,7 +108,7 @@ impl Process for PlacementProcess {
         self.hosting.borrow_mut().stop_obsolete_group();
         self.hosting.borrow_mut().measure_loads(now);
         self.send_report();
-        self.run_planner(now);
+        self.start_planning(context);
         let state = &self.control.0;
         let is_member = state.peers.get_placement().is_member(state.peers.get_local_node());
         if !is_member && state.storage.borrow().is_saved() {

@@ -113,6 +113,10 @@ impl Replicas {
         groups.values().any(|group| group.state.consensus.borrow().is_handing_over())
     }
 
+    pub(crate) fn get_disk_level(&self) -> lotus_journal::DiskLevel {
+        self.services.journal.get_disk_status().level
+    }
+
     /// Returns the groups that this node stores but does not run.
     pub fn list_stored_groups(&self) -> Vec<GroupId> {
         self.services.tombstones.groups.borrow().keys().copied().collect()

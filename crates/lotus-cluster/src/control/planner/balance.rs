@@ -6,6 +6,7 @@
 use super::observer::GroupView;
 use super::{Draft, Health, MAX_BUILDS_PER_NODE};
 use crate::{GroupId, NodeId};
+use lotus_journal::DiskLevel;
 use std::cmp::Reverse;
 
 /// No replica moves for balance while this many are being built in the cluster.
@@ -78,7 +79,7 @@ impl<'a> Draft<'a> {
             }
         }
         let targets = self.list_usable_nodes(Health::Stable);
-        let mut builders = targets.clone();
+        let mut builders = self.list_destinations(Health::Stable, DiskLevel::Normal);
         let can_build = self.build_counts.iter().sum::<usize>() < MAX_BUILD_COUNT;
         builders
             .retain(|node| can_build && self.build_counts[node.get_index()] < MAX_BUILDS_PER_NODE);

@@ -13,6 +13,7 @@ pub(super) use observer::{GroupReport, Observer, Report};
 
 use super::{Layout, LayoutChange};
 use crate::{CONTROL_GROUP, GroupId, NodeId, NodeState};
+use lotus_journal::DiskLevel;
 use observer::{Health, Observation};
 
 /// The most replicas that one node builds at a time.
@@ -92,6 +93,13 @@ impl<'a> Draft<'a> {
         let placement = &self.layout.placement;
         let nodes = placement.iterate_nodes().filter(|&node| placement.get_node(node).is_matching);
         nodes.filter(|&node| self.is_usable(node, health)).collect()
+    }
+
+    /// Lists the usable nodes whose disks are at most at `max_level`.
+    fn list_destinations(&self, health: Health, max_level: DiskLevel) -> Vec<NodeId> {
+        let mut nodes = self.list_usable_nodes(health);
+        nodes.retain(|node| self.observation.disk_levels[node.get_index()] <= max_level);
+        nodes
     }
 
     fn can_replace(&self, group: GroupId, source: NodeId, target: NodeId) -> bool {

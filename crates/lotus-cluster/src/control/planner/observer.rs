@@ -2,6 +2,7 @@
 //! load each group has sustained. A new control leader starts without any.
 
 use crate::{GroupId, Layout, NodeId, NodeSet};
+use lotus_journal::DiskLevel;
 use lotus_runtime::Time;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +24,7 @@ pub(in crate::control) struct Report {
     /// The version of the layout that the node's replicas follow.
     pub layout_version: u64,
     pub max_protocol_version: u16,
+    pub disk_level: DiskLevel,
     /// The groups that the node leads.
     pub groups: Vec<GroupReport>,
 }
@@ -64,6 +66,8 @@ pub(super) struct GroupView {
 pub(in crate::control) struct Observation {
     /// Indexed by node id.
     pub(super) health: Vec<Health>,
+    /// From each node's latest report, indexed by node id.
+    pub(super) disk_levels: Vec<DiskLevel>,
     /// The groups whose leader follows the current layout.
     pub(super) groups: BTreeMap<GroupId, GroupView>,
     /// The newest protocol version of all members, or 0 unless each has reported.
@@ -185,6 +189,10 @@ impl Observer {
         let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
         let versions =
             members.map(|node| get_report(node).map_or(0, |report| report.max_protocol_version));
-        Observation { common_version: versions.min().unwrap_or(0), health, groups }
+        let get_disk_level = |node| {
+            self.reports.get(&node).map_or(DiskLevel::Normal, |(_, report)| report.disk_level)
+        };
+        let disk_levels = placement.iterate_nodes().map(get_disk_level).collect();
+        Observation { common_version: versions.min().unwrap_or(0), health, disk_levels, groups }
     }
 }

@@ -2,11 +2,13 @@
 
 use super::{Draft, Health, MAX_BUILDS_PER_NODE};
 use crate::{CONTROL_GROUP, GroupId, NodeId, NodeState};
+use lotus_journal::DiskLevel;
 
 impl Draft<'_> {
     /// Only a group with a leader can change its voters, so the others keep their targets.
     pub(super) fn repair_groups(&mut self) {
-        let (observation, nodes) = (self.observation, self.list_usable_nodes(Health::Up));
+        let (observation, nodes) =
+            (self.observation, self.list_destinations(Health::Up, DiskLevel::Low));
         let mut groups = Vec::from_iter(observation.groups.keys().copied());
         let is_leaving = |node: &NodeId| !self.is_usable(*node, Health::Down);
         groups.retain(|&id| id != CONTROL_GROUP && self.get_voters(id).iter().any(is_leaving));
@@ -39,6 +41,7 @@ impl Draft<'_> {
             .min_by_key(|&(source, target)| {
                 (
                     get_health(source),
+                    self.observation.disk_levels[target.get_index()],
                     get_health(target) != Health::Stable,
                     self.replica_counts[target.get_index()],
                     self.count_new_peers(group, source, target),
@@ -57,8 +60,10 @@ impl Draft<'_> {
         let is_intact = candidates.len() == voters.len();
         // A change of the control leader would restart every timer of the placement process.
         candidates.sort_by_key(|&node| node != view.leader);
-        let mut others =
-            self.list_usable_nodes(if is_intact { Health::Stable } else { Health::Up });
+        let mut others = match is_intact {
+            true => self.list_destinations(Health::Stable, DiskLevel::Normal),
+            false => self.list_destinations(Health::Up, DiskLevel::Low),
+        };
         others.retain(|node| !voters.contains(node));
         others.sort_by_key(|&node| !self.is_usable(node, Health::Stable));
         candidates.extend(others);

@@ -15,6 +15,7 @@ struct Model {
     now: Time,
     down_nodes: BTreeSet<u16>,
     old_nodes: BTreeSet<u16>,
+    disk_levels: BTreeMap<u16, DiskLevel>,
     loads: BTreeMap<u16, u32>,
     /// When each replica that is being built will be ready.
     builds: BTreeMap<(GroupId, NodeId), Time>,
@@ -24,14 +25,19 @@ struct Model {
 
 impl Model {
     fn new(node_count: u16, zone_count: u16) -> Self {
+        Self::with_group_count(node_count, zone_count, 4 * node_count)
+    }
+
+    fn with_group_count(node_count: u16, zone_count: u16, group_count: u16) -> Self {
         let create_node = |id| PlacementNode { zone: id % zone_count, is_matching: true };
         let nodes = Vec::from_iter((0..node_count).map(create_node));
         Self {
-            layout: Layout::new(Placement::new(&nodes, 4 * node_count).unwrap()),
+            layout: Layout::new(Placement::new(&nodes, group_count).unwrap()),
             observer: Observer::new(Duration::from_secs(10)),
             now: Time::ZERO,
             down_nodes: BTreeSet::new(),
             old_nodes: (0..node_count).collect(),
+            disk_levels: BTreeMap::new(),
             loads: BTreeMap::new(),
             builds: BTreeMap::new(),
             build_count: 0,
@@ -65,6 +71,7 @@ impl Model {
                 let report = Report {
                     layout_version: self.layout.version,
                     max_protocol_version: if self.old_nodes.contains(&node.0) { 1 } else { 2 },
+                    disk_level: *self.disk_levels.get(&node.0).unwrap_or(&DiskLevel::Normal),
                     groups: groups.filter_map(|id| self.create_group_report(id, node)).collect(),
                 };
                 if is_up {
@@ -131,16 +138,18 @@ impl Model {
 fn leaves_every_new_cluster_unchanged() {
     for (node_count, zone_count) in (1..=20).chain([64]).flat_map(|n| (1..=5).map(move |z| (n, z)))
     {
-        let mut model = Model::new(node_count, zone_count);
-        model.run_for(4);
-        assert_eq!(model.layout.version, 0, "{node_count} nodes in {zone_count} zones");
+        for group_count in [2 * node_count, 4 * node_count] {
+            let mut model = Model::with_group_count(node_count, zone_count, group_count);
+            model.run_for(4);
+            assert_eq!(model.layout.version, 0, "{node_count} nodes in {zone_count} zones");
+        }
     }
 }
 
 #[test]
 fn heals_after_the_delay_and_refills_the_node_when_it_returns() {
-    for node in 0..16 {
-        let mut model = Model::new(16, 3);
+    for (node, groups_per_node) in (0..16).flat_map(|node| [(node, 2), (node, 4)]) {
+        let mut model = Model::with_group_count(16, 3, 16 * groups_per_node);
         let replica_count = model.list_groups(node).len();
         model.run_for(5);
         model.down_nodes.insert(node);
@@ -156,7 +165,8 @@ fn heals_after_the_delay_and_refills_the_node_when_it_returns() {
         model.down_nodes.clear();
         model.run_for(30);
         assert!(model.list_groups(node).len() + 1 >= replica_count);
-        assert!(model.list_led_groups(node).len() >= 3, "{:?}", model.list_led_groups(node));
+        let led_groups = model.list_led_groups(node);
+        assert!(led_groups.len() + 1 >= groups_per_node.into(), "{led_groups:?}");
         assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
         let version = model.layout.version;
         model.run_for(40);
@@ -206,6 +216,24 @@ fn chooses_another_target_when_the_first_dies_during_the_build() {
     model.run_for(60);
     assert_eq!(model.list_groups(2).len(), 36);
     assert_eq!(model.layout.retiring_replicas, BTreeSet::new());
+}
+
+#[test]
+fn heals_onto_a_low_disk_only_as_the_last_choice_and_never_onto_a_critical_one() {
+    use DiskLevel::{Critical, Full, Low, Normal};
+    for (levels, expected) in
+        [([Low, Normal], [12, 24]), ([Low, Critical], [24, 12]), ([Full, Critical], [12, 12])]
+    {
+        let mut model = Model::new(9, 3);
+        model.disk_levels.extend([2, 5].into_iter().zip(levels));
+        model.down_nodes.insert(8);
+        model.run_for(60);
+        assert_eq!([2, 5].map(|node| model.list_groups(node).len()), expected, "{levels:?}");
+
+        model.disk_levels.clear();
+        model.run_for(60);
+        assert_eq!([2, 5].map(|node| model.list_groups(node).len()), [18, 18], "{levels:?}");
+    }
 }
 
 #[test]
