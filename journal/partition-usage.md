@@ -48,6 +48,10 @@ The request therefore carries a provisional epoch: the top bit and 31 bits of th
 only from the attached login, and only if the session had no request there before. A stale request passes with a probability
 of 2^-31, in a race that also needs equal gateway epochs. The gateway uses the one-byte count as soon as it has the answer.
 
+The first version waited for the attach's answer after a change of stream. A first order in flight at a planned hand-over then
+needed one commit more than the others, and could miss its deadline. A complete fence delivers every earlier report, so the
+gateway now repeats the attach and the unanswered requests together.
+
 ## Lost data
 
 The partitions of a backup end at different moments, so a register can be older than the orders that it should list. A leader

@@ -220,6 +220,24 @@ fn answers_the_first_order_in_a_partition_after_one_round_trip() {
 }
 
 #[test]
+fn repeats_a_first_order_with_its_attach_directly_after_a_fence() {
+    run_login_scenario(|simulation| {
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
+        connection.receive_messages(simulation, ROUND_TRIP)?;
+        let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
+        simulation.start_fault(&Fault::Delay { links, delay: 30 * MILLISECOND });
+        let leader = [find_leader(simulation, TARGET)];
+        connection.send_order(simulation, TARGET, 1);
+        simulation.run_for(2 * MILLISECOND)?;
+
+        simulation.start_fault(&create_kill(&leader));
+
+        assert_eq!(count_reports(&connection.receive_messages(simulation, 89 * MILLISECOND)?), 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn enters_a_first_order_once_when_its_attach_or_the_answer_is_lost() {
     for is_answer_lost in [false, true] {
         run_login_scenario(|simulation| {

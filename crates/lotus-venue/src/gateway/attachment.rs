@@ -158,13 +158,21 @@ impl Member {
         match attachment.state {
             State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
             State::Idle | State::Required | State::Attaching(_) => {
-                self.send_attach(partition, stream, route.generation);
+                let is_first_use = attachment.is_unused && !attachment.is_confirmed;
+                self.send_attach(partition, stream);
+                if is_first_use && self.try_use_partition(partition) {
+                    self.send_provisional_requests(partition, stream, route.generation);
+                }
             }
-            // The attach before the provisional requests may have been lost with its stream.
-            State::Attached(_)
-                if !attachment.is_confirmed && attachment.settled_nonce != Some(stream.nonce) =>
-            {
-                self.send_attach(partition, stream, route.generation);
+            State::Attached(_) if !attachment.is_confirmed => {
+                if attachment.delivered < attachment.known {
+                    // Only the answer shows whether the missing reports are this connection's.
+                    self.send_attach(partition, stream);
+                } else if attachment.settled_nonce != Some(stream.nonce) {
+                    // The previous attach may have been lost with its stream.
+                    self.send_attach(partition, stream);
+                    self.send_provisional_requests(partition, stream, route.generation);
+                }
             }
             State::Attached(_) | State::Replaying(..) => {
                 attachment.state = State::Attached(route.generation);
@@ -179,19 +187,25 @@ impl Member {
         }
     }
 
-    fn send_attach(&mut self, partition: PartitionId, stream: Stream, generation: u32) {
+    fn send_attach(&mut self, partition: PartitionId, stream: Stream) {
         let Self { session, firm, login, cancel_on_disconnect, .. } = *self;
+        self.get_attachment(partition).state = State::Attaching(stream.nonce);
         let attach = Upstream::Attach { session, firm, login, cancel_on_disconnect };
         self.send_upstream(partition, stream, &attach);
         self.mark_active(partition);
+    }
+
+    /// Lets requests follow the attach that was just sent.
+    fn send_provisional_requests(
+        &mut self,
+        partition: PartitionId,
+        stream: Stream,
+        generation: u32,
+    ) {
+        let session_epoch = self.login.get_provisional_epoch();
         let attachment = self.get_attachment(partition);
-        attachment.state = State::Attaching(stream.nonce);
-        if attachment.is_unused && !attachment.is_confirmed && self.try_use_partition(partition) {
-            let attachment = self.get_attachment(partition);
-            attachment.state = State::Attached(generation);
-            attachment.session_epoch = login.get_provisional_epoch();
-            self.settle_requests(partition, stream);
-        }
+        (attachment.state, attachment.session_epoch) = (State::Attached(generation), session_epoch);
+        self.settle_requests(partition, stream);
     }
 
     /// Returns whether requests can go to the partition. An unused one becomes used if any wait.
@@ -335,8 +349,8 @@ impl Member {
         reports: impl IntoIterator<Item = LabeledReport>,
         is_replay: bool,
     ) {
-        // Until its attach is applied, this connection is not the session's in the partition.
-        if !self.get_attachment(partition).is_confirmed {
+        // Without a session epoch, this connection is not the session's in the partition.
+        if self.get_attachment(partition).session_epoch == 0 {
             return;
         }
         let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
