@@ -24,6 +24,12 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
         simulation.lose_random_node(&mut random)?;
     }
 
+    // Slowed jobs that are still queued delay the next log segment, which would be a second fault.
+    let end_time = simulation.nodes.iter().map(|node| node.slow_write_end_time).max();
+    if let Some(end_time) = end_time.filter(|&time| time > simulation.now) {
+        simulation.run_for(end_time - simulation.now)?;
+        simulation.wait_until_healthy()?;
+    }
     let fault = generate_tolerated_fault(simulation, &mut random);
     simulation.check_failover(&fault)?;
     simulation.end_fault(&fault);

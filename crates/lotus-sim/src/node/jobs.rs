@@ -37,6 +37,11 @@ impl Jobs {
         }
     }
 
+    /// Returns when the last job of `queue` completes, or 0 if it is empty.
+    pub fn get_end_time(&self, queue: JobQueue) -> u64 {
+        self.queues[queue.get_index()].back().map_or(0, |(time, _)| *time)
+    }
+
     pub fn get_next_deadline(&self) -> Option<u64> {
         self.queues.iter().filter_map(|queue| Some(queue.front()?.0)).min()
     }

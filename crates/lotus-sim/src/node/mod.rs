@@ -62,6 +62,8 @@ pub(crate) struct SimulatedNode {
     pub faults: NodeFaults,
     /// Whether the machine has yet to join, was removed, or is lost permanently.
     pub is_absent: bool,
+    /// When the last write job that a fault has slowed completes. That can be after the fault's end.
+    pub slow_write_end_time: u64,
     /// Until the node has this layout, it may not know which replicas it must recover.
     pub newest_layout_version: u64,
     host: HostIndex,
@@ -84,6 +86,7 @@ impl SimulatedNode {
             .expect("creating a store on an empty disk succeeds");
         Self {
             faults: NodeFaults::default(),
+            slow_write_end_time: 0,
             is_absent: host >= plan.get_founder_count(),
             newest_layout_version: 0,
             host,
@@ -220,9 +223,13 @@ impl SimulatedNode {
         while let Some(job) = incarnation.runtime.pop_job() {
             let extra_delay = (faults.job_delay + faults.disk_delay) / 2;
             let delay_range = 10 * MICROSECOND..=plan.max_job_latency;
+            let queue = job.queue;
             incarnation
                 .jobs
                 .add_job(job, now, || random.draw_logarithmic(delay_range.clone()) + extra_delay);
+            if extra_delay > 0 && queue == lotus_runtime::JobQueue::Write {
+                self.slow_write_end_time = incarnation.jobs.get_end_time(queue);
+            }
         }
     }
 
