@@ -4,10 +4,11 @@
 //! an order's open and executed quantities add up to at most `Quantity::MAX`, and sums over orders
 //! and products with prices have 128 bits.
 //!
-//! An order that rests without trading, and its cancel, run inline in [`Book::apply`]. Everything
-//! else is behind one test and out of line.
+//! An order that rests without trading, and its cancel, run inline in [`Book::start_action`].
+//! Everything else is behind one test and out of line.
 
 use crate::event::{Event, EventKind, OrderState, ReplaceEffect};
+use crate::matching::Match;
 use crate::order::RestingOrder;
 use crate::price_controls::Anchor;
 use crate::store::{OrderKey, OrderStore};
@@ -22,6 +23,7 @@ use std::fmt;
 pub struct Book {
     pub(crate) state: BookState,
     pub(crate) store: OrderStore,
+    pub(crate) paused_match: Option<Box<Match>>,
 }
 
 /// Everything except the orders. The order of the fields is part of the book's encoding.
@@ -49,7 +51,7 @@ impl Book {
             last_price: None,
             anchor: None,
         };
-        Self { state, store: OrderStore::new(hash_seed) }
+        Self { state, store: OrderStore::new(hash_seed), paused_match: None }
     }
 
     /// Returns the reference data.
@@ -121,6 +123,22 @@ impl Book {
     /// Applies an action and appends its events, the acknowledgement first.
     /// A rejection changes nothing and appends nothing.
     pub fn apply(
+        &mut self,
+        origin: Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Result<(), RejectReason> {
+        self.start_action(origin, action, events)?;
+        while self.has_paused_match() {
+            self.continue_match(events);
+        }
+        Ok(())
+    }
+
+    /// Like [`apply`](Self::apply), but an order pauses once its matching has appended
+    /// [`MATCH_STEP_LENGTH`](Self::MATCH_STEP_LENGTH) events. Its match must then be continued or
+    /// abandoned before any other change.
+    pub fn start_action(
         &mut self,
         origin: Origin,
         action: &Action,

@@ -70,7 +70,7 @@ impl Book {
         if let Some(price) = prices.find(|price| !VALID_PRICES.contains(price)) {
             return Err(DecodeError::InvalidPrice(price));
         }
-        let mut book = Self { state, store: OrderStore::new(hash_seed) };
+        let mut book = Self { state, store: OrderStore::new(hash_seed), paused_match: None };
         let mut previous = None;
         let mut references = Vec::new();
         for _ in 0..order_count {

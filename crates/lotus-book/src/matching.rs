@@ -9,14 +9,48 @@ use lotus_types::{
     CancelReason, FeedEvent, Price, SelfTradePrevention, TimeInForce, Timestamp, TradingPhase,
 };
 
+/// An incoming order while it trades.
+pub(crate) struct Match {
+    key: OrderKey,
+    taker: RestingOrder,
+    limit: Option<Price>,
+    protected_limit: Option<Price>,
+    prevention: SelfTradePrevention,
+    anchor: Option<Anchor>,
+    now: Timestamp,
+}
+
 impl Book {
+    /// The events after which a match pauses. It is part of the journal format.
+    pub const MATCH_STEP_LENGTH: usize = 128;
+
+    /// Returns whether an order waits for [`continue_match`](Self::continue_match).
+    pub fn has_paused_match(&self) -> bool {
+        self.paused_match.is_some()
+    }
+
+    /// Trades the paused order, if there is one, until it is complete or pauses again.
+    pub fn continue_match(&mut self, events: &mut Vec<Event>) {
+        if let Some(paused) = self.paused_match.take() {
+            self.run_match(*paused, events);
+            self.store.shrink_if_sparse();
+        }
+    }
+
+    /// Cancels the remainder of the paused order, if there is one.
+    pub fn abandon_match(&mut self, events: &mut Vec<Event>) {
+        if let Some(paused) = self.paused_match.take() {
+            self.drop_remainder(&paused.taker, CancelReason::Unfilled, events);
+        }
+    }
+
     /// Trades `taker`, which is not in the book, as far as `limit` (`None`: market) and the rules
     /// allow. Then it rests or cancels the remainder.
     #[inline(never)]
     pub(crate) fn match_order(
         &mut self,
         key: OrderKey,
-        mut taker: RestingOrder,
+        taker: RestingOrder,
         limit: Option<Price>,
         now: Timestamp,
         events: &mut Vec<Event>,
@@ -25,13 +59,26 @@ impl Book {
         let default_prevention = self.state.rules.self_trade_prevention;
         let prevention = taker.options.self_trade_prevention.unwrap_or(default_prevention);
         let protected_limit = limit.or_else(|| self.get_protection_price(side));
-        let mut anchor = self.select_anchor(side, now);
+        let anchor = self.select_anchor(side, now);
         if taker.time_in_force == TimeInForce::FillOrKill
             && !self.can_fill(&taker, protected_limit, prevention, anchor)
         {
             return self.drop_remainder(&taker, CancelReason::Unfilled, events);
         }
+        self.run_match(
+            Match { key, taker, limit, protected_limit, prevention, anchor, now },
+            events,
+        );
+    }
+
+    #[inline(always)]
+    fn run_match(&mut self, state: Match, events: &mut Vec<Event>) {
+        let Match { key, mut taker, limit, protected_limit, prevention, mut anchor, now } = state;
+        let (side, pause_length) = (taker.side, events.len() + Self::MATCH_STEP_LENGTH);
         while let Some(slot) = self.store.find_maker(side, protected_limit) {
+            if events.len() >= pause_length {
+                return self.paused_match = Some(Box::new(Match { taker, anchor, ..state }));
+            }
             let mut maker = self.store.get_order(slot);
             if maker.firm == taker.firm && prevention != SelfTradePrevention::Off {
                 if prevention != SelfTradePrevention::CancelIncoming {

@@ -17,7 +17,7 @@ pub(crate) type InstrumentIndex = u32;
 pub struct CommandPosition {
     /// Log index of the entry.
     pub index: u64,
-    /// Number of commands, and steps of mass cancels and uncrosses, before it in that entry.
+    /// Number of commands, and steps of mass cancels, uncrosses and matches, before it in that entry.
     pub offset: u32,
 }
 

@@ -6,23 +6,16 @@
 use super::itch::Restatement;
 use super::market::Uncross;
 use super::protection::Sweep;
-use super::{ApplyError, Books, Ledger, OutputSink, Step};
-use lotus_types::{RequestId, Symbol};
-
-/// A request with more events than this publishes them in steps of this length.
-pub(super) const EVENTS_PER_STEP: usize = 128;
+use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_types::RequestId;
 
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
     Sweep(Sweep),
     Uncross(Uncross),
     Restatement(Restatement),
-    /// The events of an order with many trades, which are published from `next_index` on.
-    Publication {
-        symbol: Symbol,
-        request_id: RequestId,
-        next_index: usize,
-    },
+    /// An incoming order with many trades.
+    Match(InstrumentIndex, RequestId),
 }
 
 impl Ledger {
@@ -42,12 +35,8 @@ impl Ledger {
                 Continuation::Restatement(restatement) => {
                     self.continue_day_end(restatement, step, cost)?
                 }
-                Continuation::Publication { symbol, request_id, next_index } => {
-                    let indexes = *next_index..self.events.len().min(*next_index + EVENTS_PER_STEP);
-                    *next_index = indexes.end;
-                    *cost += indexes.len() as u32;
-                    self.publish_event_range(indexes, *symbol, *request_id, step);
-                    *next_index == self.events.len()
+                &mut Continuation::Match(instrument, request_id) => {
+                    self.continue_match(instrument, request_id, step, cost)?
                 }
             };
             if is_complete {
@@ -56,6 +45,32 @@ impl Ledger {
         }
         self.continuation = Some(continuation);
         Ok(())
+    }
+
+    /// Takes the next step, and returns whether it was the last. Each step has its own
+    /// [`CommandPosition`](super::CommandPosition), so skipping one keeps the trades before it.
+    fn continue_match(
+        &mut self,
+        instrument: InstrumentIndex,
+        request_id: RequestId,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        cost: &mut u32,
+    ) -> Result<bool, ApplyError> {
+        let is_skipped = self.pending_skips.contains(&step.position);
+        self.events.clear();
+        let is_paused = step.access_book(instrument, |book| {
+            match is_skipped {
+                true => book.abandon_match(&mut self.events),
+                false => book.continue_match(&mut self.events),
+            }
+            book.has_paused_match()
+        })?;
+        *cost += self.events.len() as u32;
+        self.publish_events(self.get_symbol(instrument, step.position)?, request_id, step);
+        self.detect_volatility_halt(instrument, step.timestamp);
+        self.skip_if_declared(instrument, step)?;
+        step.position.offset += 1;
+        Ok(!is_paused)
     }
 
     #[cold]

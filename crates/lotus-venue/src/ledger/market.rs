@@ -167,9 +167,9 @@ impl Ledger {
     /// Starts the auction's timer if the current request's events include a volatility halt.
     #[inline]
     pub(super) fn detect_volatility_halt(&mut self, instrument: InstrumentIndex, now: Timestamp) {
-        // A halt comes after the acknowledgement, and directly before the event of the remainder.
+        // A halt comes directly before the event of the remainder.
         let phase = TradingPhase::VolatilityAuction;
-        if let [_, .., event, _] = &self.events[..]
+        if let [.., event, _] = &self.events[..]
             && event.get_feed_event() == (FeedEvent::PhaseChanged { phase })
         {
             self.record_phase(instrument, phase, now);

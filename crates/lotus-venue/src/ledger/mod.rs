@@ -38,7 +38,7 @@ pub(crate) use sessions::PLANTED_BUG;
 pub(crate) use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
-use continuation::{Continuation, EVENTS_PER_STEP};
+use continuation::Continuation;
 use lotus_book::{Book, Event};
 use lotus_types::{
     Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
@@ -47,7 +47,6 @@ use lotus_types::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::SessionTable;
-use std::ops::Range;
 
 /// The books of one partition, by [`InstrumentIndex`].
 pub(crate) trait Books {
@@ -260,7 +259,7 @@ impl Ledger {
                 {
                     return Err(RejectReason::InvalidOptions);
                 }
-                book.apply(origin, &action, &mut self.events)
+                book.start_action(origin, &action, &mut self.events)
             })?
         };
         step.sink.handle_request(&AppliedRequest {
@@ -276,10 +275,9 @@ impl Ledger {
             let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
             step.sink.handle_report(&report);
         }
-        if self.events.len() <= EVENTS_PER_STEP {
-            self.publish_events(symbol, request_id, step);
-        } else {
-            self.set_continuation(Continuation::Publication { symbol, request_id, next_index: 0 });
+        self.publish_events(symbol, request_id, step);
+        if self.events.len() > Book::MATCH_STEP_LENGTH {
+            self.set_continuation(Continuation::Match(instrument, request_id));
         }
         self.detect_volatility_halt(instrument, step.timestamp);
         if is_skipped {
@@ -313,25 +311,14 @@ impl Ledger {
         Ok(instrument.ok_or(ApplyError::Malformed(position.index))?.symbol)
     }
 
-    #[inline]
     fn publish_events(
         &mut self,
         symbol: Symbol,
         request_id: RequestId,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        self.publish_event_range(0..self.events.len(), symbol, request_id, step);
-    }
-
-    fn publish_event_range(
-        &mut self,
-        indexes: Range<usize>,
-        symbol: Symbol,
-        request_id: RequestId,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) {
         let timestamp = step.timestamp;
-        for event in &self.events[indexes] {
+        for event in &self.events {
             event.for_each_report(request_id, |session, kind| {
                 if let ReportKind::Executed { price, quantity, .. } = kind
                     && self.protection.risk.has_rules()

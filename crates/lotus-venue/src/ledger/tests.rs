@@ -52,7 +52,7 @@ fn apply_in_slices(replay: &mut Replay, commands: &[Command]) -> Output {
         let position = ledger.itch.get_next_position();
         ledger.apply_entry_slice(&entry, books, &mut output, SLICE_COST).unwrap();
         let message_count = ledger.itch.get_next_position() - position;
-        assert!(message_count <= 1100, "one slice has {message_count} messages");
+        assert!(message_count <= 400, "one slice has {message_count} messages");
     }
     assert!(output == expected, "the output depends on the slices");
     assert!(replay.encode_snapshot() == expected_replay.encode_snapshot(), "the states differ");
@@ -136,7 +136,7 @@ fn keeps_the_released_trades_and_halts_when_a_step_of_an_uncross_is_skipped() {
 }
 
 #[test]
-fn publishes_the_trades_of_one_order_in_slices() {
+fn matches_one_large_order_in_slices() {
     let mut replay = create_deep_book(false);
     apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
     let order = create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, ORDER_COUNT);
@@ -144,6 +144,39 @@ fn publishes_the_trades_of_one_order_in_slices() {
     let output = apply_in_slices(&mut replay, &[order]);
 
     assert_eq!(output.reports.len() as u64, ORDER_COUNT + 1);
+}
+
+#[test]
+fn cancels_the_remainder_and_halts_when_a_step_of_a_match_is_skipped() {
+    let mut replay = create_deep_book(false);
+    apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+    let index = replay.ledger.applied_index + 1;
+    replay.ledger.set_skips(&[CommandPosition { index, offset: 1 }]).unwrap();
+
+    let output =
+        apply_commands(&mut replay, [create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, 200)]);
+
+    let last_kind = output.reports.last().unwrap().kind;
+    assert!(
+        matches!(last_kind, ReportKind::Canceled { canceled_quantity: Quantity(72), .. }),
+        "{last_kind:?}"
+    );
+    assert_eq!(replay.books.books[0].get_phase(), TradingPhase::Halted);
+}
+
+#[test]
+fn times_a_volatility_auction_that_starts_at_a_step_of_a_match() {
+    // From the best offer, 18,501, the band allows 128 trades at 69 basis points.
+    for volatility_band_bps in 68..=70 {
+        let mut replay = create_deep_book(false);
+        apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+        let rules = TradingRules { volatility_band_bps, ..TradingRules::default() };
+        let order = create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, 200);
+
+        apply_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules)), order]);
+
+        assert!(replay.ledger.trading_day.instruments[0].auction_end.is_some());
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use lotus_types::{Sequence, Timestamp};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-const ORDERS_PER_STEP: usize = 64;
+const ORDERS_PER_STEP: usize = 16;
 /// The cost of a step, counted in commands.
 const STEP_COST: u32 = 16;
 
