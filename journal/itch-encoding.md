@@ -31,8 +31,8 @@ A native reference is the instrument's sequence number.
 
 Blocks that double in length need one integer per doubling and waste at most half. They start at multiples
 of 1,024 of the absolute sequence number, so the order path tests bits of a value that it already has, and
-reads no table. Orders that survive the night are numbered by rank when the day ends. That step visits every
-resting order of the partition in one command; it was left unsliced because the market is closed then.
+reads no table. Orders that survive the night are numbered by rank when the day ends. That step was first left
+unsliced because the market is closed then, but the node also sends heartbeats; [it now pauses](trading-day.md#long-commands).
 
 ## Values that do not fit
 

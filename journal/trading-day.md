@@ -23,7 +23,7 @@ None of the rejected options was built; the reasons are arithmetic or counterexa
 each instrument that differs from it. The command names no phase. What it does is a function of the replicated
 state and the entry's timestamp, so a duplicate does nothing and a new leader needs no hand-over. The
 same command ends a timed auction and expires the next 128 day orders. The leader has one batch in flight,
-of at most 16 commands or about 128 orders; a single uncross is never split.
+of at most 16 commands or about 128 orders; an uncross is always one command.
 
 ## Consequences
 
@@ -39,6 +39,28 @@ of at most 16 commands or about 128 orders; a single uncross is never split.
   every good-till-cancel order again in each step.
 - Indicative prices are published every second whether or not they changed. Publishing only changes would
   save at most 4,000 messages per second, but a late subscriber would need them in the snapshot.
+
+## Long commands
+
+An uncross, an order that sweeps the book and the ITCH restatement each ran in one scheduler turn. They now pause like
+a mass cancel: no other command of the partition runs in between, so the result does not depend on the pauses.
+Thread CPU time on one book with 37,000 orders at 37,000 prices, three runs of a release build on a busy host, without
+the cost of sending the output:
+
+| Command | Whole command | Median slice | Longest slice |
+|---|---|---|---|
+| Uncross with 18,500 trades | 15 to 17 ms | 0.1 ms | 0.4 ms |
+| One order with 18,500 trades | 10 to 13 ms | 0.15 ms | 0.5 ms |
+| Restatement, with a reader | 26 to 41 ms | 0.02 ms | 0.5 ms |
+| First indicative price, which fills the ladders' cached sums | 0.8 to 1.7 ms | | the same |
+| Fill-or-kill check that visits 18,500 orders | 3.0 to 4.3 ms | | the same |
+
+- The guess that publishing dominates a sweep was wrong. With only the output sliced, the first slice took 12 to 15 ms.
+- The auction price was a pass over every crossing level. It is now five binary searches over the cached sums.
+- A command that panics must release no output, but earlier slices already have. So each step has its own position in
+  the log, and a skip keeps the trades before it, cancels an incoming order's remainder and halts the instrument.
+- **The last two rows are not sliced.** The fill-or-kill check visits orders only if the book has the quantity, and
+  self-trade prevention or the volatility band is on.
 
 ## Rules chosen
 
