@@ -5,7 +5,7 @@ mod common;
 use allocation_counter::measure;
 use common::{INSTRUMENT, create_cancel, create_order, create_origin};
 use lotus_book::Book;
-use lotus_types::{Action, Side, TimeInForce};
+use lotus_types::{Action, BookControl, Side, TimeInForce, TradingRules};
 
 const DEEP_ORDER_COUNT: u64 = 37_000;
 
@@ -31,6 +31,8 @@ fn takes_under_256_bytes_per_order_with_one_level_and_one_branch_each() {
     let spread_bits = |id: u64| (0..12).map(|bit| (id >> bit & 1) << (4 * bit)).sum::<u64>();
     let get_price = |id: u64| ((id >> 12) + 1) << 46 | spread_bits(id);
     let mut book = Book::new(INSTRUMENT, 1);
+    let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
+    book.apply_control(BookControl::SetRules(rules), &mut Vec::new());
     let mut total_bytes = 0;
     for id in 0..DEEP_ORDER_COUNT {
         total_bytes += apply_actions(&mut book, [create_offer(id, get_price(id))].into_iter()).0;

@@ -3,6 +3,7 @@
 use super::checkpoint::{Checkpoint, Confirmation};
 use super::in_doubt::{InDoubt, RequestKey};
 use super::outcomes::MassCancel;
+use super::report_log::ReportLog;
 use super::requests::{DecodedRequest, decode_request};
 use super::resend::ResendQueue;
 use super::store::{StoreLink, StoredMessage};
@@ -46,6 +47,7 @@ pub(super) struct Application {
     /// The mass cancels in all instruments that some partition has not answered, and whether each
     /// is from an earlier connection.
     pub mass_cancels: BTreeMap<(RequestKey, bool), MassCancel>,
+    pub report_log: ReportLog,
     pub stored_reports: StoreLink,
     /// The other application messages, which no partition can supply.
     pub stored_responses: StoreLink,
@@ -71,6 +73,7 @@ impl Application {
             is_replay_awaited: false,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
             mass_cancels: BTreeMap::new(),
+            report_log: ReportLog::new(checkpoint.next_outbound),
             stored_reports: StoreLink::default(),
             stored_responses: StoreLink::default(),
             resend_queue: ResendQueue::default(),
@@ -110,6 +113,7 @@ impl Application {
                 let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
+                    self.report_log.drop_entries_before(position.outbound_number);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }

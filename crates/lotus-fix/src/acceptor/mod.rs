@@ -5,6 +5,7 @@ mod checkpoint;
 mod in_doubt;
 mod logon;
 mod outcomes;
+mod report_log;
 mod requests;
 mod resend;
 mod responses;

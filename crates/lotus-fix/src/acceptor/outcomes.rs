@@ -127,6 +127,7 @@ impl Application {
         progress.highest_number = progress.highest_number.max(number);
         self.report_numbers[usize::from(partition.0)] = number;
         self.confirmation.count_message();
+        self.report_log.add_report(sender.link.get_next_outbound(), ReportId { partition, number });
 
         let labels = labels.as_deref().unwrap_or(&ReportLabels { request: None, order: None });
         let id = ResponseId::Report(ReportId { partition, number });

@@ -4,7 +4,6 @@
 //! fill covers everything sent so far, and the responses and reports follow under new numbers.
 
 use super::application::{Application, Delivery};
-use super::store::StoreLink;
 use super::{Effect, Sender};
 use crate::{Disconnect, Frame, MILLISECOND, Message, Writer, split_frame, tag};
 use std::collections::VecDeque;
@@ -66,27 +65,29 @@ impl Application {
             false => numbers.start.max(self.replayed_numbers.end),
         };
         let Sender { link, output, effects, store } = sender;
-        let (mut messages, lost_number) = store.find_messages(self.stored_responses, first_number);
+        let (mut response_link, mut report_link) = (self.stored_responses, self.stored_reports);
+        let (mut messages, lost_number) = store.find_messages(&mut response_link, first_number);
         if lost_number >= Some(self.checkpoint.confirmed.outbound_number) {
             // A gap fill would leave a request unanswered. The next connection answers it.
             return self.failure = Some(Disconnect::TooFarBehind);
         }
         self.confirmation.repeat_test_request();
-        let (reports, missing_number) = store.find_messages(self.stored_reports, first_number);
+        let (reports, missing_number) = store.find_messages(&mut report_link, first_number);
         self.resend_queue.idle_time += (messages.len() + reports.len()) as u64 * TIME_PER_MESSAGE;
         if is_before_replay || missing_number.is_some() {
-            // Later gap fills cover the whole rewound range, including its part before `numbers`.
-            let first_unconfirmed = self.checkpoint.confirmed.outbound_number;
-            let (messages, _) =
-                store.find_messages(self.stored_responses, first_number.min(first_unconfirmed));
             let next_outbound = link.get_next_outbound();
-            effects.push_back(self.rewind_reports(numbers.start, next_outbound));
+            let start = self.rewind_reports(first_number).min(numbers.start);
+            self.replayed_numbers = start..next_outbound;
+            effects.push_back(Effect::Rewind(self.report_numbers.clone()));
+            // Later gap fills cover the whole rewound range, including its part before `numbers`.
+            let first_unconfirmed = self.checkpoint.confirmed.outbound_number.max(start);
+            // The copies replace the originals, so that another rewind repeats each response once.
+            let (messages, _) = store
+                .find_messages(&mut self.stored_responses, first_number.min(first_unconfirmed));
             // A gap fill that ended earlier would release the reports that the member has queued
             // after it, ahead of the missing ones.
             link.send_gap_fill(output, numbers.start..next_outbound);
             let frames = Vec::from_iter(messages.iter().rev().map(|stored| stored.frame.to_vec()));
-            // The copies replace the originals, so that another rewind repeats each response once.
-            self.stored_responses = StoreLink::default();
             return frames.iter().for_each(|frame| self.repeat_response(sender, frame));
         }
         messages.extend(reports);
@@ -120,8 +121,19 @@ impl Application {
         self.send_response(sender, header, |writer| copy_body(&message, writer));
     }
 
-    /// Returns to the latest known position before the message `first_number`.
-    fn rewind_reports(&mut self, first_number: u32, next_outbound: u32) -> Effect {
+    /// Goes back to the latest known position before the message `first_number`, and returns its
+    /// message number.
+    fn rewind_reports(&mut self, first_number: u32) -> u32 {
+        // After the gap fill, a Heartbeat no longer proves that the member has the earlier reports.
+        self.confirmation.candidate = None;
+        self.confirmation.count_message();
+        if let Some(reports) = self.report_log.iterate_reports(first_number) {
+            for report in reports {
+                let current = &mut self.report_numbers[usize::from(report.partition.0)];
+                *current = (report.number - 1).min(*current);
+            }
+            return first_number;
+        }
         let confirmed = &self.checkpoint.confirmed;
         let (start, report_numbers) = match confirmed.outbound_number <= first_number {
             true => (confirmed.outbound_number, &confirmed.report_numbers),
@@ -130,11 +142,7 @@ impl Application {
         for (current, &earlier) in self.report_numbers.iter_mut().zip(report_numbers) {
             *current = earlier.min(*current);
         }
-        self.replayed_numbers = start..next_outbound;
-        // After the gap fill, a Heartbeat no longer proves that the member has the earlier reports.
-        self.confirmation.candidate = None;
-        self.confirmation.count_message();
-        Effect::Rewind(self.report_numbers.clone())
+        start
     }
 }
 

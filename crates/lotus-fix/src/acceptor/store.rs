@@ -51,10 +51,10 @@ impl MessageStore {
     }
 
     /// Returns a list's messages from `first_number` on, newest first, and the number of the
-    /// newest one among them that is missing.
+    /// newest one among them that is missing. `link` becomes the rest of the list.
     pub fn find_messages(
         &self,
-        mut link: StoreLink,
+        link: &mut StoreLink,
         first_number: u32,
     ) -> (Vec<StoredMessage<'_>>, Option<u32>) {
         let mut messages = Vec::new();
@@ -95,10 +95,10 @@ mod tests {
                 store.insert(link, StoredMessage { number, frame });
             }
         }
-        let (messages, missing_number) = store.find_messages(links[0], 1);
+        let (messages, missing_number) = store.find_messages(&mut { links[0] }, 1);
 
         assert_eq!((messages.len(), missing_number), (256, Some(344)));
         assert!(messages.iter().all(|message| message.frame == [message.number as u8; 9]));
-        assert_eq!(store.find_messages(links[0], 345).1, None);
+        assert_eq!(store.find_messages(&mut links[0], 345).1, None);
     }
 }

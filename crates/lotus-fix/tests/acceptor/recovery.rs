@@ -129,13 +129,32 @@ fn rewinds_to_the_start_for_a_member_that_lost_confirmed_messages() {
 fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
     let mut gateway = start_with_confirmed_order();
     let request = gateway.enter_order(4, "b", 2);
-    (3..2000).for_each(|number| gateway.accept_order(&request, number));
+    (3..20_000).for_each(|number| gateway.accept_order(&request, number));
     gateway.take_messages();
 
     gateway.send("35=2|34=5|7=10|16=0");
     assert_eq!(gateway.context.effects, [Effect::Rewind(vec![1])]);
     gateway.accept_order(&request, 2);
-    gateway.expect_messages(&["35=4|34=10|36=2002", "35=8|34=2002|97=Y|17=0-2"]);
+    gateway.expect_messages(&["35=4|34=10|36=20003", "35=1", "35=8|34=20004|97=Y|17=0-2"]);
+}
+
+#[test]
+fn rewinds_only_to_each_gap_and_still_serves_an_earlier_one() {
+    let mut gateway = start_with_confirmed_order();
+    let request = gateway.enter_order(4, "b", 2);
+    gateway.send(&create_order(5, "c").replace("1.25", "x"));
+    let mut rewind = |first_report_number, fields| {
+        (first_report_number..2000).for_each(|number| gateway.accept_order(&request, number));
+        gateway.take_messages();
+        gateway.context.output.now += 100 * MILLISECOND;
+        gateway.send(fields);
+        let has_reject = gateway.take_messages().iter().any(|text| text.contains("|35=3|"));
+        (gateway.context.effects.pop_back().unwrap(), has_reject)
+    };
+
+    assert_eq!(rewind(3, "35=2|34=6|7=104|16=0"), (Effect::Rewind(vec![100]), false));
+    assert_eq!(rewind(101, "35=2|34=7|7=2103|16=0"), (Effect::Rewind(vec![200]), false));
+    assert_eq!(rewind(2000, "35=2|34=8|7=5|16=0"), (Effect::Rewind(vec![2]), true));
 }
 
 #[test]

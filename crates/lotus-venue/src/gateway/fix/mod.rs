@@ -124,7 +124,10 @@ impl FixState {
                 if let Some(checkpoint) = acceptor.take_checkpoint() {
                     register.start_write(checkpoint);
                 }
-                deadline.min(register.poll(member))
+                let deadline = deadline.min(register.poll(member));
+                // A `ResendRequest` that had to wait can rewind the reports.
+                self.exchange_events(member, shared)?;
+                deadline
             }
         })
     }
