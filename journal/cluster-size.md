@@ -20,7 +20,7 @@ model in its unit tests, in the dev profile, and include creating every node's r
 The simulator runs 64 nodes, 256 partitions and 40,000 instruments through a zone's power loss, with an outage of 100 ms
 (`tests/scale.rs`). It has only 64 sessions: each member is a host, hosts have 8-bit addresses, and links are a full matrix.
 
-## Results
+## Before the changes
 
 | Mean per node | 16 nodes | 32 | 64 |
 |---|---|---|---|
@@ -42,39 +42,47 @@ The simulator runs 64 nodes, 256 partitions and 40,000 instruments through a zon
 
 At 64 nodes the host was too busy to send the 4,200 heartbeats per second that were due; they would take about 10% of a core.
 
-Three costs per node grow with the cluster. None prevents 64 nodes, and none has been changed yet.
+## After the changes
 
-## Attaches
+Three costs per node grew with the cluster: [attaches](partition-usage.md), [heartbeats](failure-detection.md#idle-links) and
+the planner's round. The same commands were repeated once, with `--partitions` kept at four per node, at a load average of
+80 to 150. None had a refusal, a leader change or a violation.
 
-Every session attaches to every partition, so the cluster's cost is quadratic: 64 million logged commands and 4.8 GiB for
-one login of everybody. Each replica also reserves 96 bytes per configured login, which is 288 MB per node. The first order
-does not wait for this, because a session attaches at once where it trades.
+| Mean per node | 16 nodes | 32 | 64 |
+|---|---|---|---|
+| Idle: TCP segments sent per second | 293 | 343 | 611 |
+| Idle: kB sent per second | 14 | 17 | 57 |
+| Idle: share of a core | 3.1% | 2.9% | 2.8% |
+| Idle: memory, MB | 130 | 130 | 131 |
+| Memory with the reference data, MB | 152 | 165 | 192 |
+| Memory after the logins, MB | 203 | 245 | 326 |
+| Commands sent for the logins (sessions × 3) | 11,700 | 11,700 | 11,700 |
+| Disk growth from the logins, MiB | 0.1 | 0.2 | 0.3 |
+| Until every replay is complete, s | 7 | 17 | 49 |
+| CPU time in that period, heartbeats included, s | 0.9 | 1.5 | 2.3 |
 
-Omitting the background attach is wrong. It fences the previous connection and redirects the reports of resting orders,
-and the client may have lost the list of partitions where it has any. Proposed design:
+The idle rows precede the limit on repeated probes. The attaches have not all disappeared: a session pays one with its first
+request in each partition, and at this rate most sessions sent none.
 
-1. A session has a home partition, by a hash of its id. Its record there holds the login epoch and a bitmap of the
-   partitions that it has used.
-2. A login attaches at home. The answer carries the bitmap, and the gateway attaches only to those partitions. For the
-   others it sends `ReplayComplete` with report number 0.
-3. Before its first attach to another partition, the gateway commits that bit at home, conditional on its login epoch. A
-   stale connection therefore either set the bit before the new login read it, and is fenced there, or is refused.
-4. Session tables grow incrementally instead of reserving for every login.
-
-A login then costs one attach plus one per partition used. The price is a second commit before a session's first order in a
-partition, and a dependency of logins on the home partition's availability. Busy sessions can set every bit at login. This changes
-the fencing argument, so it needs the simulator's paused-gateway scenarios and a planted bug in step 3 first.
-
-Until then, `--partitions` bounds the cost: it is proportional to the partition count.
-
-## Heartbeats
-
-Every node sends to every other, but only nodes that share a group elect a leader on a suspicion. Proposed design: keep 15 ms
-on those links and on links with requests in flight, and use 250 ms on the others, with the interval in the heartbeat so that
-the receiver scales its timeout. A changed leadership claim is sent at once. An idle node of 64 would send about 500 per second
-instead of 4,200. An isolated gateway would notice later that it has no majority, which needs measuring against the 1 s limit.
+What still grows per node: every node holds all credentials and instruments, a connection has a slot and a `ReplayComplete`
+for every partition (about 110 bytes each, by the memory rows), and an idle link has four heartbeats per second.
 
 ## Placement
 
-A round grows slightly faster than the node count and stays under 0.5% of one core. At 64 nodes it exceeds the scheduler's
-100 µs slice, at least in the dev profile, so it should move to a background job.
+The first table's times include the model and are from the dev profile. These are from a release build of the model with 64
+nodes; a plan's time is the least of five repetitions.
+
+| µs per round | 128 partitions | 256 |
+|---|---|---|
+| Condensing the reports, median | 41 | 96 |
+| Planning: stable, median | 29 | 70 |
+| One node fails, maximum | 121 | 394 |
+| It returns, maximum | 149 | 540 |
+| One of four zones fails, maximum | 1,312 | 5,044 |
+
+So a stable round fitted the 100 µs slice at the default partition count, and the rounds that follow a failure did not. Caching
+each node's replication peers would shorten only some of them. Planning is a pure function, so it now runs in a job, and the
+layout version rejects an outdated result. It uses the queue of short jobs, because a snapshot can occupy the compute queue for
+seconds. The first row stays on the scheduler thread.
+
+With two partitions per node and 9 to 64 nodes, every node leads two, has two successors and replicates with at most four nodes.

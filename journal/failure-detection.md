@@ -74,5 +74,6 @@ one-way cut it may be the end that expects nothing.
   of 15 nodes notice within 150 ms instead of 75.
 - An idle link's clock bound is up to 240 ms old, so it has aged by up to 96 µs. The first frame carries a heartbeat,
   without which the age could be twice that.
-
-If links are overdue all the time, as on an overloaded host, probes bring the cost back to about the old one.
+- At first every node forwarded every report, which is cubic when a zone fails. On a host with a load average above 100, an idle
+  node of 64 sent 57 kB/s, against 17 at 32 nodes. A link now has one unanswered probe, and only the reporter's monitored peers
+  send more.

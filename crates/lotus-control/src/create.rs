@@ -13,7 +13,7 @@ use std::sync::Arc;
 const _: () = assert!(lotus_config::MAX_NODE_COUNT <= lotus_cluster::MAX_NODE_COUNT);
 
 /// Returns four partitions per node, or two in a cluster of more than eight nodes. Each partition
-/// adds work to every scheduler turn and to every login (`journal/partition-count.md`), but a small
+/// adds work to every scheduler turn and to every connection (`journal/partition-count.md`), but a small
 /// cluster needs spare ones to grow.
 fn get_default_partition_count(node_count: u16) -> u16 {
     node_count.saturating_mul(if node_count <= 8 { 4 } else { 2 })

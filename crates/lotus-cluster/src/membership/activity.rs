@@ -82,6 +82,10 @@ impl LinkActivity {
         self.request_time.map_or(idle_end, |time| time.min(idle_end))
     }
 
+    pub(super) fn has_unanswered_probe(&self) -> bool {
+        self.probe_time.is_some()
+    }
+
     /// Returns when an idle peer was probed, if it has not answered.
     pub(super) fn get_unanswered_probe_time(&self, last_input: Time) -> Option<Time> {
         self.peer_declaration.filter(|&(_, time)| last_input <= time).and(self.probe_time)

@@ -59,7 +59,14 @@ impl Peers {
                 }
                 _ => continue,
             };
-            self.send_heartbeat_with_probe(node, Some(next_probe));
+            // When a zone fails, every node reports it. Only a few need to name each reporter.
+            let names_reporter = matches!(next_probe, Probe::ReportedBy(_))
+                && self.state.view.borrow().monitored_peers.contains(sender);
+            if names_reporter
+                || self.read_link(node, |link| link.activity.has_unanswered_probe()) == Some(false)
+            {
+                self.send_heartbeat_with_probe(node, Some(next_probe));
+            }
         }
     }
 }
