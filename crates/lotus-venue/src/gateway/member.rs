@@ -51,7 +51,7 @@ pub(super) struct Member {
     /// The partitions that may have work. While there is one, the session is in the gateway's
     /// active set.
     active_partitions: SmallVec<[PartitionId; 8]>,
-    /// The earliest time for which a timer is set or requested, and whether that is news.
+    /// The earliest time for which a timer is set or requested, and whether that has changed.
     timer: (Time, bool),
 }
 

@@ -168,7 +168,7 @@ impl Gateway {
     }
 
     /// Applies a change of its login or firm to the session's connection, if it has one here.
-    pub fn review_session(&self, session: SessionId) {
+    pub fn apply_login_change(&self, session: SessionId) {
         let Some(address) = self.find_session(session) else { return };
         let _ = address.call(|session, context| {
             session.run_as_member(context, |member| {

@@ -44,7 +44,7 @@ impl Follower {
         let records = self.reference.apply_changes(max_count);
         if let Some(gateway) = &self.dispatcher.gateway {
             for session in records.iter().flat_map(|record| self.list_sessions(record)) {
-                gateway.review_session(session);
+                gateway.apply_login_change(session);
             }
         }
     }
