@@ -49,8 +49,6 @@ impl Node {
             firms,
             logins,
         } = options;
-        #[cfg(feature = "planted-bugs")]
-        crate::ledger::PLANTED_BUG.set(venue.planted_bug);
         let system = root.get_system();
         let cluster_id = cluster.cluster_id.0;
         let journal = Journal::start(system, root, store);

@@ -8,6 +8,7 @@ mod checkpoints;
 mod command;
 mod continuation;
 mod entries;
+mod epoch_bugs;
 mod firm_sessions;
 mod itch;
 mod labels;
@@ -33,8 +34,6 @@ pub(crate) use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub(crate) use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::FirmRisk;
 pub(crate) use protection::{ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
-#[cfg(feature = "planted-bugs")]
-pub(crate) use sessions::PLANTED_BUG;
 pub(crate) use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;

@@ -206,9 +206,9 @@ impl SessionTable {
     pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
         let record = self.records.get_mut(command.session)?;
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
-        let is_current =
-            record.has_epoch(command.session_epoch) && gateway.epoch == command.gateway_epoch;
-        if !is_current && !is_accepted_by_planted_bug(command, record.epoch, gateway.epoch) {
+        let is_session_current = record.has_epoch(command.session_epoch);
+        let is_current = is_session_current && gateway.epoch == command.gateway_epoch;
+        if !is_current && !gateway.is_admitted_by_bug(command.gateway_epoch, is_session_current) {
             return None;
         }
         record.highest_request_id = record.highest_request_id.max(command.request_id);
@@ -257,30 +257,4 @@ impl SessionTable {
             report,
         }
     }
-}
-
-#[cfg(feature = "planted-bugs")]
-thread_local! {
-    /// The ledger has no options. A simulation runs its nodes and their jobs on one thread.
-    pub(crate) static PLANTED_BUG: std::cell::Cell<Option<crate::PlantedBug>> = const { std::cell::Cell::new(None) };
-}
-
-#[cfg(feature = "planted-bugs")]
-fn is_accepted_by_planted_bug(
-    command: &RequestCommand,
-    session_epoch: u32,
-    gateway_epoch: u32,
-) -> bool {
-    match PLANTED_BUG.get() {
-        Some(crate::PlantedBug::IgnoreGatewayEpoch) => session_epoch == command.session_epoch,
-        Some(crate::PlantedBug::IgnoreSessionEpoch) => {
-            gateway_epoch == command.gateway_epoch || session_epoch != command.session_epoch
-        }
-        _ => false,
-    }
-}
-
-#[cfg(not(feature = "planted-bugs"))]
-fn is_accepted_by_planted_bug(_: &RequestCommand, _: u32, _: u32) -> bool {
-    false
 }

@@ -135,6 +135,7 @@ impl OutputSink for LiveSink<'_> {
 
     fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
         let is_skipped = self.partition.options.has_bug(PlantedBug::SkipMissedReports);
+        let state = state.add_bug_flag(&self.partition.options);
         self.streams.handle_fence(gateway, nonce, state, (!is_skipped).then_some(self.reports));
     }
 }
