@@ -9,7 +9,7 @@ use super::change::evaluate_request;
 use super::compaction::{ArchiveContent, Compaction, read_archive};
 use super::message::{Request, decode_value, encode_value};
 use super::records::RecordList;
-use crate::{Group, NodeId};
+use crate::{CONTROL_GROUP, Group, NodeId};
 use lotus_journal::Entry;
 use lotus_runtime::{Job, JobQueue, Time, Waker};
 use std::collections::VecDeque;
@@ -72,7 +72,9 @@ impl Voter {
             let (archive, version) = (group.get_archive(), control.get_version());
             let range = (next_index, group.get_archived_index());
             let read = move || read_archive(&archive, range, version, SLICE_LENGTH);
-            self.read_job = Some(system.spawn_job(JobQueue::Query, waker, read));
+            // Healing waits for these reads, so they must not queue behind the members' replays.
+            let queue = JobQueue::Rebuild(CONTROL_GROUP.0);
+            self.read_job = Some(system.spawn_job(queue, waker, read));
         } else {
             self.compaction.compact_log(control, group, self.applied_index, waker);
         }

@@ -46,3 +46,13 @@ impl Jobs {
         self.queues.iter().filter_map(|queue| Some(queue.front()?.0)).min()
     }
 }
+
+#[cfg(test)]
+impl super::SimulatedNode {
+    /// Adds a job that occupies `queue` for `duration`. The node must be running.
+    pub fn occupy_job_queue(&mut self, queue: JobQueue, now: u64, duration: u64) {
+        let super::Incarnation { runtime, jobs, .. } = self.incarnation.as_mut().unwrap();
+        runtime.get_system().spawn_job(queue, lotus_runtime::Waker::noop(), || {});
+        jobs.add_job(runtime.pop_job().unwrap(), now, || duration / 2);
+    }
+}

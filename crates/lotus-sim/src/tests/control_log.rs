@@ -4,9 +4,10 @@ use super::administration::{create_stop, get_control, restart_nodes, run_cluster
 use super::storage::list_files;
 use crate::node::Damage;
 use crate::plan::Plan;
-use crate::random::SECOND;
+use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::CONTROL_GROUP;
+use lotus_runtime::JobQueue;
 
 const SNAPSHOT_INTERVAL: u64 = 16;
 const VALUE_LENGTH: usize = 1000;
@@ -81,5 +82,25 @@ fn restores_the_records_from_installed_snapshots_when_every_state_file_is_damage
         }
         write_record(simulation, 1, ("test/first", 2), Some(expected)).unwrap();
         Ok(())
+    });
+}
+
+#[test]
+fn commits_changes_after_a_restart_while_a_long_report_replay_runs() {
+    let keep_log = |plan: &mut Plan| {
+        set_small_limits(plan);
+        plan.control.snapshot_interval = 256;
+    };
+    run_cluster((3, 1), keep_log, |simulation| {
+        simulation.set_trading(false);
+        write_records(simulation, 200)?;
+        restart_nodes(simulation, &[0, 1, 2], None);
+        simulation.run_for(MILLISECOND)?;
+        for node in &mut simulation.nodes {
+            node.occupy_job_queue(JobQueue::Query, simulation.now, 6 * SECOND);
+        }
+        simulation.run_for(2 * SECOND)?;
+        write_record(simulation, 0, ("test/after-restart", 1), None).unwrap();
+        simulation.run_for(4 * SECOND)
     });
 }
