@@ -356,10 +356,15 @@ fn close_with_a_first_order_in_flight(simulation: &mut Simulation) -> Verdict {
 fn read_a_stale_login_late(simulation: &mut Simulation) -> Verdict {
     let messages =
         Connection::log_in(simulation, GATEWAYS[1], 2).receive_messages(simulation, ROUND_TRIP)?;
+    send_stale_login_and_order(simulation);
+    check_replay_ends(simulation, &messages)
+}
+
+/// The login's attach arrives before the home partitions can refuse it.
+fn send_stale_login_and_order(simulation: &mut Simulation) {
     let links = list_links(&GATEWAYS[..1], &HOMES.map(|home| find_leader(simulation, home)));
     simulation.start_fault(&Fault::Delay { links, delay: ROUND_TRIP });
     Connection::log_in(simulation, GATEWAYS[0], 1).send_order(simulation, TARGET, 1);
-    check_replay_ends(simulation, &messages)
 }
 
 fn assert_fails_only_with_bug(bug: PlantedBug, script: fn(&mut Simulation) -> Verdict) {
@@ -374,6 +379,30 @@ fn fences_a_first_order_that_is_in_flight_when_its_connection_closes() {
         PlantedBug::CloseWithoutRequestsInFlight,
         close_with_a_first_order_in_flight,
     );
+}
+
+#[test]
+fn voids_a_first_order_and_repairs_a_register_that_omits_its_partition() {
+    // The bug stands for a write of the register that a forced recovery has lost.
+    let violations = run_login_script(0, Some(PlantedBug::UsePartitionBeforeOpen), |simulation| {
+        let mut current = Connection::log_in(simulation, GATEWAYS[1], 2);
+        current.receive_messages(simulation, ROUND_TRIP)?;
+        send_stale_login_and_order(simulation);
+        current.receive_messages(simulation, ROUND_TRIP)?;
+
+        current.send_order(simulation, TARGET, 2);
+
+        let messages = current.receive_messages(simulation, ROUND_TRIP)?;
+        assert!(
+            matches!(messages[..], [ServerMessage::Logout { reason: LogoutReason::Move, .. }]),
+            "{messages:?}"
+        );
+        let messages = Connection::log_in(simulation, GATEWAYS[1], 3)
+            .receive_messages(simulation, 3 * ROUND_TRIP)?;
+        assert_eq!(count_reports(&messages), 1);
+        check_replay_ends(simulation, &messages)
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]

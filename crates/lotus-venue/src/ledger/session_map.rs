@@ -91,7 +91,7 @@ impl<T: SessionKey> SessionMap<T> {
     #[inline]
     pub fn prefetch(&self, session: SessionId) {
         let shard = &self.shards[get_shard_index(session)];
-        shard.0[shard.get_first_index(session)..].iter().take(2).for_each(|slot| prefetch(slot));
+        shard.0[shard.get_first_index(session)..].iter().take(2).for_each(prefetch);
     }
 
     #[inline]
