@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 const ORDER: &str = "11=resting|55=AAPL|54=1|38=9|40=2|44=100|59=1";
 
-struct RawSession {
+pub struct RawSession {
     stream: TcpStream,
     link: Link,
     input: Vec<u8>,
@@ -17,7 +17,7 @@ struct RawSession {
 
 impl RawSession {
     /// Connects as `session`, and sends a `Logon` with the secret of `secret_owner`.
-    fn log_on(
+    pub fn log_on(
         venue: &Venue,
         node: usize,
         [session, secret_owner]: [usize; 2],
@@ -57,7 +57,7 @@ impl RawSession {
         self.stream.write_all(&output.bytes).unwrap();
     }
 
-    fn send(&mut self, message_type: &str, fields: &str) {
+    pub fn send(&mut self, message_type: &str, fields: &str) {
         self.write_message(message_type, None, fields);
     }
 
@@ -82,7 +82,7 @@ impl RawSession {
 
     /// Asserts that the next messages have the given fields, in any order of messages.
     #[track_caller]
-    fn expect_messages(&mut self, expected: &[&str]) {
+    pub fn expect_messages(&mut self, expected: &[&str]) {
         let actual = Vec::from_iter(expected.iter().filter_map(|_| self.receive_message()));
         for fields in expected {
             let has_fields =

@@ -64,11 +64,21 @@ impl Venue {
             reference_data: ReferenceData {
                 instruments: symbols.iter().map(create_instrument).collect(),
                 firms: (0..login_count).map(create_firm).collect(),
-                logins: logins.clone(),
+                logins,
             },
         };
         let directory = tempfile::tempdir().unwrap();
         let cluster = LocalCluster::create(directory.path(), &options).unwrap();
+        Self::start_cluster(cluster, directory)
+    }
+
+    /// Starts the stopped cluster in `directory`, and waits until it trades.
+    pub fn open(directory: TempDir) -> Self {
+        Self::start_cluster(LocalCluster::open(directory.path()).unwrap(), directory)
+    }
+
+    fn start_cluster(cluster: LocalCluster, directory: TempDir) -> Self {
+        let logins = cluster.get_config().load_reference_data().unwrap().logins;
         let cluster = cluster.with_executable(env!("CARGO_BIN_EXE_lotus"));
         cluster.start().unwrap();
         cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();

@@ -1,6 +1,8 @@
 //! The operator's data tasks: archived days, retention, backup and restore, repair and a low disk.
 
 mod backup;
+mod fixture;
+mod fixture_writer;
 mod repair;
 mod system_calls;
 mod versions;

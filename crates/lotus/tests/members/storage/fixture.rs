@@ -1,0 +1,116 @@
+//! Every build opens the data that earlier releases wrote. `docs/formats.md` states the rule.
+
+use super::fixture_writer::write_fixture;
+use crate::common::run_lotus;
+use crate::venue::*;
+use lotus_control::reserve_addresses;
+use lotus_journal::format::FORMAT_VERSION;
+use lotus_protocol::ServerMessage;
+use lotus_testing::{get_repository_path, list_files, run_tool};
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+const FIXTURE_DIRECTORY: &str = "crates/lotus/tests/fixtures";
+const FIRST_DAY_TRADE: &str = "1010000,30,0,1";
+const SECOND_DAY_TRADE: &str = "1010000,5,0,1";
+
+/// Verifies the journals, and returns each trade's price, quantity, maker session and maker order.
+fn list_trades(directory: &Path) -> Vec<String> {
+    run_lotus("journal verify", directory, 0);
+    let text = run_lotus("journal export --kind trades", directory, 0);
+    text.lines().skip(1).map(|row| Vec::from_iter(row.split(','))[2..6].join(",")).collect()
+}
+
+fn list_levels(book: &str) -> [String; 2] {
+    let book: Value = serde_json::from_str(book).unwrap();
+    let format_level =
+        |level: &Value| format!("{}@{}", level["quantity"], level["price"].as_str().unwrap());
+    ["bids", "offers"].map(|side| {
+        Vec::from_iter(book[side].as_array().unwrap().iter().map(format_level)).join(" ")
+    })
+}
+
+/// Gives each node in the cluster file a block of free ports.
+fn assign_free_ports(path: &Path) {
+    let blocks = [(); 3].map(|()| reserve_addresses().unwrap());
+    let mut addresses = blocks.iter().flat_map(|(addresses, _)| addresses);
+    let assign_address = |line: &str| match line.split_once("_address = ") {
+        Some((service, _)) => format!("{service}_address = \"{}\"\n", addresses.next().unwrap()),
+        None => format!("{line}\n"),
+    };
+    let text: String = fs::read_to_string(path).unwrap().lines().map(assign_address).collect();
+    fs::write(path, text).unwrap();
+}
+
+/// The replay must equal what the session received when the fixture was written.
+fn check_report_replay(venue: &Venue, session: usize, expected_count: u64) {
+    let bytes =
+        fs::read(venue.directory.path().join(format!("session-{session}.reports"))).unwrap();
+    let (mut client, mut offset) = (venue.connect_client(session, 2), 0);
+    for _ in 0..expected_count {
+        let (expected, length) = ServerMessage::decode(&bytes[offset..]).unwrap().unwrap();
+        assert_eq!(ServerMessage::Report(receive_report(&mut client)), expected);
+        offset += length;
+    }
+    assert_eq!(offset, bytes.len(), "session {session} had more than {expected_count} reports");
+}
+
+fn check_fixture(path: &Path) {
+    const BOOK: [&str; 2] = ["69@100.00 45@99.50", "85@101.00 11@103.00 20@104.00"];
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = &temporary_directory.path().to_owned();
+    run_tool(
+        Command::new("tar").args(["--no-same-owner", "-xzf"]).arg(path).arg("-C").arg(directory),
+    );
+
+    let archive = fs::read_dir(directory.join("archive")).unwrap().next().unwrap().unwrap();
+    assert_eq!(list_trades(&archive.path().join("day-000001")), [FIRST_DAY_TRADE]);
+    let restored = &directory.join("restored");
+    run_lotus(&format!("restore --from {}/backup", directory.display()), restored, 0);
+    for directory in [directory, restored] {
+        assert_eq!(list_trades(directory), [FIRST_DAY_TRADE, SECOND_DAY_TRADE]);
+        assert_eq!(list_levels(&run_lotus("journal book AAPL --json", directory, 0)), BOOK);
+        run_lotus("journal trace AAPL from-fix", directory, 0);
+    }
+
+    assign_free_ports(&directory.join("cluster.toml"));
+    let venue = Venue::open(temporary_directory);
+    assert_eq!(list_levels(&venue.run_command("book AAPL --json", 0)), BOOK);
+    venue.assert_output("order status AAPL 1 --session 3", 1, "the secret is wrong");
+    let login = format!("--session 70 --secret-file {}/70.secret {RETRIES}", directory.display());
+    venue.assert_output(&format!("order new buy NEW 10 5 {login}"), 3, "halted");
+    venue.run_command(&format!("order new buy AAPL 501 100 {login}"), 3);
+    // Sweeping both sides shows the queue order and the hidden quantities.
+    venue.run_command(&format!("order new buy AAPL 151 104 {login}"), 0);
+    venue.run_command(&format!("order new sell AAPL 114 99 {login}"), 0);
+    check_report_replay(&venue, 0, 8);
+    check_report_replay(&venue, 1, 9);
+
+    venue.cluster.stop().unwrap();
+    let mut trades = list_trades(directory);
+    assert!(trades.remove(9).starts_with("1000000,9,2,"), "the FIX order is first: {trades:?}");
+    let expected = "1010000,65,0,1 1010000,20,0,2 1010000,20,0,2 1010000,10,0,2 1030000,11,0,3 \
+                    1040000,20,0,5 1040000,5,0,5 1000000,60,1,4 995000,45,1,5";
+    assert_eq!(trades[2..].join(" "), expected);
+}
+
+#[test]
+fn opens_the_stored_fixture_of_every_format_version() {
+    let paths = list_files(&get_repository_path(FIXTURE_DIRECTORY));
+    assert_eq!(paths.len(), usize::from(FORMAT_VERSION), "each version needs one fixture");
+    paths.iter().for_each(|path| check_fixture(path));
+}
+
+/// With `LOTUS_WRITE_FIXTURE` set, this also stores the fixture of the present format version.
+#[test]
+fn writes_a_fixture_that_this_build_opens() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_fixture(file.path());
+    check_fixture(file.path());
+    if std::env::var_os("LOTUS_WRITE_FIXTURE").is_some() {
+        let path = format!("{FIXTURE_DIRECTORY}/format-{FORMAT_VERSION}.tar.gz");
+        fs::write(get_repository_path(&path), fs::read(&file).unwrap()).unwrap();
+    }
+}
