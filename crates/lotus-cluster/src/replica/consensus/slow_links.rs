@@ -46,7 +46,7 @@ impl Consensus {
     pub(super) fn handle_slow_links(&mut self, from: NodeId, is_sustained: bool) {
         let mut end_time = self.now + self.options.election_timeout;
         if is_sustained {
-            end_time = end_time + self.options.leader_return_delay;
+            end_time += self.options.leader_return_delay;
         }
         let peer = self.get_peer_mut(from);
         peer.slow_until = peer.slow_until.max(end_time);
