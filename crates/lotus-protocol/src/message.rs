@@ -268,7 +268,7 @@ pub enum LogoutReason {
     #[error("the client did not read its messages fast enough")]
     SlowConsumer,
     /// The client should log in at another node.
-    #[error("the node is cut off from the cluster")]
+    #[error("the node is starting, draining or cut off from the cluster")]
     Move,
     /// The operator revoked the login, or replaced its secret.
     #[error("the credentials were revoked")]

@@ -89,6 +89,18 @@ pub(crate) fn authenticate(
     if protocol_version != PROTOCOL_VERSION {
         return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
     }
+    check_credentials(logins, session, secret)
+}
+
+/// Returns the session's firm if `secret` is its secret.
+pub(crate) fn check_credentials(
+    logins: &Logins,
+    session: SessionId,
+    secret: &Secret,
+) -> Result<FirmId, Logout> {
+    if !logins.has_caught_up() {
+        return Err(LogoutReason::Move.into());
+    }
     logins.authenticate(session, secret).ok_or_else(|| LogoutReason::BadCredentials.into())
 }
 

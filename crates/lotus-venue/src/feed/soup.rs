@@ -107,6 +107,9 @@ impl SoupConnection {
     }
 
     fn log_in(&mut self, login: &Login, context: &Context<Self>) -> Result<(), RejectReason> {
+        if !self.server.logins.has_caught_up() {
+            return Err(RejectReason::SessionUnavailable);
+        }
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
         let grant = self.server.logins.authenticate_soup(session, &login.password);
         self.grant = Some(grant.ok_or(RejectReason::NotAuthorized)?);

@@ -1,10 +1,11 @@
 //! The credentials of all sessions. A node keeps only hashes of the secrets.
 
+use lotus_cluster::Control;
 use lotus_itch::soup::Password;
 use lotus_types::{FirmId, Secret, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 /// What a node needs to verify a secret. A secret has 256 random bits, so a fast hash without a
 /// salt reveals nothing about it.
@@ -57,9 +58,24 @@ pub(crate) struct Grant {
 pub struct Logins {
     pub(super) records: RefCell<FxHashMap<SessionId, LoginRecord>>,
     pub(super) revoked_firms: RefCell<FxHashSet<FirmId>>,
+    /// The version up to which the control group's records are applied.
+    pub(super) version: Cell<u64>,
+    /// The source of the records, from the node's start until it has caught up with them.
+    pub(super) awaited_control: RefCell<Option<Control>>,
 }
 
 impl Logins {
+    /// Returns whether the node has applied its peers' records since it started. Until then it may
+    /// accept a replaced secret and refuse the new one, so it must decide no login.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        let mut control = self.awaited_control.borrow_mut();
+        control.take_if(|control| {
+            control.get_status().has_synchronized_layout
+                && control.list_changes(self.version.get(), 1).is_empty()
+        });
+        control.is_none()
+    }
+
     /// Returns the session's firm if `secret` is its secret.
     pub(crate) fn authenticate(&self, session: SessionId, secret: &Secret) -> Option<FirmId> {
         let hash = hash_secret(&secret.0);

@@ -15,7 +15,7 @@ pub use logins::{LoginRecord, Logins, SecretHashes};
 use lotus_cluster::Control;
 use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -73,8 +73,6 @@ pub(crate) struct Reference {
     control: Control,
     /// Versions of different clusters are unrelated, and a restored journal comes from another.
     cluster_id: [u8; 16],
-    /// The version up to which the records are applied.
-    version: Cell<u64>,
     firms: RefCell<BTreeMap<FirmId, FirmRecord>>,
     /// The listed symbols of each partition.
     symbols: Vec<RefCell<BTreeSet<Symbol>>>,
@@ -97,11 +95,11 @@ impl Reference {
             logins: Rc::new(logins),
             control,
             cluster_id,
-            version: Cell::new(0),
             firms: RefCell::new(firms.collect()),
             symbols: vec![RefCell::default(); partition_count.into()],
         };
         instruments.iter().for_each(|instrument| reference.add_symbol(instrument.symbol));
+        reference.logins.awaited_control.replace(Some(reference.control.clone()));
         reference.apply_changes(usize::MAX);
         Rc::new(reference)
     }
@@ -116,7 +114,7 @@ impl Reference {
     }
 
     pub fn get_version(&self) -> u64 {
-        self.version.get()
+        self.logins.version.get()
     }
 
     pub fn find_rate_limits(&self, firm: FirmId) -> Option<RateLimits> {
@@ -141,8 +139,8 @@ impl Reference {
     }
 
     fn apply_changes(&self, max_count: usize) -> Vec<ReferenceRecord> {
-        let (records, version) = self.list_changes(self.version.get(), max_count);
-        self.version.set(version);
+        let (records, version) = self.list_changes(self.logins.version.get(), max_count);
+        self.logins.version.set(version);
         for record in records.iter().cloned() {
             match record {
                 ReferenceRecord::Instrument(instrument) => self.add_symbol(instrument.symbol),

@@ -62,7 +62,7 @@ impl RawSession {
     }
 
     /// Returns the next message other than a `TestRequest`, or `None` once the connection is closed.
-    fn receive_message(&mut self) -> Option<String> {
+    pub fn receive_message(&mut self) -> Option<String> {
         loop {
             let length = match split_frame(&self.input) {
                 Frame::Message(message) => message.get_bytes().len(),

@@ -24,7 +24,7 @@ fn wait_for_logout(client: &mut Client) -> LogoutReason {
 }
 
 /// Sends `bytes` on a new connection, and returns the logout with which the node closes it.
-fn send_until_logout(address: SocketAddr, bytes: &[u8]) -> (LogoutReason, String) {
+pub fn send_until_logout(address: SocketAddr, bytes: &[u8]) -> (LogoutReason, String) {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all(bytes).unwrap();

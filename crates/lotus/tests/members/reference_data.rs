@@ -1,10 +1,12 @@
 //! Changes to instruments, firms and logins while the venue runs.
 
+use crate::orders::send_until_logout;
 use crate::protection::receive_copy;
 use crate::venue::*;
 use lotus_client::*;
-use lotus_protocol::LogoutReason;
+use lotus_protocol::{ClientMessage, LogoutReason, Message, PROTOCOL_VERSION};
 use lotus_types::*;
+use std::io::Read;
 
 fn assert_revoked<Event>(mut receive: impl FnMut() -> Result<Option<Event>, ClientError>) {
     loop {
@@ -70,4 +72,46 @@ fn lists_adds_and_revokes_while_running_and_remembers_it() {
     other.run_command(&format!("admin import-reference {directory}/reference.json"), 0);
     other.assert_output("admin logins", 0, "\n1,1,revoked\n2,2,active\n3,3,active\n70,7,active\n");
     other.run_command(&format!("order new buy NEW 10 5 --session 70 {second_secret}"), 0);
+}
+
+#[test]
+fn decides_no_login_on_a_wiped_node_until_it_has_the_changed_secrets() {
+    let venue = Venue::start();
+    let secret_file = format!("--secret-file {}/new.secret", venue.directory.path().display());
+    venue.run_command(&format!("admin replace-secret 0 {secret_file}"), 0);
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+    venue.cluster.wipe_node(0).unwrap();
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_for_status(|status| status.nodes[0].error.is_none());
+    let (node, protocol_version) = (&venue.cluster.get_config().nodes[0], PROTOCOL_VERSION);
+    let Credentials { session, secret: old_secret } = venue.get_credentials(0);
+    let old_login =
+        ClientMessage::FeedLogin { protocol_version, session, secret: old_secret }.encode_frame();
+    let old_login = [old_login, ClientMessage::Logout.encode_frame()].concat();
+    let new_login = ClientMessage::Login {
+        protocol_version,
+        session,
+        secret: lotus_config::read_secret(&venue.directory.path().join("new.secret")).unwrap(),
+        login_epoch: 1,
+        cancel_on_disconnect: false,
+        partitions: Vec::new(),
+    }
+    .encode_frame();
+
+    // `BadCredentials` would stop a client for good, although its secret is right.
+    assert_eq!(send_until_logout(node.feed_address, &old_login).0, LogoutReason::Move);
+    assert_eq!(send_until_logout(node.order_address, &new_login).0, LogoutReason::Move);
+    assert_eq!(crate::fix::RawSession::log_on(&venue, 0, [0, 1], 1).receive_message(), None);
+    let mut response = Vec::new();
+    crate::itch::log_in(&venue, &Secret([0; 32]), [b' '; 10], 1)
+        .read_to_end(&mut response)
+        .unwrap();
+    assert_eq!(response, b"\0\x02JS", "expected Login Rejected: session not available");
+
+    venue.cluster.start().unwrap();
+    let reason = lotus_testing::retry_until_ok(|| {
+        let (reason, _) = send_until_logout(node.feed_address, &old_login);
+        if reason == LogoutReason::Move { Err(reason) } else { Ok(reason) }
+    });
+    assert_eq!(reason, LogoutReason::BadCredentials);
 }

@@ -5,7 +5,7 @@ use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
 use super::session::Session;
-use crate::connection::Logout;
+use crate::connection::{Logout, check_credentials};
 use crate::frames::DeclineReason;
 use crate::ledger::RegisterKind;
 use crate::options::PlantedBug;
@@ -280,8 +280,7 @@ impl Session {
     }
 
     fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
-        let firm = self.gateway.reference.logins.authenticate(logon.session, &logon.secret);
-        let firm = firm.ok_or(LogoutReason::BadCredentials)?;
+        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
         // FIX keeps the first of two connections. Between gateways the later one must win.
         let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
             session.fix.as_ref().is_some_and(FixState::is_logged_on)

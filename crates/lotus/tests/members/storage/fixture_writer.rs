@@ -4,7 +4,7 @@ use crate::fix::RawSession;
 use crate::venue::*;
 use lotus_client::Credentials;
 use lotus_config::{WriteMode, write_file};
-use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
+use lotus_protocol::{ClientMessage, Message, PROTOCOL_VERSION, ServerMessage};
 use lotus_testing::{retry_until_ok, run_tool};
 use lotus_types::Side::{Buy, Sell};
 use lotus_types::TimeInForce::{Day, GoodTillCancel, ImmediateOrCancel};
@@ -47,9 +47,7 @@ impl Member {
     }
 
     fn send_message(&mut self, message: ClientMessage) {
-        let mut bytes = Vec::new();
-        message.encode(&mut bytes);
-        self.stream.write_all(&bytes).unwrap();
+        self.stream.write_all(&message.encode_frame()).unwrap();
     }
 
     fn receive_message(&mut self) -> ServerMessage {
