@@ -1,10 +1,5 @@
 //! The most recent items of a numbered stream.
 
-use lotus_types::prefetch;
-
-/// A ring is larger than the cache, so a slot is loaded this many pushes before it is written.
-const PREFETCH_DISTANCE: u64 = 8;
-
 /// Keeps the last `capacity` items. Overflow drops the oldest, which can be recomputed from the log.
 pub(crate) struct Ring<T> {
     /// The item numbered `n` is at index `n % slots.len()`, which is a power of two.
@@ -33,7 +28,6 @@ impl<T: Clone> Ring<T> {
     pub fn push(&mut self, number: u64, item: T) {
         assert_eq!(number, self.next_number, "items must be numbered without gaps");
         self.slots[self.get_slot_index(number)] = Some(item);
-        prefetch(&self.slots[self.get_slot_index(number + PREFETCH_DISTANCE)]);
         self.next_number += 1;
         if self.next_number - self.first_number > self.slots.len() as u64 {
             self.first_number += 1;
