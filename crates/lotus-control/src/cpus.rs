@@ -4,6 +4,8 @@
 //! is longer than the order deadline.
 
 use anyhow::Result;
+#[cfg(target_os = "linux")]
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::os::unix::net::UnixDatagram;
 
 /// CPUs that no other reservation on this host has. Dropping it releases them.
@@ -44,8 +46,6 @@ fn measure_idle_share() -> Option<f64> {
 /// busy. The last two stay unreserved, for disk interrupts and background threads.
 #[cfg(target_os = "linux")]
 pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
-    use rustix::thread::{CpuSet, sched_getaffinity};
-
     if measure_idle_share()? < MIN_IDLE_SHARE {
         return None;
     }
@@ -65,25 +65,39 @@ fn create_lock_name(cpu: usize) -> std::os::unix::net::SocketAddr {
         .expect("the name is short")
 }
 
-/// Keeps the calling thread, and the threads that it starts later, off `own_cpu` and off every
-/// reserved CPU, unless that leaves none. In a virtual machine the kernel does not count a halted
-/// CPU as idle, so a thread that wakes would often preempt a pinned one.
+/// Returns the CPU that has completed over 90% of the disk requests, as with a single-queue disk.
+#[cfg(target_os = "linux")]
+fn find_disk_cpu(softirq_table: &str) -> Option<usize> {
+    let row = softirq_table.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
+    let counts: Vec<u64> = row.split_whitespace().map_while(|count| count.parse().ok()).collect();
+    let total_count: u64 = counts.iter().sum();
+    counts.iter().position(|count| count * 10 > total_count * 9)
+}
+
+#[cfg(target_os = "linux")]
+fn exclude_cpus(cpus: CpuSet, is_excluded: impl Fn(usize) -> bool) -> CpuSet {
+    let mut remaining = CpuSet::new();
+    (0..CpuSet::MAX_CPU)
+        .filter(|&cpu| cpus.is_set(cpu) && !is_excluded(cpu))
+        .for_each(|cpu| remaining.set(cpu));
+    if remaining.count() > 0 { remaining } else { cpus }
+}
+
+/// Keeps the calling thread, and the threads that it starts later, off `own_cpu`, off every
+/// reserved CPU and off the disk's CPU, unless that leaves none. A busy background thread delays
+/// a scheduler, or every sync of the host, by milliseconds (`journal/background-threads.md`).
 pub fn avoid_pinned_cpus(own_cpu: usize) -> Result<()> {
     #[cfg(target_os = "linux")]
     {
-        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-        let (mut cpus, probe) = (sched_getaffinity(None)?, UnixDatagram::unbound()?);
-        for cpu in 0..CpuSet::MAX_CPU {
-            if cpu == own_cpu
-                || cpus.is_set(cpu) && probe.connect_addr(&create_lock_name(cpu)).is_ok()
-            {
-                cpus.unset(cpu);
-            }
-        }
-        if cpus.count() > 0 {
-            sched_setaffinity(None, &cpus)?;
-        }
+        let probe = UnixDatagram::unbound()?;
+        let disk_cpu =
+            find_disk_cpu(&std::fs::read_to_string("/proc/softirqs").unwrap_or_default());
+        let cpus = exclude_cpus(sched_getaffinity(None)?, |cpu| {
+            cpu == own_cpu
+                || Some(cpu) == disk_cpu
+                || probe.connect_addr(&create_lock_name(cpu)).is_ok()
+        });
+        sched_setaffinity(None, &cpus)?;
     }
     #[cfg(not(target_os = "linux"))]
     let _ = own_cpu;
@@ -94,7 +108,6 @@ pub fn avoid_pinned_cpus(own_cpu: usize) -> Result<()> {
 #[cfg(target_os = "linux")]
 pub fn pin_thread(cpu: usize) -> Result<()> {
     use anyhow::{Context, ensure};
-    use rustix::thread::{CpuSet, sched_setaffinity};
 
     ensure!(cpu < CpuSet::MAX_CPU, "CPU {cpu} does not exist");
     let mut cpus = CpuSet::new();
@@ -117,19 +130,30 @@ pub fn pin_thread(cpu: usize) -> Result<()> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu};
+    use rustix::thread::sched_getcpu;
 
     #[test]
-    fn avoids_its_own_cpu_unless_that_is_the_only_one() {
-        // No reservation takes the last CPU, so that one remains.
-        let allowed = sched_getaffinity(None).unwrap();
-        let cpu = (0..CpuSet::MAX_CPU).find(|&cpu| allowed.is_set(cpu)).unwrap();
-        avoid_pinned_cpus(cpu).unwrap();
-        assert_eq!(sched_getaffinity(None).unwrap().is_set(cpu), allowed.count() == 1);
+    fn finds_the_disk_cpu_only_if_one_dominates() {
+        let tables =
+            ["  CPU0 CPU1\n TIMER: 900 1\n BLOCK: 3 97\n", " BLOCK: 40 60", " BLOCK: 0 0", ""];
+        assert_eq!(tables.map(find_disk_cpu), [Some(1), None, None, None]);
+    }
 
+    #[test]
+    fn stays_on_its_own_cpu_if_that_is_the_only_one() {
+        let cpu = sched_getcpu();
         pin_thread(cpu).unwrap();
         avoid_pinned_cpus(cpu).unwrap();
         assert!(sched_getaffinity(None).unwrap().is_set(cpu));
+    }
+
+    #[test]
+    fn removes_the_excluded_cpus_unless_none_would_remain() {
+        let mut cpus = CpuSet::new();
+        (0..3).for_each(|cpu| cpus.set(cpu));
+        let remaining = exclude_cpus(cpus, |cpu| cpu != 1);
+        assert_eq!((remaining.count(), remaining.is_set(1)), (1, true));
+        assert_eq!(exclude_cpus(cpus, |_| true).count(), 3);
     }
 
     #[test]
