@@ -108,7 +108,7 @@ impl Sequencer {
             || self.batch_command_count as usize >= direct_capacity
             || self.is_window_full(now);
         if !must_wait && !matches!(action, Action::Protection(_)) {
-            return self.sequence(submission, now);
+            return self.sequence_request(submission, now);
         }
         match action.get_created_order_id() {
             Some(order_id) => self.enqueue_order(submission, order_id, now),
@@ -142,7 +142,7 @@ impl Sequencer {
             if !options.has_bug(PlantedBug::MassCancelMissesQueuedOrders) {
                 self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
             }
-            return self.sequence(cancel, now);
+            return self.sequence_request(cancel, now);
         }
         let target = self.queued.find_target(&cancel);
         let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
@@ -176,18 +176,18 @@ impl Sequencer {
     ) {
         self.mailbox_request_count -= 1;
         let Some(order_id) = submission.command.action.get_created_order_id() else {
-            return self.sequence(submission, now);
+            return self.sequence_request(submission, now);
         };
         let cancels = self.queued.remove_order(&submission, order_id);
-        self.sequence(submission, now);
+        self.sequence_request(submission, now);
         for cancel in cancels {
-            self.sequence(cancel, now);
+            self.sequence_request(cancel, now);
         }
         self.block_if_full(owner, now);
     }
 
     #[inline(always)]
-    fn sequence(&mut self, submission: Submission, now: Time) {
+    fn sequence_request(&mut self, submission: Submission, now: Time) {
         let max_count = self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR);
         if now >= submission.deadline {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
