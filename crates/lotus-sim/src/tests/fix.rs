@@ -105,3 +105,27 @@ fn logs_on_while_a_partition_that_holds_its_checkpoint_is_unavailable() {
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn delivers_a_long_backlog_to_a_member_that_loses_part_of_every_resend() {
+    let enable_garbling = |plan: &mut Plan| {
+        enable_scripted_fix(plan);
+        (plan.fix_garble_percent, plan.network.window_size) = (Some(10), 4096);
+    };
+    for seed in 0..3 {
+        let violations = find_violations(seed, enable_garbling, |simulation, _| {
+            for order_id in 1..=1500 {
+                send_actions(simulation, &[create_order(order_id, Side::Buy, 10)]);
+                simulation.run_for(MILLISECOND)?;
+            }
+            simulation.run_for(2 * SECOND)?;
+            send_actions(simulation, &[create_order(1501, Side::Sell, 15_000)]);
+            simulation.run_for(10 * SECOND)?;
+
+            let report_count = simulation.members[0].reports.len();
+            assert!(report_count > 4000, "report_count is {report_count} with seed {seed}");
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
