@@ -21,17 +21,21 @@ The code was read against the sources below by a model that had not written it. 
 | `Account` was not repeated, and only the acceptance had 59 | FIX requires the first, and reads a missing 59 as a day order | every report has both |
 | A status report had a real `ExecID` | FIX 4.4 requires 0 | the report number moved to 198 |
 | Every `ResendRequest` was answered in full | 997 copies of one request for 1,000 reports would send 997,000 | paced and merged: 4,000 |
+| Each FIX rewind restarted at the confirmed position (simulator seed 6421) | a member that lost a message of every resend never caught up, and got 1.5 million messages in 20 s | a log of the unconfirmed reports lets it start at the gap |
 | SoupBinTCP sequence 0 started after the most recent message | one message fewer than specified | it starts at that message |
 | MoldUDP64 started the next session directly after one end-of-session packet, and then mixed the two | a receiver that aborts at another session's name could not recover the last messages | one second of end-of-session packets only |
 | Long commands ran in one scheduler turn | stalls of 10 to 41 ms | [slices](trading-day.md#long-commands) |
 | A poller started all TLS handshakes at once | 3,750 sessions took over 10 s to return | [pacing](tls.md#reconnect-storms-in-the-client) |
 | Prometheus needed the admin secret | the monitoring host could fetch every login | a derived secret for `/metrics`, which needs no new file on the nodes |
 
+The pacing of resends at first lost reports: the gateway dropped the rewind for a request that had waited. Every
+test passed, and one of 40,000 simulator seeds showed it (7337880). A scripted test now fails without the fix.
+
 ## Suspicions that were wrong
 
 - Simulator seed 513126 shows 46 `ResendRequest`s and 82,111 resent messages from one member. The simulator logs a
   client's unsent output again at each partial write, so these are repeated log lines. The venue sent 4,444 new
-  messages, 1,199 with 43=Y and 2,305 with 97=Y. The amplification above was found by reading, not by this seed.
+  messages, 1,199 with 43=Y and 2,305 with 97=Y. Neither amplification above occurs in it.
 - Stock QuickFIX recovers 3,000 reports through the single gap fill, in order, at the same gateway and at another.
 - The SBE schema is valid against the XSD, and each field id has one name and one type. No ITCH or GLIMPSE layout differs.
 

@@ -104,6 +104,14 @@ fn auction_scenario_opens_every_instrument_once_while_a_node_is_killed() {
 }
 
 #[test]
+fn script_keeps_a_stub_quote_beyond_the_range_of_itch() {
+    let workspace = Workspace::new();
+    workspace.write_script("0,0,0,new,1,,A,S,4839800000000,1,day\n");
+
+    assert_eq!(get_counts(&workspace.run_bench("--script script.csv")), [1, 1, 0, 0]);
+}
+
+#[test]
 fn script_has_exact_outcomes_and_trades() {
     let workspace = Workspace::new();
     workspace.write_script(
