@@ -101,7 +101,8 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
                 session.send(request);
             }
         } catch (const std::exception&) {
-            std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon, logout or expect N: " << line << "\n";
+            std::cerr << "expected 35=TYPE|TAG=VALUE|..., logon, logout or expect N: " << line
+                      << "\n";
         }
     }
     initiator->stop();
