@@ -57,6 +57,11 @@ fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
 }
 
 #[test]
+fn completes_a_backfill_of_hundreds_of_snapshots() {
+    assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 fn detects_planted_bugs_with_fixed_seeds() {
     for &(bug, kind) in SIMULATED_BUGS {
         let options = SimulationOptions { planted_bug: Some(bug), ..SimulationOptions::default() };
