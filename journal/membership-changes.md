@@ -74,6 +74,10 @@ million changes of voters. None broke a safety promise. Two made no progress:
   stop a group of three after one failure, if one standby lagged and the other was backfilling. A replica now gives such entries up once
   no reachable peer has a complete history. With the fix enabled only after that seed's last fault, the seed passes.
 
+**Wrong guess:** that such entries could be the last copy only after several disk losses. Seed 557,480 then lost nine entries of history
+after one: a standby had skipped them, and the other had acknowledged them without learning of their commit. A source now answers with the
+position of the entry after its gap. Every entry of that term in the requester's log is committed, with all before it, and is archived.
+
 ## Planted bugs
 
 Each of the 18 has a test. Within 6,000 seeds, random faults exposed 8: `OverlapChanges` (lost entry),

@@ -37,6 +37,10 @@ pub(super) enum ChunkContent {
         last_index: u64,
     },
     Snapshot(SnapshotPart),
+    /// The first requested entry is in a gap, after which the archive continues with `next`.
+    Gap {
+        next: LogPosition,
+    },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -128,8 +132,21 @@ fn read_entries(
     chunk.pieces.extend((!piece.is_empty()).then(|| piece.into()));
     match result {
         Err(error) if !error.is_unavailable() => Err(error),
+        _ if chunk.pieces.is_empty() => describe_gap(archive, first_index),
         _ => Ok(chunk),
     }
+}
+
+/// Returns the end of the gap that contains `index`, or an empty chunk.
+fn describe_gap(archive: &Archive, index: u64) -> lotus_journal::Result<Chunk> {
+    let gap = archive.get_coverage().gaps.into_iter().find(|gap| gap.contains(&index));
+    let entries = match gap.map(|gap| archive.read(gap.end() + 1, 1)) {
+        Some(Ok(entries)) => entries,
+        Some(Err(error)) if !error.is_unavailable() => return Err(error),
+        _ => Vec::new(),
+    };
+    let content = entries.first().map(|entry| ChunkContent::Gap { next: entry.get_position() });
+    Ok(Chunk { content: content.unwrap_or_default(), pieces: Vec::new() })
 }
 
 /// Why an [`ArchiveUpdate`] was not applied completely.

@@ -127,6 +127,7 @@ fn has_valid_counters(message: &Message) -> bool {
             header.term.max(header.first_index) <= MAX_COUNTER
                 && match header.content {
                     ChunkContent::Nothing => true,
+                    ChunkContent::Gap { next } => is_valid(&next) && next.term <= header.term,
                     ChunkContent::Entries { first_index, last_index } => {
                         is_range(first_index, last_index) && last_index <= MAX_COUNTER
                     }

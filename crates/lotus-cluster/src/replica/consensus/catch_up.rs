@@ -7,9 +7,12 @@
 //!
 //! Skipping to a snapshot discards the log, whose unarchived entries may be one of the only two
 //! copies of committed ones. So a replica skips only once its archive has reached the end of its
-//! log, and never holds fewer committed entries than it has acknowledged. The exception is a log
-//! that continues into a gap of the peers' archives. Nobody can confirm its uncommitted entries, so
-//! the replica archives the others and then skips.
+//! log, and never holds fewer committed entries than it has acknowledged.
+//!
+//! If the source has a gap there, the entry after the gap shows which of them are committed, and
+//! the replica archives those itself. Only entries that no peer can confirm are given up.
+
+use lotus_journal::LogPosition;
 
 use super::Consensus;
 use super::peer::Peer;
@@ -29,7 +32,7 @@ pub(super) struct CatchUp {
     /// Whether the group cannot commit without this replica.
     pub is_urgent: bool,
     /// The sources whose archives have a gap at the requested entry.
-    pub gap_sources: NodeSet,
+    gap_sources: NodeSet,
     /// Whether the uncommitted entries of the log may be discarded.
     is_tail_abandoned: bool,
 }
@@ -82,9 +85,32 @@ impl Consensus {
         log.archived_index >= required_index || is_planted!(self, SkipOwnEntries)
     }
 
+    /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
+    pub(super) fn handle_source_gap(&mut self, source: NodeId, term: u64, next: LogPosition) {
+        if !self.is_catching_up() || self.is_leader() {
+            return;
+        }
+        if term > self.raft.term {
+            self.become_follower(term);
+        }
+        // The leader that created `next` had every earlier entry of its term in its log.
+        let confirmed = self.get_log().find_possible_match(next);
+        if let Some(position) = confirmed.filter(|position| position.term == next.term) {
+            self.raft.raft_log.commit_to(position.index);
+            self.collect_raft_output();
+        }
+        if self.get_log().archived_index < self.get_log().hard_state.commit {
+            self.request_checkpoint();
+        } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) =
+            &mut self.transfer
+        {
+            catch_up.gap_sources = catch_up.gap_sources | source.into();
+        }
+    }
+
     /// After every source has failed, discards the uncommitted entries if a gap was the cause and
     /// no other peer has a complete history. Returns whether the sources should be asked again.
-    pub(super) fn abandon_unconfirmed_tail(&mut self, catch_up: &mut CatchUp) -> bool {
+    pub(super) fn abandon_unconfirmed_tail(&self, catch_up: &mut CatchUp) -> bool {
         let gap_sources = catch_up.gap_sources;
         let may_confirm =
             |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
@@ -93,10 +119,7 @@ impl Consensus {
             && !self.peers.iter().any(may_confirm)
             && self.get_log().archived_index < self.get_log().get_last_index()
             && !is_planted!(self, KeepUnconfirmedEntries);
-        if is_abandoned {
-            catch_up.is_tail_abandoned = true;
-            self.request_checkpoint();
-        }
+        catch_up.is_tail_abandoned |= is_abandoned;
         is_abandoned
     }
 

@@ -195,8 +195,7 @@ impl Consensus {
             nonce,
             term: self.raft.term,
             first_index: self.backfill.coverage.first_index,
-            // A replica that serves nothing yet must not seem to have a gap.
-            archived_index: if self.is_probing() { 0 } else { self.get_log().archived_index },
+            archived_index: self.get_log().archived_index,
             piece_count: pieces.len(),
             content,
         };
@@ -223,22 +222,17 @@ impl Consensus {
         else {
             return;
         };
+        if let (ChunkContent::Gap { next }, source) = (header.content, transfer.source) {
+            self.handle_source_gap(source, header.term, next);
+            return self.leave_source();
+        }
         // Pieces are lost if the link changes between them.
         if header.content == ChunkContent::Nothing || pieces.len() != header.piece_count {
             return match query {
                 ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index => {
                     self.handle_expired_range(header.first_index)
                 }
-                ArchiveQuery::Entries { first_index, .. } => {
-                    if let Purpose::CatchUp(catch_up) = &mut transfer.purpose
-                        && header.content == ChunkContent::Nothing
-                        && first_index < header.archived_index
-                    {
-                        catch_up.gap_sources = catch_up.gap_sources | transfer.source.into();
-                    }
-                    self.leave_source()
-                }
-                ArchiveQuery::Snapshot { .. } => self.leave_source(),
+                _ => self.leave_source(),
             };
         }
         transfer.failed_sources = NodeSet::default();
@@ -247,7 +241,7 @@ impl Consensus {
         }
         let Some(transfer) = &mut self.transfer else { return };
         let update = match header.content {
-            ChunkContent::Nothing => unreachable!("handled above"),
+            ChunkContent::Nothing | ChunkContent::Gap { .. } => unreachable!("handled above"),
             ChunkContent::Snapshot(part) => {
                 let offset = pieces.iter().fold(part.offset, |sum, piece| sum + piece.len() as u64);
                 transfer.snapshot = (offset < part.body.length).then_some((part.index, offset));

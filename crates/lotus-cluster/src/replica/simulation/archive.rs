@@ -103,6 +103,11 @@ impl ArchiveModel {
         {
             return self.read_chunk(ArchiveQuery::Snapshot { index, offset: 0 }, max_entry_count);
         }
+        let (_, next) = self.entries.range(first_index..).next()?;
+        if next.index > first_index && first_index > self.expired_index {
+            let content = ChunkContent::Gap { next: next.get_position() };
+            return Some(Chunk { content, pieces: Vec::new() });
+        }
         let indexes = (first_index..=last_index).take(max_entry_count);
         let entries: Vec<_> =
             indexes.map_while(|index| self.entries.get(&index).cloned()).collect();

@@ -51,7 +51,7 @@ fn keeps_promises_on_first_seeds() {
 
 #[test]
 fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
-    for seed in [214_604, 251_551, 973_658] {
+    for seed in [214_604, 251_551, 554_025, 557_480, 921_057, 973_658] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }
@@ -135,7 +135,11 @@ impl Scenario {
 
     #[track_caller]
     fn wait_until(&mut self, timeout: Duration, condition: impl Fn(&World) -> bool) {
-        assert!(self.0.run_until(timeout, condition).unwrap(), "timed out after {timeout:?}");
+        if !self.0.run_until(timeout, condition).unwrap() {
+            let replicas = (0..self.0.nodes.len()).filter_map(|node| self.0.get_consensus(node));
+            let statuses = Vec::from_iter(replicas.map(|replica| replica.get_status()));
+            panic!("timed out after {timeout:?} with {statuses:?}");
+        }
     }
 
     #[track_caller]
@@ -469,6 +473,38 @@ fn survives_a_second_wipe_while_the_first_replica_backfills() {
         assert_eq!(scenario.0.summary.lost_disk_count, 2);
         scenario.finish();
     }
+}
+
+#[test]
+fn archives_the_last_copy_of_entries_whose_commit_it_has_not_learned() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        parameters.snapshot_interval = 200;
+        (parameters.options.min_retained_bytes, parameters.options.max_retained_bytes) = (1, 1);
+        parameters.options.max_backlog_bytes = 10_000 * ENTRY_BYTES;
+    });
+    scenario.stop_load();
+    scenario.set_isolated(1, true);
+    scenario.0.propose_entries(0, 2000).unwrap();
+    scenario.advance(MILLISECOND / 5);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    scenario.inject(&[SetCut(0, 2, true), ResetLink(0, 1)]);
+    scenario.advance(60 * MILLISECOND);
+    scenario.inject(&[SetPaused(2, true), SetCut(0, 1, false), SetCut(1, 0, false)]);
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().readiness == Readiness::Backfilling
+    });
+    let [backfilling, holder] = [1, 2].map(|node| scenario.get_status(node));
+    assert!(backfilling.history.missing_entry_count > 1000, "{backfilling:?}");
+    assert_eq!(holder.last_index - holder.commit_index, 2000);
+    scenario.wait_for_leader(0, 5 * MILLISECOND);
+    scenario.0.propose_entries(0, 300).unwrap();
+    scenario.advance(20 * MILLISECOND);
+
+    scenario.0.network.get_channel(0, 2).packets.clear();
+    scenario.inject(&[Wipe(0)]);
+
+    assert_eq!(scenario.0.summary.lost_disk_count, 1);
+    scenario.finish();
 }
 
 #[test]

@@ -52,9 +52,13 @@ check_rules! {
         });
         scenario.propose(0);
         scenario.advance(MILLISECOND / 5);
-        scenario.inject(&[SetCut(0, 2, true)]);
+        scenario.set_isolated(2, true);
+        // The entries after the gap get a later term, which confirms nothing of node 2's log.
+        scenario.inject(&[RequestHandover(0)]);
         scenario.advance(50 * ELECTION_TIMEOUT);
-        scenario.inject(&[Wipe(1), Start(1)]);
+        assert_eq!((scenario.0.find_leader(), scenario.count_leaderships()), (Some(0), 3));
+        scenario.0.network.get_channel(1, 2).packets.clear();
+        scenario.inject(&[Wipe(1), SetCut(1, 2, false), SetCut(2, 1, false), Start(1)]);
         scenario.advance(2 * MILLISECOND);
         scenario.set_isolated(2, true);
         scenario.advance(ELECTION_TIMEOUT);
@@ -62,8 +66,7 @@ check_rules! {
         assert_eq!((backfilling.recovery, backfilling.readiness), (None, Readiness::Backfilling));
         assert!(lagging.commit_index < lagging.last_index, "{lagging:?}");
 
-        scenario.inject(&[Crash(0)]);
-        scenario.set_isolated(2, false);
+        scenario.inject(&[Crash(0), SetCut(1, 2, false), SetCut(2, 1, false)]);
         let old_count = scenario.0.checker.committed.len();
         scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
             world.checker.committed.len() > old_count + 10
