@@ -86,6 +86,8 @@ impl Simulation {
             wait_start = is_waiting.then(|| wait_start.unwrap_or(now));
             match wait_start {
                 Some(start) if now - start >= MAX_OUTAGE => Ok(()),
+                // No replica retires until the control group is forced. The checks follow that.
+                None if simulation.is_only_control_group_waiting() => Ok(()),
                 _ => simulation.check_replicas(false),
             }
         })?;
@@ -93,6 +95,12 @@ impl Simulation {
             self.applied_faults.insert("MajorityPowerLoss".to_owned());
         }
         Ok(wait_start.is_some())
+    }
+
+    fn is_only_control_group_waiting(&self) -> bool {
+        let replicas = self.nodes.iter().filter_map(|node| node.get_status()?.control.replica);
+        replicas.filter(|it| it.recovery == Some(RecoveryPhase::MajorityLostData)).count() >= 2
+            && self.plan.iterate_partitions().all(|partition| self.find_leader(partition).is_some())
     }
 
     /// Returns whether `partition` has no leader and a majority reports that a majority lost data.

@@ -91,6 +91,13 @@ pub(super) fn read_chunk(
 ) -> lotus_journal::Result<Chunk> {
     let (index, offset) = match query {
         ArchiveQuery::Snapshot { index, offset } => (index, offset),
+        // A file can still hold expired entries. Serving them would hide the expiry from a peer
+        // that needs the snapshot there.
+        ArchiveQuery::Entries { first_index, .. }
+            if first_index < archive.get_coverage().first_index =>
+        {
+            return Ok(Chunk::default());
+        }
         ArchiveQuery::Entries { first_index, last_index, may_skip } => {
             let is_useful = |index: &u64| {
                 (first_index..=last_index).contains(index) && archive.contains_entry(*index)

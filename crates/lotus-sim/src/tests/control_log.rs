@@ -104,3 +104,27 @@ fn commits_changes_after_a_restart_while_a_long_report_replay_runs() {
         simulation.run_for(4 * SECOND)
     });
 }
+
+#[test]
+fn replaces_a_damaged_snapshot_that_the_peers_have_already_superseded() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_small_limits(plan);
+        // The peers keep the expired entries, because they share a file with later ones.
+        plan.store.archive_file_size = 1 << 20;
+        (plan.replica.min_retained_bytes, plan.replica.max_retained_bytes) = (1 << 20, 1 << 20);
+    };
+    run_cluster((3, 1), adjust_plan, |simulation| {
+        write_records(simulation, 20)?;
+        let stop = create_stop(&[2], None);
+        simulation.start_fault(&stop);
+        let snapshot = list_files(simulation, 2, &format!("{}snapshot", get_directory_name()));
+        simulation.nodes[2].corrupt_byte(&snapshot[0], 100);
+        write_records(simulation, 20)?;
+        simulation.end_fault(&stop);
+        simulation.wait_until_healthy()?;
+
+        let status = get_control(simulation, 2).get_status().replica.unwrap();
+        assert_eq!((status.history.first_index, status.history.missing_entry_count), (32, 0));
+        Ok(())
+    });
+}

@@ -255,7 +255,12 @@ impl Consensus {
         let peer = self.get_peer_mut(from);
         if readiness != peer.readiness {
             peer.record_failure();
-            peer.readiness = readiness;
+            let was_stalled =
+                std::mem::replace(&mut peer.readiness, readiness) == Readiness::Stalled;
+            if was_stalled && self.is_standby(from) {
+                // It has dropped appends, which Raft repeats only after a heartbeat's response.
+                self.send_heartbeat(from, true);
+            }
             self.reconsider_election();
         }
     }
