@@ -121,10 +121,12 @@ fn replaces_a_damaged_snapshot_that_the_peers_have_already_superseded() {
         simulation.nodes[2].corrupt_byte(&snapshot[0], 100);
         write_records(simulation, 20)?;
         simulation.end_fault(&stop);
-        simulation.wait_until_healthy()?;
 
-        let status = get_control(simulation, 2).get_status().replica.unwrap();
-        assert_eq!((status.history.first_index, status.history.missing_entry_count), (32, 0));
-        Ok(())
+        simulation.wait_until(5 * SECOND, |simulation| {
+            let status = simulation.nodes[2].get_status().ok_or("the node is stopped")?;
+            let history = status.control.replica.unwrap().history;
+            let is_repaired = (history.first_index, history.missing_entry_count) == (32, 0);
+            is_repaired.then_some(()).ok_or(format!("{history:?}"))
+        })
     });
 }

@@ -235,7 +235,15 @@ impl Consensus {
                 _ => self.leave_source(),
             };
         }
-        transfer.failed_sources = NodeSet::default();
+        // No entry replaces the snapshot at which the history starts, so every peer is asked for it.
+        let start = self.backfill.coverage.first_index;
+        let lacks_start_snapshot = start > 1
+            && query
+                == ArchiveQuery::Entries { first_index: start, last_index: start, may_skip: true }
+            && matches!(header.content, ChunkContent::Entries { .. });
+        if !lacks_start_snapshot {
+            transfer.failed_sources = NodeSet::default();
+        }
         if self.is_catching_up() && !self.accept_catch_up_chunk(&header) {
             return;
         }
@@ -262,6 +270,10 @@ impl Consensus {
                 }
             }
         };
+        if lacks_start_snapshot {
+            (transfer.next_index, transfer.may_skip) = (start, true);
+            self.leave_source();
+        }
         self.update_archive(update);
     }
 

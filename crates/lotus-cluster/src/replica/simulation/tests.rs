@@ -62,6 +62,11 @@ fn completes_a_backfill_of_hundreds_of_snapshots() {
 }
 
 #[test]
+fn asks_every_peer_for_the_snapshot_at_which_its_history_starts() {
+    assert_eq!(run_seed(1_002_153, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 fn detects_planted_bugs_with_fixed_seeds() {
     for &(bug, kind) in SIMULATED_BUGS {
         let options = SimulationOptions { planted_bug: Some(bug), ..SimulationOptions::default() };
