@@ -9,41 +9,51 @@ hide a fault from both. [The guarantees](../docs/guarantees.md) needed a check t
 
 ## Method
 
-A Python client, book and checker follow the documents alone, and are kept outside the repository. They were
-written twice. The first version covered plain orders: 4.3 million requests and 817 faults. This describes the second.
+A Python client, book and checker follow the documents alone, and are kept outside the repository. The first version
+covered plain orders: 4.3 million requests and 817 faults. The second added the rule book: 1.1 million and 297. This describes
+the third, which reuses the second's codec and rules. It records frames in several processes and checks each partition in its own.
 
-Ten sessions of four firms trade 24 instruments on a local cluster, with `order_deadline = "100ms"` because the
-machine was busy. Some never leave a silent gateway. Others move, ask for old reports, send on superseded
-connections, or stay away beyond the grace period. An operator halts instruments, runs auctions, ends days and stops
-firms meanwhile. The faults are every kind of `lotus fault`, alone and overlapping, and also a corrupted log, wiping
-each zone in turn, healing and then a second failure, drain, join, removal and rolling restart. The checks:
+24 busy and 48 rarely active sessions send about 5,500 requests/s, with bursts, to 106 instruments in 16 partitions. Two
+partitions hold only rarely used instruments. Some sessions never leave a silent gateway. The others move, log out or disconnect,
+return with or without their saved state, send on superseded connections, or stay away beyond the grace period. An operator
+halts instruments, runs auctions, ends days and stops firms meanwhile.
 
-- Each request has one outcome, none takes effect after it was voided, and the journal has as many as were reported.
-- The checker's book reproduces every report, feed message, snapshot and exported trade, and explains each rejection.
-- Every cancel by the venue has a cause. Mass cancels, kill switches, disconnects and the end of day miss no order.
-- At the end every replica, rebuilt ones included, repeats the whole feed and each drop copy, and every session
-  replays all its reports.
-- No order is sequenced after its deadline or expiry (tolerance 1 ms), or after its own cancel.
-- One tolerated fault stops no partition's acknowledgements for 1 s.
+| | One host | Separate machines |
+|---|---|---|
+| Cluster | 6 nodes and the clients on 8 shared cores; `order_deadline = "25ms"` | 9 nodes with 3 vCPUs each; TLS and the timeouts of [deployment.md](../docs/deployment.md) |
+| Faults | every kind of `lotus fault`, alone and overlapping; a corrupted log; a disk that is several faults old; wiping each zone in turn; healing and then a second failure; join and removal | power loss on a node, a zone or all, also during a cut or a catch-up; kills, pauses, partitions, loss and delay; slow, empty and old disks; a destroyed and replaced machine |
+| Longest allowed gap under one fault | 1 s | 1.5 s, because `failure_timeout` is 0.5 s |
 
-The checker detected each of 26 changes planted in a recording.
+Both add instrument crashes, drains and rolling restarts. A fault that loses data waits only for `GET /ready` on every node. On one
+host, half of the faults that lose nothing start without any wait.
 
-## Volumes
+| Promise | Check |
+|---|---|
+| P1 | At the end every replica, rebuilt ones included, repeats the whole feed and each drop copy as they were received live. On one host, the journals agree and hold exactly the reported trades and number of requests |
+| P2, F2 | The checker's book reproduces every report, feed message and snapshot, and explains each rejection |
+| P3, F3 | Under one fault or none, each busy partition acknowledges an order within every allowed gap |
+| P4 | No order is sequenced after its refusal, its own cancel, its expiry or, on one host, its deadline. The tolerance is 1 ms, and 111 ms between machines |
+| Sessions | Each request has one outcome, and none takes effect after it was voided. Replays are gap-free and identical. A responsive connection gets each outcome, report and `ReplayComplete` within 30 s of its last replayed report |
+| Protection | Every cancel by the venue has a cause. Mass cancels, kill switches, disconnects and the end of day miss no order |
+| Operations | Every operator command succeeds, and no node panics |
 
-These runs had no violation. Seeds 8 and 10 ran after all the fixes below, and the others before that of the
-volatility band, which seed 8 had found.
+The checker detected each of 36 changes planted in a recording. It also failed a run in which all nodes got old disks.
 
-| Seed | Nodes | Requests | Trades | Days | Faults | Longest gap under one fault |
-|---|---|---|---|---|---|---|
-| 3 | 3 | 77,364 | 12,720 | 4 | 24 | 0.19 s |
-| 4 | 6 | 151,646 | 25,287 | 8 | 40 | 0.20 s |
-| 5, mostly moves and lost disks | 6 | 194,486 | 30,470 | 9 | 38 | 0.71 s |
-| 8 | 4 | 288,157 | 49,901 | 14 | 85 | 0.15 s |
-| 9 | 5 | 239,750 | 39,445 | 13 | 69 | 0.20 s |
-| 10 | 6 | 160,652 | 27,600 | 7 | 41 | 0.10 s |
+Not covered: latency, the required load, F1, the 5 ms deadline, full disks, retention, wrong clocks, risk limits, throttles,
+FIX, ITCH and commands that panic.
 
-Not covered: latency, the required load, the 5 ms deadline, power loss, full disks, retention, risk limits, throttles,
-FIX, ITCH, TLS and commands that panic.
+## Runs
+
+| Seed | Where | Commit | Minutes | Requests | Logins | Longest gap under one fault | Result |
+|---|---|---|---|---|---|---|---|
+| 102 | one host | `b0d97e5` | 12 | 3,845,246 | 12,715 | 0.40 s | passed |
+| 201 | machines | `b0d97e5` | 10 | 3,361,493 | 5,220 | 0.60 s | passed |
+| 202 | machines | `e6e8872` | 13 | 4,306,173 | 10,663 | 0.60 s | passed |
+| 103 | one host | `e6e8872` | 25 | 7,701,284 | 24,100 | 2.1 s | [failed](#failed-runs) |
+| 203 | machines | `89d38ee` with the fix `1ab4f9c` | 10 | 3,204,519 | 8,922 | 0.78 s | passed |
+
+A replay of reports that have left memory runs the journal again, one job at a time on each node, and the session's new
+acknowledgements wait for it. In seed 102 a rarely active session with saved state waited up to 5.9 s, and in seed 203 up to 2.4 s.
 
 ## Product faults
 
@@ -56,6 +66,7 @@ Each has a regression test.
 | A trade outside the volatility band | Before an instrument's first trade, the anchor was the best price even if self-trade prevention canceled that order. The reference book had the same error |
 | `lotus admin end-day` failed during a failover | It read the day number once, ignoring `--timeout` |
 | `lotus fault --clear` failed after a restart | The node did not listen yet |
+| `lotus join` failed, and healing waited, until 12 s after a restart of all nodes | The control leader read its log in jobs of 64 KiB, in the queue of the members' replays |
 
 ## Mistakes in the checker
 
@@ -64,6 +75,10 @@ Each has a regression test.
 - It took a `ChannelHeartbeat` for the end of a replay, and rounded average prices down. The protocol page now states both.
 - It applied the price band in auctions, rested an order before its volatility halt, and did not expect
   `DuplicateRequestId` when a superseded connection had a higher id journaled first.
+- It took connections that had timed out for final ones, and reported lost data. Its one thread had stopped sending heartbeats while
+  it polled the cluster. Clients now have their own processes.
+- It expected `highest_request_id` to cover a later connection's requests, whose reports a superseded connection can get during
+  a slow replay. It now expects exactly the value at the attach, which the protocol page states.
 
 ## No second defence against duplicates
 
@@ -89,10 +104,17 @@ set of recent ids for each session, which is a lookup for every request, so ther
 | This check waits for the control group between faults | Weaker. The wait is right before a loss of data, because wiping a majority is outside the promises. Before any other fault it removes overlaps with a control replica's Recovery |
 | Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
 
-## A failed run
+## Failed runs
 
 Seed 41 failed at `32df585`. The check waited only for the partitions between wipes, so it wiped all five voters of the control
 group within a second, and that group waited for an operator. Its nine durability findings were the checker's own: it took timed-out
 connections for final, and the full replays held every report. With a wait for the control group, the same seed passed.
 
 `GET /ready` had the same omission, and one control replica had waited for a timeout; see [readiness](readiness.md).
+
+Seed 103 lost no data and gave no wrong answer, but failed in three ways:
+
+- The `lotus join` above. The check removed the dead node anyway, so a later failure in that zone could not heal, which ended the run.
+- The rule for `highest_request_id` above, in 3 logins.
+- The busy partitions acknowledged no order for 1.0 to 2.1 s, once, during a zone's backfill. All five nodes logged repeated pauses of 40 to
+  170 ms, above the order deadline. Compilers shared their cores, with a load average near 100; that is the probable cause, and is not proven.
