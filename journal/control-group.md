@@ -45,6 +45,9 @@ snapshot every 256 entries and declare the rest expired, so the partitions' catc
   without holding what the log had dropped.
 - Compacting by size was rejected. Replicas would choose different indexes, and a peer could not replace a damaged snapshot.
 
+Two of about 15,000 cluster seeds then never repaired a damaged snapshot. The peers had superseded it, but still served its expired entry
+from their open file, which hid the expiry. A source now refuses expired entries.
+
 ## Costs
 
 A change takes one commit, and the leader makes one at a time. Each node rewrites its whole state file per

@@ -78,6 +78,10 @@ million changes of voters. None broke a safety promise. Two made no progress:
 after one: a standby had skipped them, and the other had acknowledged them without learning of their commit. A source now answers with the
 position of the entry after its gap. Every entry of that term in the requester's log is committed, with all before it, and is archived.
 
+Seeds 0 to 1,999,999 then ran 10.1 billion events, 95 million faults, 10.3 million losses of data and 5.6 million changes of voters.
+None broke a safety promise. Seeds 1,002,153 and 1,508,555 made no progress: a replica lacked the snapshot at which its history starts,
+and kept asking the one peer that had only the entry. It now asks every peer.
+
 ## Planted bugs
 
 Each of the 18 has a test. Within 6,000 seeds, random faults exposed 8: `OverlapChanges` (lost entry),
