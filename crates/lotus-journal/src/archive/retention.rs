@@ -37,7 +37,8 @@ impl Archive {
         if let Some(index) = snapshot.filter(|index| *index <= expired_index) {
             drop(contents);
             self.remove_snapshot(index)?;
-        } else if contents.files.first().is_some_and(|file| file.last_index <= expired_index) {
+        } else if contents.files.len() > 1 && contents.files[0].last_index <= expired_index {
+            // The last file states the archive's end, which damage can put before the first index.
             let file = contents.files.remove(0);
             drop(contents);
             self.prepare_write()?;

@@ -130,3 +130,8 @@ fn replaces_a_damaged_snapshot_that_the_peers_have_already_superseded() {
         })
     });
 }
+
+#[test]
+fn keeps_the_end_of_an_archive_that_damage_has_cut_before_its_first_index() {
+    assert_eq!(crate::simulate_cluster(34_716, false).violations, [""; 0]);
+}
