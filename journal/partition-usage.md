@@ -44,9 +44,11 @@ A request carries a per-partition attach count, which only the attach's answer r
 - A reserved value for "first use" lets a paused gateway's first order take effect under a later login's first use.
 - A counter in the register can equal the count that a concurrent login gets.
 
-The request therefore carries a provisional epoch: the top bit and 31 bits of the login's random token. The ledger accepts it
+The request therefore carries a provisional epoch: the top bit and 63 bits of the login's random token. The ledger accepts it
 only from the attached login, and only if the session had no request there before. A stale request passes with a probability
-of 2^-31, in a race that also needs equal gateway epochs. The gateway uses the one-byte count as soon as it has the answer.
+of 2^-63, in a race that also needs equal gateway epochs. The gateway uses the one-byte count as soon as it has the answer.
+The first version had 31 bits. A collision executes an order that was declared void, and gateway epochs are small counts that
+are often equal, so four more bytes in a first request are the smaller cost.
 
 The first version waited for the attach's answer after a change of stream. A first order in flight at a planned hand-over then
 needed one commit more than the others, and could miss its deadline. A complete fence delivers every earlier report, so the

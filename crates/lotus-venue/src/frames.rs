@@ -65,7 +65,7 @@ pub(crate) enum Upstream {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ForwardedRequest {
     pub session: SessionId,
-    pub session_epoch: u32,
+    pub session_epoch: u64,
     pub firm: FirmId,
     /// In the gateway's clock.
     #[serde(with = "postcard::fixint::le")]
@@ -85,7 +85,7 @@ pub(crate) enum Downstream {
     },
     Declined {
         session: SessionId,
-        session_epoch: u32,
+        session_epoch: u64,
         request_id: RequestId,
         reason: DeclineReason,
     },

@@ -129,7 +129,7 @@ impl Item for Command {
         let Some([code, order_id, new_order_id, price, quantity]) = action else { return false };
         let fields = [
             request.session.0.into(),
-            request.session_epoch.into(),
+            request.session_epoch,
             request.gateway_epoch.into(),
             request.request_id.0,
             request.instrument.into(),
@@ -149,7 +149,7 @@ impl Item for Command {
             take_fields::<10>(input)?;
         Some(Self::Request(RequestCommand {
             session: SessionId(session.try_into().ok()?),
-            session_epoch: session_epoch.try_into().ok()?,
+            session_epoch,
             gateway_epoch: gateway_epoch.try_into().ok()?,
             request_id: RequestId(request_id),
             instrument: instrument.try_into().ok()?,
@@ -168,7 +168,7 @@ impl Item for Upstream {
                 if forwarded.previous_order_ids.is_empty() =>
             {
                 let ForwardedRequest { session, session_epoch, firm, request, .. } = *forwarded;
-                append_fields(output, [session.0, session_epoch, firm.0].map(u64::from));
+                append_fields(output, [session.0.into(), session_epoch, firm.0.into()]);
                 ClientMessage::Request { request, expiry: forwarded.deadline }.encode(output);
                 true
             }
@@ -187,7 +187,7 @@ impl Item for Upstream {
         *input = &input[length..];
         Some(Self::Request(ForwardedRequest {
             session: SessionId(session.try_into().ok()?),
-            session_epoch: session_epoch.try_into().ok()?,
+            session_epoch,
             firm: FirmId(firm.try_into().ok()?),
             deadline: expiry,
             request,

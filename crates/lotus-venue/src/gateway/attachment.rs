@@ -50,7 +50,7 @@ pub(super) struct Attachment {
     pub is_unused: bool,
     /// Whether an attach was answered. Until then `session_epoch` is 0 or provisional.
     is_confirmed: bool,
-    pub session_epoch: u32,
+    pub session_epoch: u64,
     /// The number of the last report that the client has.
     delivered: u64,
     /// The number of the last report known to exist.

@@ -228,7 +228,7 @@ impl Member {
     pub fn handle_decline(
         &mut self,
         partition: PartitionId,
-        session_epoch: u32,
+        session_epoch: u64,
         request_id: RequestId,
         reason: DeclineReason,
     ) {

@@ -61,7 +61,7 @@ pub(crate) struct Listing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RequestCommand {
     pub session: SessionId,
-    pub session_epoch: u32,
+    pub session_epoch: u64,
     pub gateway_epoch: u32,
     pub request_id: RequestId,
     pub instrument: InstrumentIndex,
@@ -92,10 +92,10 @@ pub(crate) struct Login {
 }
 
 impl Login {
-    /// Returns the session epoch of requests that follow an unanswered attach. It has 31 random
+    /// Returns the session epoch of requests that follow an unanswered attach. It has 63 random
     /// bits, and no count of attaches reaches it.
     #[inline]
-    pub fn get_provisional_epoch(self) -> u32 {
-        self.token as u32 | 1 << 31
+    pub fn get_provisional_epoch(self) -> u64 {
+        self.token | 1 << 63
     }
 }

@@ -57,7 +57,7 @@ impl RoutedReport {
 pub(crate) struct Attached {
     pub session: SessionId,
     pub token: u64,
-    pub session_epoch: u32,
+    pub session_epoch: u64,
     pub last_report_number: u64,
     pub highest_request_id: RequestId,
     /// Whether requests with the login's provisional epoch take effect.

@@ -38,8 +38,8 @@ impl SessionRecord {
 
     /// Returns whether `session_epoch` identifies the current connection.
     #[inline]
-    fn has_epoch(&self, session_epoch: u32) -> bool {
-        self.epoch == session_epoch
+    fn has_epoch(&self, session_epoch: u64) -> bool {
+        u64::from(self.epoch) == session_epoch
             || (self.is_first_use && self.login.get_provisional_epoch() == session_epoch)
     }
 }
@@ -192,7 +192,7 @@ impl SessionTable {
         let attached = Attached {
             session,
             token: login.token,
-            session_epoch: record.epoch,
+            session_epoch: record.epoch.into(),
             last_report_number: record.last_report_number,
             highest_request_id: record.highest_request_id,
             is_first_use: record.is_first_use,
