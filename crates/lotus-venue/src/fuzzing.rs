@@ -59,19 +59,23 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let (session, firm, session_epoch) = (SESSION, FIRM, 1);
     let Request { request_id, symbol, .. } = request;
     let stream = StreamId { partition: PartitionId(0), nonce: 7 };
-    let previous_order_ids = [OrderId(3)].into();
+    let packed_request = ForwardedRequest {
+        session,
+        session_epoch: LOGIN.get_provisional_epoch(),
+        firm,
+        deadline: 9,
+        request,
+        previous_order_ids: Box::default(),
+        label: None,
+    };
     let upstream = [
         Upstream::Fence { received: Some(4) },
         Upstream::Attach { session, firm, login: LOGIN, cancel_on_disconnect: true },
         Upstream::Request(ForwardedRequest {
-            session,
-            session_epoch,
-            firm,
-            deadline: 9,
-            request,
-            previous_order_ids,
-            label: None,
+            previous_order_ids: [OrderId(3)].into(),
+            ..packed_request.clone()
         }),
+        Upstream::Request(packed_request),
         Upstream::Replay { session, after_number: 4 },
     ];
     let kind =
@@ -90,6 +94,11 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             is_first_use: false,
         }),
         Downstream::Report { stream_number: 5, session, report: LabeledReport { report, labels } },
+        Downstream::Report {
+            stream_number: 6,
+            session,
+            report: LabeledReport { report, labels: None },
+        },
         Downstream::Declined { session, session_epoch, request_id, reason },
         Downstream::Replayed { session, reports: vec![LabeledReport { report, labels: None }] },
         Downstream::Superseded { session, winner: LOGIN },
@@ -162,7 +171,7 @@ pub fn check_log(entries: &[&[u8]]) -> bool {
 }
 
 /// Returns log entries that list `instrument`, attach a session, apply `actions`, and apply them
-/// again in the closing auction of a day that then ends.
+/// again, packed where possible, in the closing auction of a day that then ends.
 pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let (session, gateway) = (SESSION, NodeId(0));
     let setup = [
@@ -176,17 +185,20 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
             cancel_on_disconnect: true,
         }),
     ];
-    let requests = actions.iter().zip(1..).map(|(&action, request_id)| {
-        Command::Request(RequestCommand {
-            session,
-            session_epoch: 1,
-            gateway_epoch: 1,
-            request_id: RequestId(request_id),
-            instrument: 0,
-            action,
-            previous_order_ids: [OrderId(1)].into(),
-            label: Some(Box::new(create_label())),
-        })
+    let requests = actions.iter().zip(1..).map(|(&action, request_id)| RequestCommand {
+        session,
+        session_epoch: 1,
+        gateway_epoch: 1,
+        request_id: RequestId(request_id),
+        instrument: 0,
+        action,
+        previous_order_ids: [OrderId(1)].into(),
+        label: Some(Box::new(create_label())),
+    });
+    let packed_requests = requests.clone().map(|request| RequestCommand {
+        previous_order_ids: Box::default(),
+        label: None,
+        ..request
     });
     let header = EntryHeader::Commands { timestamp: Timestamp(1) };
     let rules =
@@ -209,9 +221,9 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     ];
     setup
         .into_iter()
-        .chain(requests.clone())
+        .chain(requests.map(Command::Request))
         .chain(auction.map(Command::Market))
-        .chain(requests)
+        .chain(packed_requests.map(Command::Request))
         .chain(close.map(Command::Market))
         .map(|command| encode_sequence(&header, &[command]))
         .collect()

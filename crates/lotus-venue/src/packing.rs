@@ -227,31 +227,4 @@ impl Item for Downstream {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn restores_fields_of_every_length_and_refuses_truncated_input() {
-        for bit_count in 0..=64 {
-            let expected = [u64::MAX.unbounded_shr(bit_count), 0, u64::MAX];
-            let mut bytes = Vec::new();
-            append_fields(&mut bytes, expected);
-            assert_eq!(take_fields::<3>(&mut &bytes[..bytes.len() - 1]), None);
-            for suffix_length in [0, WINDOW_LENGTH] {
-                let bytes = [bytes.clone(), vec![0xaa; suffix_length]].concat();
-                let mut input = bytes.as_slice();
-                assert_eq!((take_fields(&mut input), input.len()), (Some(expected), suffix_length));
-            }
-        }
-    }
-
-    #[test]
-    fn restores_every_action_that_it_packs() {
-        for code in 0..2 * (REPLACE_KIND + 1) {
-            let action = unpack_action([code, 1, 2, 3, 4]).unwrap();
-            let fields = pack_action(&action).unwrap();
-            assert_eq!((fields[0], unpack_action(fields)), (code, Some(action)));
-        }
-        assert_eq!(unpack_action([2 * (REPLACE_KIND + 1), 1, 2, 3, 4]), None);
-    }
-}
+mod tests;
