@@ -3,6 +3,7 @@
 mod book;
 mod expiry;
 mod failover;
+mod gathering;
 mod harness;
 mod outcomes;
 mod sockets;
