@@ -1,6 +1,6 @@
 //! Logins that skip the partitions that their session has never used.
 //!
-//! The connections here present no positions, like a client that has lost its state. The client
+//! Most connections here present no positions, like a client that has lost its state. The client
 //! library would name the partitions that it has used, and so hide a wrong usage register.
 
 use super::scenarios::{ROUND_TRIP, create_kill, create_order, run_script};
@@ -9,7 +9,9 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_protocol::{ClientMessage, LogoutReason, PROTOCOL_VERSION, ServerMessage};
+use lotus_protocol::{
+    ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
+};
 use lotus_types::{
     Action, JournalRecord, OrderId, PartitionId, ProtectionEvent, Request, RequestId, SessionId,
     Side,
@@ -33,6 +35,15 @@ struct Connection {
 impl Connection {
     /// `serial` orders the logins of one script.
     fn log_in(simulation: &mut Simulation, gateway: HostIndex, serial: u64) -> Self {
+        Self::log_in_with_positions(simulation, gateway, serial, Vec::new())
+    }
+
+    fn log_in_with_positions(
+        simulation: &mut Simulation,
+        gateway: HostIndex,
+        serial: u64,
+        partitions: Vec<PartitionPosition>,
+    ) -> Self {
         let (host, address) =
             (simulation.plan.get_member_host(0), get_address(gateway, Service::Order));
         let endpoint = simulation.network.connect(host, address, simulation.now);
@@ -43,7 +54,7 @@ impl Connection {
             secret: SECRET,
             login_epoch: (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial,
             cancel_on_disconnect: false,
-            partitions: Vec::new(),
+            partitions,
         };
         connection.send_message(simulation, &login);
         connection
@@ -361,10 +372,12 @@ fn read_a_stale_login_late(simulation: &mut Simulation) -> Verdict {
 }
 
 /// The login's attach arrives before the home partitions can refuse it.
-fn send_stale_login_and_order(simulation: &mut Simulation) {
+fn send_stale_login_and_order(simulation: &mut Simulation) -> Connection {
     let links = list_links(&GATEWAYS[..1], &HOMES.map(|home| find_leader(simulation, home)));
     simulation.start_fault(&Fault::Delay { links, delay: ROUND_TRIP });
-    Connection::log_in(simulation, GATEWAYS[0], 1).send_order(simulation, TARGET, 1);
+    let stale = Connection::log_in(simulation, GATEWAYS[0], 1);
+    stale.send_order(simulation, TARGET, 1);
+    stale
 }
 
 fn assert_fails_only_with_bug(bug: PlantedBug, script: fn(&mut Simulation) -> Verdict) {
@@ -400,6 +413,38 @@ fn voids_a_first_order_and_repairs_a_register_that_omits_its_partition() {
         let messages = Connection::log_in(simulation, GATEWAYS[1], 3)
             .receive_messages(simulation, 3 * ROUND_TRIP)?;
         assert_eq!(count_reports(&messages), 1);
+        check_replay_ends(simulation, &messages)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn distrusts_a_register_that_the_positions_of_a_login_contradict() {
+    // The bug stands for a write of the register that a forced recovery has lost.
+    let violations = run_login_script(0, Some(PlantedBug::UsePartitionBeforeOpen), |simulation| {
+        let mut current = Connection::log_in(simulation, GATEWAYS[1], 2);
+        current.receive_messages(simulation, ROUND_TRIP)?;
+        let stale = send_stale_login_and_order(simulation);
+        stale.send_order(simulation, TARGET, 2);
+        stale.send_order(simulation, TARGET + 1, 3);
+        current.close(simulation);
+        simulation.run_for(3 * ROUND_TRIP)?;
+        // A login without positions trusts the register, which omits both partitions.
+        let mut next = Connection::log_in(simulation, GATEWAYS[1], 3);
+        assert_eq!(list_replay_ends(&next.receive_messages(simulation, ROUND_TRIP)?), [Some(0); 9]);
+        next.close(simulation);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let position = PartitionPosition {
+            partition: PartitionId(TARGET),
+            last_report_number: 1,
+            is_urgent: false,
+        };
+        let messages =
+            Connection::log_in_with_positions(simulation, GATEWAYS[1], 4, vec![position])
+                .receive_messages(simulation, 3 * ROUND_TRIP)?;
+
+        assert_eq!(count_reports(&messages), 2, "{messages:?}");
         check_replay_ends(simulation, &messages)
     });
     assert_eq!(violations, Vec::<String>::new());
