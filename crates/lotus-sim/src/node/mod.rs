@@ -62,7 +62,7 @@ pub(crate) struct SimulatedNode {
     pub faults: NodeFaults,
     /// Whether the machine has yet to join, was removed, or is lost permanently.
     pub is_absent: bool,
-    /// When the last write job that a fault has slowed completes. That can be after the fault's end.
+    /// When this incarnation's last slowed write job completes. That can be after the fault's end.
     pub slow_write_end_time: u64,
     /// Until the node has this layout, it may not know which replicas it must recover.
     pub newest_layout_version: u64,
@@ -154,6 +154,7 @@ impl SimulatedNode {
         let runtime = Runtime::new(clock.clone(), options);
         let options = plan.create_node_options(self.host, &mut self.random);
         let node = Node::start(runtime.get_root_supervisor(), options, &mut store);
+        self.slow_write_end_time = 0;
         self.incarnation = Some(Incarnation {
             node,
             runtime,
