@@ -202,6 +202,12 @@ impl Action {
     pub fn is_cancel(&self) -> bool {
         matches!(self, Self::Cancel { .. } | Self::Protection(_))
     }
+
+    /// Returns whether the action is an order status request. It is ordered like a cancel, but
+    /// must not exhaust the capacity that is reserved for cancels.
+    pub fn is_status_request(&self) -> bool {
+        matches!(self, Self::Protection(ProtectionAction::OrderStatus { .. }))
+    }
 }
 
 /// One request of a session.

@@ -12,7 +12,9 @@ use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, PartitionPosition};
-use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side};
+use lotus_types::{
+    Action, OrderId, Price, ProtectionAction, Quantity, RateLimits, ReportKind, Side,
+};
 use std::time::Duration;
 
 #[test]
@@ -314,4 +316,33 @@ fn keeps_its_leader_while_one_link_or_every_link_is_slow() {
         assert_eq!(get_status(simulation, leader).term, term);
         Ok(())
     });
+}
+
+#[test]
+fn admits_a_cancel_behind_status_requests_that_exceed_each_limit() {
+    for limits in [(4, 4096, 4096), (4096, 4, 4096), (4096, 4096, 4)] {
+        let adjust_plan = |plan: &mut Plan| {
+            (plan.venue.firm_window, plan.venue.mailbox_capacity, plan.venue.commit_window) =
+                limits;
+            (plan.venue.rate_limits, plan.network.split_percent) = (RateLimits::default(), 0);
+        };
+        let violations = find_violations(0, adjust_plan, |simulation, _| {
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            let (symbol, order_id) = (simulation.plan.instruments[0].symbol, OrderId(1));
+            let status = Action::Protection(ProtectionAction::OrderStatus { order_id });
+            let cancel = Action::Cancel { order_id, side: Side::Buy };
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                for action in std::iter::repeat_n(status, 50).chain([cancel]) {
+                    member.send_request(symbol, action, context);
+                }
+            });
+            simulation.run_for(ROUND_TRIP)?;
+
+            match list_reports(simulation)[..] {
+                [.., ReportKind::OrderStatus { .. }, ReportKind::Canceled { .. }] => Ok(()),
+                ref reports => Err(vec![format!("the last report is {:?}", reports.last())]),
+            }
+        });
+        assert_eq!(violations, Vec::<String>::new(), "limits {limits:?}");
+    }
 }

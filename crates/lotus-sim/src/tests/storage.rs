@@ -9,7 +9,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
 use lotus_cluster::replica::Readiness;
 use lotus_journal::{GroupId, MemoryFileSystem, create_store, read_store, restore_store};
-use lotus_types::{Action, OrderId, ReportKind, Side};
+use lotus_types::{Action, OrderId, ProtectionAction, ReportKind, Side};
 use lotus_venue::journal_copy::CopyName;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -53,6 +53,9 @@ fn refuses_orders_but_not_cancels_once_a_quorum_is_low_on_space() {
 
         set_free_bytes(simulation, &[successor], critical_bytes)?;
         assert!(!try_order(simulation, 2)?);
+        let status = ProtectionAction::OrderStatus { order_id: OrderId(1) };
+        send_action(simulation, Action::Protection(status))?;
+        assert!(matches!(list_reports(simulation)[..], [ReportKind::Accepted { .. }]));
         send_action(simulation, Action::Cancel { order_id: OrderId(1), side: Side::Buy })?;
         assert!(matches!(list_reports(simulation).last(), Some(ReportKind::Canceled { .. })));
 

@@ -65,7 +65,7 @@ impl Member {
         let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
         let oldest_send_time = oldest.and_then(|entry| entry.sent).map(|(_, time)| time);
         let Some(permit) =
-            self.windows.try_acquire(partition, request.action.is_cancel(), oldest_send_time, now)
+            self.windows.try_acquire(partition, &request.action, oldest_send_time, now)
         else {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::Overloaded));
         };

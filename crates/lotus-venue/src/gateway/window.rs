@@ -9,7 +9,7 @@
 
 use crate::options::{CANCEL_CAPACITY_FACTOR, VenueOptions};
 use lotus_runtime::Time;
-use lotus_types::PartitionId;
+use lotus_types::{Action, PartitionId};
 use std::cell::Cell;
 use std::rc::Rc;
 
@@ -61,7 +61,8 @@ impl Window {
     }
 }
 
-/// One firm's windows, indexed by partition.
+/// One firm's windows, two per partition. The second is for status requests, so that polling
+/// neither fills nor shrinks the window of orders and cancels.
 #[derive(Clone)]
 pub(super) struct FirmWindows(Rc<[Window]>);
 
@@ -74,7 +75,7 @@ impl FirmWindows {
             offer_end_ns: Cell::new(0),
             order_deadline_ns: options.order_deadline.as_nanos() as u64,
         };
-        Self(std::iter::repeat_n(window, partition_count.into()).collect())
+        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).collect())
     }
 
     /// Takes a slot, unless the window is full. `oldest_send_time` is that of an earlier request in
@@ -83,11 +84,13 @@ impl FirmWindows {
     pub fn try_acquire(
         &self,
         partition: PartitionId,
-        is_cancel: bool,
+        action: &Action,
         oldest_send_time: Option<Time>,
         now: Time,
     ) -> Option<Permit> {
-        let window = &self.0[usize::from(partition.0)];
+        let is_cancel = action.is_cancel() && !action.is_status_request();
+        let window_index = 2 * u32::from(partition.0) + u32::from(action.is_status_request());
+        let window = &self.0[window_index as usize];
         window.record_offer(now);
         let load = window.get_load(is_cancel);
         if load >= MIN_BACKLOG
@@ -98,7 +101,7 @@ impl FirmWindows {
         }
         (load < window.scaled_limit.get() / SCALE).then(|| {
             window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
-            Permit { windows: self.clone(), partition, is_cancel, is_slow: false }
+            Permit { windows: self.clone(), window_index, is_cancel, is_slow: false }
         })
     }
 }
@@ -106,7 +109,7 @@ impl FirmWindows {
 /// A slot in a window. Dropping it frees the slot, also when its session crashes.
 pub(super) struct Permit {
     windows: FirmWindows,
-    partition: PartitionId,
+    window_index: u32,
     is_cancel: bool,
     is_slow: bool,
 }
@@ -115,14 +118,14 @@ impl Permit {
     /// Frees the slot of a request whose response has arrived.
     #[inline]
     pub fn release(mut self, send_time: Time, now: Time) {
-        self.is_slow = self.windows.0[usize::from(self.partition.0)].is_slow(send_time, now);
+        self.is_slow = self.windows.0[self.window_index as usize].is_slow(send_time, now);
     }
 }
 
 impl Drop for Permit {
     #[inline]
     fn drop(&mut self) {
-        let window = &self.windows.0[usize::from(self.partition.0)];
+        let window = &self.windows.0[self.window_index as usize];
         let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
         if !self.is_slow {
             window.scaled_limit.set((limit + 1).min(max_limit * SCALE));
@@ -136,19 +139,30 @@ impl Drop for Permit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lotus_types::{OrderId, Price, ProtectionAction, Quantity, Side};
 
+    const REPLACE: Action = Action::Replace {
+        order_id: OrderId(1),
+        new_order_id: OrderId(2),
+        side: Side::Buy,
+        price: Price(1),
+        quantity: Quantity(1),
+    };
+    const CANCEL: Action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+    const STATUS: Action =
+        Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
     const NOW: Time = Time(1_000_000_000);
     const SLOW_SEND_TIME: Time = Time(NOW.0 - 4_000_000);
 
-    fn fill_window(windows: &FirmWindows, is_cancel: bool, is_backlogged: bool) -> Vec<Permit> {
+    fn fill_window(windows: &FirmWindows, action: Action, is_backlogged: bool) -> Vec<Permit> {
         let oldest_send_time = is_backlogged.then_some(SLOW_SEND_TIME);
-        std::iter::from_fn(|| windows.try_acquire(PartitionId(0), is_cancel, oldest_send_time, NOW))
+        std::iter::from_fn(|| windows.try_acquire(PartitionId(0), &action, oldest_send_time, NOW))
             .collect()
     }
 
     fn run_round(windows: &FirmWindows, is_slow: bool) -> usize {
         let (permits, send_time) =
-            (fill_window(windows, false, false), if is_slow { SLOW_SEND_TIME } else { NOW });
+            (fill_window(windows, REPLACE, false), if is_slow { SLOW_SEND_TIME } else { NOW });
         let permit_count = permits.len();
         permits.into_iter().for_each(|permit| permit.release(send_time, NOW));
         permit_count
@@ -166,7 +180,8 @@ mod tests {
                 permit.release(send_time, now);
             }
             let oldest_send_time = in_flight.front().map(|(time, _)| *time);
-            if let Some(permit) = windows.try_acquire(PartitionId(0), false, oldest_send_time, now)
+            if let Some(permit) =
+                windows.try_acquire(PartitionId(0), &REPLACE, oldest_send_time, now)
             {
                 in_flight.push_back((now, permit));
                 admitted_count += 1;
@@ -196,18 +211,30 @@ mod tests {
         let windows = FirmWindows::new(1, &VenueOptions::default());
         for _ in 0..100_000 {
             windows
-                .try_acquire(PartitionId(0), false, Some(SLOW_SEND_TIME), NOW)
+                .try_acquire(PartitionId(0), &REPLACE, Some(SLOW_SEND_TIME), NOW)
                 .unwrap()
                 .release(SLOW_SEND_TIME, NOW);
         }
-        assert_eq!(fill_window(&windows, false, false).len(), 4096);
+        assert_eq!(fill_window(&windows, REPLACE, false).len(), 4096);
+    }
+
+    #[test]
+    fn keeps_the_capacity_of_orders_and_cancels_during_slow_status_polling() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        for permit in fill_window(&windows, STATUS, true) {
+            permit.release(SLOW_SEND_TIME, NOW);
+        }
+
+        let permits = [STATUS, REPLACE, CANCEL].map(|action| fill_window(&windows, action, false));
+
+        assert_eq!(permits.each_ref().map(Vec::len), [4, 4096, 16_384]);
     }
 
     #[test]
     fn stops_a_backlog_of_orders_and_keeps_room_for_cancels() {
         let windows = FirmWindows::new(1, &VenueOptions::default());
-        let orders = fill_window(&windows, false, true);
+        let orders = fill_window(&windows, REPLACE, true);
 
-        assert_eq!((orders.len(), fill_window(&windows, true, true).len()), (128, 512));
+        assert_eq!((orders.len(), fill_window(&windows, CANCEL, true).len()), (128, 512));
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Sequencer {
     /// The term in which commands are proposed. While `None` they are dropped, which the next
     /// fence of each gateway resolves.
     term: Option<u64>,
-    /// Whether orders and replaces are refused, which leaves the disks' reserve to cancels.
+    /// Whether only cancels are admitted, which leaves the disks' reserve to them.
     is_low_on_space: bool,
     batch: Vec<u8>,
     batch_command_count: u32,
@@ -144,6 +144,14 @@ impl Sequencer {
             }
             return self.sequence_request(cancel, now);
         }
+        if cancel.command.action.is_status_request() {
+            let queued_count = self.mailbox_request_count + self.queued.get_waiting_cancel_count();
+            if self.is_low_on_space {
+                return self.refuse(&cancel, RefuseReason::Unavailable);
+            } else if queued_count >= options.mailbox_capacity {
+                return self.refuse(&cancel, RefuseReason::Overloaded);
+            }
+        }
         let target = self.queued.find_target(&cancel);
         let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
         {
@@ -188,12 +196,11 @@ impl Sequencer {
 
     #[inline(always)]
     fn sequence_request(&mut self, submission: Submission, now: Time) {
-        let max_count = self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR);
         if now >= submission.deadline {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
         } else if self.barriers.is_overtaken(&submission.command, now) {
             self.refuse(&submission, RefuseReason::Overtaken);
-        } else if self.get_uncommitted_count() >= max_count {
+        } else if self.is_commit_limit_reached(&submission.command.action) {
             self.refuse(&submission, RefuseReason::Overloaded);
         } else {
             self.queue_latency.record_interval(submission.enqueue_time, now);
@@ -248,6 +255,13 @@ impl Sequencer {
 
     fn get_uncommitted_count(&self) -> u32 {
         self.window.get_command_count() + self.batch_command_count
+    }
+
+    #[inline(always)]
+    fn is_commit_limit_reached(&self, action: &Action) -> bool {
+        let (count, window) = (self.get_uncommitted_count(), self.partition.options.commit_window);
+        count >= window
+            && (action.is_status_request() || count >= window * (1 + CANCEL_CAPACITY_FACTOR))
     }
 
     fn is_window_full(&self, now: Time) -> bool {
