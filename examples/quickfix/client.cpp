@@ -14,11 +14,13 @@
 #include <quickfix/SocketInitiator.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <iostream>
 #include <memory>
 #include <sstream>
 #include <string>
+#include <thread>
 #include <utility>
 
 namespace {
@@ -37,6 +39,13 @@ class Member : public FIX::NullApplication {
    public:
     explicit Member(std::string secret) : secret_(std::move(secret)) {}
 
+    // QuickFIX increments the expected number after fromApp returns, which must precede the change.
+    void setExpectedNumber(FIX::Session& session, int number) {
+        const int lastNumber = lastNumber_.exchange(0);
+        while (session.getExpectedTargetNum() == lastNumber) std::this_thread::yield();
+        session.setNextTargetMsgSeqNum(number);
+    }
+
    private:
     void onLogon(const FIX::SessionID&) override { std::cout << "logon\n" << std::flush; }
     void onLogout(const FIX::SessionID&) override { std::cout << "logout\n" << std::flush; }
@@ -54,10 +63,12 @@ class Member : public FIX::NullApplication {
 
     // A trading application must skip a report whose ExecID it has already processed.
     void fromApp(const FIX::Message& message, const FIX::SessionID&) noexcept override {
+        lastNumber_ = std::stoi(message.getHeader().getField(FIX::FIELD::MsgSeqNum));
         printMessage("received", message);
     }
 
     const std::string secret_;
+    std::atomic<int> lastNumber_{0};
 };
 
 FIX::Message parseRequest(const std::string& line) {
@@ -95,7 +106,7 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
             } else if (line == "logout") {
                 session.logout();
             } else if (line.rfind("expect ", 0) == 0) {
-                session.setNextTargetMsgSeqNum(std::stoi(line.substr(line.find(' '))));
+                member.setExpectedNumber(session, std::stoi(line.substr(line.find(' '))));
             } else {
                 FIX::Message request = parseRequest(line);
                 session.send(request);
