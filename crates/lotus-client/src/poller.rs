@@ -21,6 +21,9 @@ use std::{
 const READ_LENGTH: usize = 256 * 1024;
 /// Most sockets reported by the operating system in one iteration.
 const READY_CAPACITY: usize = 1024;
+/// Idle machines reconnect at this interval, so that the busy ones of a failed gateway get in first
+/// and the other gateways keep their latency (`journal/client-failover.md`).
+const IDLE_RECONNECT_INTERVAL_NS: u64 = 250_000;
 
 #[derive(Debug)]
 struct Slot<M> {
@@ -62,8 +65,9 @@ pub struct Poller<M: StateMachine> {
     /// Connection attempts that failed at once, for the next iteration to report.
     failed_attempts: Vec<(usize, ConnectionId)>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
-    /// Timers that are due and would each start a TLS handshake.
+    /// Timers that are due and would each start a TLS handshake or an idle machine's login.
     delayed_timers: BinaryHeap<Reverse<(ReconnectPriority, u64, usize)>>,
+    next_idle_reconnect_time: u64,
     scratch: Vec<u8>,
     events: Vec<M::Event>,
     connection_count: u64,
@@ -107,6 +111,7 @@ impl<M: StateMachine> Poller<M> {
             failed_attempts: Vec::new(),
             timers: BinaryHeap::new(),
             delayed_timers: BinaryHeap::new(),
+            next_idle_reconnect_time: 0,
             scratch: vec![0; READ_LENGTH],
             events: Vec::new(),
             connection_count: 0,
@@ -215,14 +220,19 @@ impl<M: StateMachine> Poller<M> {
         {
             self.timers.pop();
             match self.slots[index].machine.get_reconnect_priority() {
-                Some(priority) if self.tls.is_enabled() => {
+                Some(priority) if self.tls.is_enabled() || priority == ReconnectPriority::Idle => {
                     self.delayed_timers.push(Reverse((priority, time, index)));
                 }
                 _ => self.fire_timer(index, time, now, &mut handle_event),
             }
         }
         // Starting handshakes faster than they finish would expire their login timeouts.
-        if !has_run_handshake && let Some(Reverse((_, time, index))) = self.delayed_timers.pop() {
+        if !has_run_handshake
+            && let Some(&Reverse((priority, time, index))) = self.delayed_timers.peek()
+            && (priority == ReconnectPriority::Busy || now >= self.next_idle_reconnect_time)
+        {
+            self.delayed_timers.pop();
+            self.next_idle_reconnect_time = now + IDLE_RECONNECT_INTERVAL_NS;
             self.fire_timer(index, time, now, &mut handle_event);
         }
         Ok(())

@@ -86,7 +86,6 @@ impl<Tag: Copy> Sessions<Tag> {
             options.first_gateway_index = choose_gateway(index);
             // An open loop sends whatever is outstanding.
             options.max_outstanding_count = usize::MAX;
-            options.idle_reconnect_spread = Duration::from_micros(100) * plans.len() as u32;
             poller.add(match fix_addresses {
                 None => OrderSession::Native(SessionState::new(options, None, now, Timestamp(now))),
                 Some(_) => {

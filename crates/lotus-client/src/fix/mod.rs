@@ -237,11 +237,7 @@ impl FixSessionState {
         events.push(SessionEvent::Disconnected { gateway, reason });
         let uptime_ns = login_time.map_or(0, |time| now.saturating_sub(time));
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
-        let mut delay_ns = self.backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
-        if login_time.is_some() && self.ledger.outstanding_count == 0 {
-            let spread_ns = convert_to_ns(self.options.idle_reconnect_spread);
-            delay_ns += rand::Rng::random_range(&mut self.random, 0..=spread_ns);
-        }
+        let delay_ns = self.backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
         self.deadline = Some(now + delay_ns);
     }
 

@@ -59,6 +59,7 @@ pub struct SessionState {
     has_raised_epoch: bool,
     /// Until this time, its last request makes the session count as busy.
     busy_until: u64,
+    reconnect_priority: ReconnectPriority,
 }
 
 impl SessionState {
@@ -94,6 +95,7 @@ impl SessionState {
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             busy_until: 0,
+            reconnect_priority: ReconnectPriority::Idle,
             random,
             options,
         }
@@ -322,8 +324,11 @@ impl SessionState {
             }
             _ => reason == DisconnectReason::ResponseTimeout,
         };
-        let is_idle =
-            self.is_logged_in() && now >= self.busy_until && self.get_outstanding_count() == 0;
+        if self.is_logged_in() {
+            let is_idle = now >= self.busy_until && self.get_outstanding_count() == 0;
+            self.reconnect_priority =
+                if is_idle { ReconnectPriority::Idle } else { ReconnectPriority::Busy };
+        }
         self.disconnect();
         if is_final {
             events.push(SessionEvent::Stopped(reason));
@@ -333,11 +338,7 @@ impl SessionState {
         self.rotation.select_next_gateway(&self.options);
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
         let backoff = if is_failover { &mut Backoff::default() } else { &mut self.backoff };
-        let mut delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
-        if is_idle && !self.options.idle_reconnect_spread.is_zero() {
-            delay_ns +=
-                self.random.random_range(0..convert_to_ns(self.options.idle_reconnect_spread));
-        }
+        let delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
         self.phase = Phase::Waiting { retry_time: now + delay_ns };
     }
 }
@@ -420,10 +421,7 @@ impl StateMachine for SessionState {
     }
 
     fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
-        let Phase::Waiting { retry_time } = self.phase else { return None };
-        let is_busy =
-            retry_time < self.busy_until + 1000 * MILLISECOND || self.get_outstanding_count() > 0;
-        Some(if is_busy { ReconnectPriority::Busy } else { ReconnectPriority::Idle })
+        matches!(self.phase, Phase::Waiting { .. }).then_some(self.reconnect_priority)
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

@@ -28,11 +28,6 @@ pub struct SessionOptions {
     pub response_timeout: Duration,
     /// Longest delay between connection attempts, 500 ms by default.
     pub max_backoff: Duration,
-    /// A session that was idle when it lost its connection waits a random part of this before it
-    /// logs in again, so that the busy sessions of a failed gateway get in first. It is zero by
-    /// default, because a lone session only loses by waiting. Allow about 0.1 ms for each session
-    /// of a process that has thousands; `journal/latency.md` has the measurement.
-    pub idle_reconnect_spread: Duration,
     /// The expiry stamped on new orders and replaces.
     pub order_lifetime: OrderLifetime,
     /// Bound on the rate difference between the client's and a gateway's monotonic clocks, in parts
@@ -56,7 +51,6 @@ impl SessionOptions {
             login_timeout: Duration::from_millis(400),
             response_timeout: Duration::from_millis(190),
             max_backoff: Duration::from_millis(500),
-            idle_reconnect_spread: Duration::ZERO,
             order_lifetime: OrderLifetime::TwoDeadlines,
             max_drift_ppm: 200,
             max_outstanding_count: 1 << 20,

@@ -171,18 +171,16 @@ fn ignores_an_abandoned_connection() {
 }
 
 #[test]
-fn delays_only_an_idle_session_by_its_reconnect_spread() {
-    for is_busy in [false, true] {
-        let mut options = create_session_options();
-        options.idle_reconnect_spread = std::time::Duration::from_hours(1);
-        let mut harness = Harness::start_session(options, None);
-        harness.deliver(create_login_accepted(harness.now));
-        if is_busy {
+fn gives_only_an_idle_session_a_low_reconnect_priority() {
+    for expected in [ReconnectPriority::Idle, ReconnectPriority::Busy] {
+        let mut harness = Harness::log_in();
+        if expected == ReconnectPriority::Busy {
             harness.send_order(0);
         }
+        assert_eq!(harness.machine.get_reconnect_priority(), None);
         harness.close();
 
-        let delay_ns = harness.machine.get_next_deadline().unwrap() - harness.now;
-        assert_eq!(delay_ns <= 5_000_000, is_busy, "the delay is {delay_ns} ns");
+        assert_eq!(harness.machine.get_reconnect_priority(), Some(expected));
+        assert!(harness.machine.get_next_deadline().unwrap() - harness.now <= 5_000_000);
     }
 }

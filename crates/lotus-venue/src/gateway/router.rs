@@ -25,17 +25,20 @@ const MAX_FENCE_DOUBLINGS: u32 = 4;
 /// of a failed gateway to every partition at once would outweigh the opening burst.
 const ATTACH_BATCH_LENGTH: usize = 64;
 const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
-/// Sessions that are told to move in one activation.
-const LOGOUT_BATCH_LENGTH: usize = 64;
+/// This many sessions are told to move, this often, which is a rate of logins that the other
+/// gateways absorb. Each session is then without a connection for only a few milliseconds.
+const MOVE_BATCH_LENGTH: usize = 32;
+const MOVE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Router {
     gateway: Rc<Gateway>,
     next_attach_time: Time,
+    next_move_time: Time,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway, next_attach_time: Time::ZERO }
+        Self { gateway, next_attach_time: Time::ZERO, next_move_time: Time::ZERO }
     }
 
     pub fn handle_link_change(&mut self, node: NodeId) {
@@ -195,13 +198,22 @@ impl Router {
         }
     }
 
-    fn move_sessions_if_due(&self, context: &mut Context<Self>) {
-        if self.gateway.peers.should_move_clients() && self.gateway.get_session_count() > 0 {
-            for session in self.gateway.list_sessions().into_iter().take(LOGOUT_BATCH_LENGTH) {
+    fn move_sessions_if_due(&mut self, context: &mut Context<Self>) {
+        let Gateway { peers, directory, .. } = &*self.gateway;
+        if !peers.should_move_clients() || self.gateway.get_session_count() == 0 {
+            return;
+        }
+        let now = context.get_time();
+        if now >= self.next_move_time {
+            // Nobody can trade at an isolated gateway, so nobody gains by staying.
+            self.next_move_time = if peers.is_isolated() { now } else { now + MOVE_INTERVAL };
+            let sessions: Vec<_> =
+                directory.borrow().keys().copied().take(MOVE_BATCH_LENGTH).collect();
+            for session in sessions {
                 self.call_member(session, |_| Err(LogoutReason::Move.into()));
             }
-            context.set_timer(context.get_time());
         }
+        context.set_timer(self.next_move_time);
     }
 }
 
