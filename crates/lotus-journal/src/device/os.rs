@@ -33,7 +33,8 @@ pub struct OsLogBackend {
     device: LogDevice,
     kind: BackendKind,
     queue: Box<dyn WriteQueue>,
-    in_flight_count: usize,
+    /// Experiment.
+    pub in_flight_count: usize,
 }
 
 impl OsLogBackend {

@@ -59,7 +59,9 @@ impl FileSystem for OsFileSystem {
             .create(mode == OpenMode::Create)
             .truncate(mode == OpenMode::Create)
             .open(path)?;
-        platform::disable_read_ahead(&file);
+        if lotus_runtime::knob!("X_READ_AHEAD", 0) == 0 {
+            platform::disable_read_ahead(&file);
+        }
         Ok(Arc::new(OsFile { file, is_direct: false }))
     }
 
