@@ -197,9 +197,7 @@ impl<M: StateMachine> Poller<M> {
         timeout: Duration,
         mut handle_event: impl FnMut(usize, u64, M::Event),
     ) -> io::Result<()> {
-        static MAY_GATHER: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("X_NO_CLIENT_GATHER").is_err());
-        self.flush_machines(timeout.is_zero() && *MAY_GATHER);
+        self.flush_machines(timeout.is_zero());
         self.wait_for_sockets(timeout)?;
         // Input comes before timers, so that a response that has arrived does not time out.
         let mut readable_keys = std::mem::take(&mut self.readable_keys);

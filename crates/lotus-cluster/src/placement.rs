@@ -242,16 +242,6 @@ fn assign_replicas(
         zone_totals[zone] += 1;
     }
 
-    if lotus_runtime::knob!("X_SPREAD", 0) == 1 {
-        let choose = |group: usize| {
-            zones
-                .iter()
-                .enumerate()
-                .map(|(index, zone)| zone[(group + group / zone.len() * index) % zone.len()])
-                .collect()
-        };
-        return (0..group_count).map(choose).collect();
-    }
     let mut voters = vec![Vec::new(); group_count];
     let mut groups = (0..group_count).cycle();
     for &node in zones.iter().flatten() {

@@ -38,12 +38,7 @@ impl NodeConfig {
         NodeConfig {
             id,
             zone: id % ZONE_COUNT,
-            roles: match std::env::var("X_MATCHING").map_or(0, |text| text.parse::<u16>().unwrap())
-            {
-                0 => list_all_roles(),
-                count if id < count => [crate::Role::Matching].into(),
-                _ => [crate::Role::Gateway].into(),
-            },
+            roles: list_all_roles(),
             peer_address,
             order_address,
             feed_address,

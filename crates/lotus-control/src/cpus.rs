@@ -80,7 +80,7 @@ fn exclude_cpus(cpus: CpuSet, is_excluded: impl Fn(usize) -> bool) -> CpuSet {
     (0..CpuSet::MAX_CPU)
         .filter(|&cpu| cpus.is_set(cpu) && !is_excluded(cpu))
         .for_each(|cpu| remaining.set(cpu));
-    if std::env::var("X_NO_AVOID").is_err() && remaining.count() > 0 { remaining } else { cpus }
+    if remaining.count() > 0 { remaining } else { cpus }
 }
 
 /// Keeps the calling thread, and the threads that it starts later, off `own_cpu`, off every
@@ -94,7 +94,7 @@ pub fn avoid_pinned_cpus(own_cpu: usize) -> Result<()> {
             find_disk_cpu(&std::fs::read_to_string("/proc/softirqs").unwrap_or_default());
         let cpus = exclude_cpus(sched_getaffinity(None)?, |cpu| {
             cpu == own_cpu
-                || Some(cpu) == disk_cpu && std::env::var("X_USE_DISK_CPU").is_err()
+                || Some(cpu) == disk_cpu
                 || probe.connect_addr(&create_lock_name(cpu)).is_ok()
         });
         sched_setaffinity(None, &cpus)?;

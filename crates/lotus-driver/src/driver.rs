@@ -51,8 +51,6 @@ pub struct Driver {
     log_backend: Option<OsLogBackend>,
     spin_policy: SpinPolicy,
     sleeper: Sleeper,
-    trace: [f64; 12],
-    write_start: Option<Time>,
     /// From the poll to the last write, in the iterations that run a turn.
     iteration_latency: Histogram,
 }
@@ -82,8 +80,6 @@ impl Driver {
             events: Events::with_capacity(EVENT_CAPACITY),
             network,
             log_backend: None,
-            trace: [0.0; 12],
-            write_start: None,
             spin_policy: SpinPolicy::new(options.busy_poll),
         })
     }
@@ -116,22 +112,10 @@ impl Driver {
     pub fn run_iteration(&mut self) -> io::Result<()> {
         self.poll_events()?;
         let now = self.last_poll_time;
-        let system = self.runtime.get_system().clone();
-        let is_tracing = lotus_runtime::knob!("X_TRACE", 0) > 0;
-        let get_time = || if is_tracing { system.get_time() } else { now };
-        let polled = get_time();
         let mut activity_count = self.network.read_input(now);
-        let read = get_time();
         self.jobs.complete_jobs();
         if let Some(backend) = &mut self.log_backend {
-            if backend.poll_completions() {
-                activity_count += 1;
-                if let Some(start) = self.write_start.take() {
-                    self.trace[9] += 1.0;
-                    self.trace[10] += (read - start).as_secs_f64() * 1e6;
-                    self.trace[11] = self.trace[11].max((read - start).as_secs_f64() * 1e6);
-                }
-            }
+            activity_count += u32::from(backend.poll_completions());
         }
         let deadlines = [self.runtime.get_next_deadline(), self.network.get_next_deadline()];
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
@@ -143,48 +127,12 @@ impl Driver {
         if self.runtime.get_exit_reason().is_some() {
             return Ok(());
         }
-        let ran = get_time();
         self.submit_background_work();
-        let submitted = get_time();
-        if self.log_backend.as_ref().is_some_and(|backend| backend.in_flight_count > 0) {
-            self.write_start.get_or_insert(ran);
-        }
         if is_idle && !self.runtime.has_work() {
             return self.wait_for_event(deadline);
         }
         self.network.write_output();
         self.iteration_latency.record_interval(now, self.runtime.get_system().get_time());
-        if is_tracing {
-            let end = get_time();
-            for (sum, pair) in
-                self.trace.iter_mut().zip([now, polled, read, ran, submitted, end].windows(2))
-            {
-                *sum += (pair[1] - pair[0]).as_secs_f64() * 1e3;
-            }
-            let total = (end - now).as_secs_f64() * 1e3;
-            self.trace[5] += 1.0;
-            self.trace[6] += total * total;
-            self.trace[7] = self.trace[7].max(total);
-            let second = (system.get_wall_time() / 1_000_000_000) as f64;
-            if second != self.trace[8] {
-                let t = std::mem::take(&mut self.trace);
-                tracing::warn!(
-                    "TRACE poll {:.0} read {:.0} turn {:.0} submit {:.0} write {:.0} n {} weighted_us {:.0} max_ms {:.1} syncs {} sync_us {:.0} sync_max {:.0}",
-                    t[0],
-                    t[1],
-                    t[2],
-                    t[3],
-                    t[4],
-                    t[5],
-                    t[6],
-                    t[7],
-                    t[9],
-                    t[10] / t[9].max(1.0),
-                    t[11]
-                );
-                self.trace[8] = second;
-            }
-        }
         self.spin_policy.record_activity(now, activity_count);
         Ok(())
     }

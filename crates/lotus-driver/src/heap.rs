@@ -32,7 +32,7 @@ impl Heap {
         // SAFETY: this stores an integer in mimalloc's option table; -1 is documented as "never".
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
         #[cfg(target_os = "linux")]
-        if lotus_runtime::knob!("X_POPULATE", 1) == 1 {
+        {
             let thread = std::thread::Builder::new().name("heap".into()).spawn(populate_pages)?;
             POPULATING_THREAD.get_or_init(|| thread.thread().clone()).unpark();
         }

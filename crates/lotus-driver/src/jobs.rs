@@ -28,17 +28,6 @@ impl Worker {
             if queue != JobQueue::Write {
                 lower_thread_priority();
             }
-            #[allow(unsafe_code)]
-            if lotus_runtime::knob!("X_SLICE_MS", 0) > 0 {
-                unsafe extern "C" {
-                    fn syscall(number: i64, ...) -> i64;
-                }
-                let nice = if queue == JobQueue::Write { 0 } else { 10 };
-                let attributes: [u64; 6] =
-                    [48, 0, nice, lotus_runtime::knob!("X_SLICE_MS", 0) * 1_000_000, 0, 0];
-                // SAFETY: this is `sched_setattr` on x86-64, and the array has the layout of `sched_attr`.
-                assert_eq!(unsafe { syscall(314, 0_i64, attributes.as_ptr(), 0_i64) }, 0);
-            }
             for task in receiver {
                 task.run();
                 counter.fetch_add(1, Ordering::Release);

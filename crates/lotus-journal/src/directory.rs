@@ -158,9 +158,7 @@ impl Directory {
     /// Syncs a temporary file, evicts it from the page cache and durably gives it its `name`.
     pub fn publish_file(&self, file: &OpenFile, name: &str) -> Result<()> {
         file.sync()?;
-        if lotus_runtime::knob!("X_EVICT", 1) == 1 {
-            file.evict_cache()?;
-        }
+        file.evict_cache()?;
         self.rename_path(&file.path, name)
     }
 

@@ -50,12 +50,7 @@ impl Pacing {
     /// Returns a power of two.
     pub fn get_piece_size(&self) -> u64 {
         let bytes = self.recent_bytes.load(Ordering::Relaxed);
-        bytes
-            .clamp(
-                self.min_piece_size,
-                lotus_runtime::knob!("X_PIECE", MAX_PIECE_SIZE as u64) as usize,
-            )
-            .next_power_of_two() as u64
+        bytes.clamp(self.min_piece_size, MAX_PIECE_SIZE).next_power_of_two() as u64
     }
 }
 

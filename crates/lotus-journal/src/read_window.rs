@@ -45,8 +45,6 @@ impl<'a> ReadWindow<'a> {
 
 impl Drop for ReadWindow<'_> {
     fn drop(&mut self) {
-        if lotus_runtime::knob!("X_EVICT", 1) == 1 {
-            self.handle.file.evict_cache(self.get_buffer_end());
-        }
+        self.handle.file.evict_cache(self.get_buffer_end());
     }
 }

@@ -125,14 +125,3 @@ pub use task::ProcessHandle;
 pub use time::{Clock, Time};
 pub use timeline::TimelineEvent;
 pub use waker::Waker;
-
-/// Experiment: an integer from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -32,7 +32,6 @@ pub struct RuntimeOptions {
 pub struct Runtime {
     system: System,
     root_supervisor: Supervisor,
-    next_background_time: Time,
 }
 
 impl Runtime {
@@ -40,7 +39,7 @@ impl Runtime {
     pub fn new(clock: impl Clock + 'static, options: RuntimeOptions) -> Runtime {
         let system = System::new(Box::new(clock), options.seed);
         let root_supervisor = Supervisor::start_root(&system, options.root_supervisor);
-        Runtime { system, root_supervisor, next_background_time: Time::ZERO }
+        Runtime { system, root_supervisor }
     }
 
     /// Returns the services of the node.
@@ -60,15 +59,8 @@ impl Runtime {
     pub fn run_turn(&mut self) -> bool {
         self.system.inner.is_in_turn.set(true);
         self.fire_alarms();
-        let class = self.system.inner.run_queues.get_highest_class();
         let is_drained = self.run_foreground();
-        let now = self.system.get_time();
-        let is_due = class == Some(Class::Background) || now >= self.next_background_time;
-        if is_due {
-            self.next_background_time =
-                now + Duration::from_micros(crate::knob!("X_BACKGROUND_US", 0));
-        }
-        if is_due && self.run_background() && is_drained {
+        if self.run_background() && is_drained {
             self.run_foreground();
         }
         self.system.inner.is_in_turn.set(false);
@@ -149,15 +141,6 @@ impl Runtime {
         }
         let Some(task) = self.system.inner.run_queues.pop(class) else { return false };
         self.system.refresh_time();
-        if crate::knob!("X_TRACE", 0) > 1 {
-            let (name, start) = (task.get_header().name.clone(), self.system.get_time());
-            task.activate(class);
-            let duration = self.system.refresh_time() - start;
-            if duration > Duration::from_micros(crate::knob!("X_TRACE", 0)) {
-                tracing::warn!("SLOW {name} {}", duration.as_micros());
-            }
-            return true;
-        }
         task.activate(class);
         true
     }

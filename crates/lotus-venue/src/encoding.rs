@@ -48,7 +48,7 @@ pub(crate) trait Item: Serialize + DeserializeOwned {
 
     #[inline(always)]
     fn append_to(&self, output: &mut Vec<u8>) {
-        if lotus_runtime::knob!("X_PACK", 1) == 0 || !self.append_packed(output) {
+        if !self.append_packed(output) {
             append_encoded(output, self);
         }
     }

@@ -112,10 +112,6 @@ pub(super) fn plan_scenario(
         false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),
     };
     let traded = if scenario == Scenario::Hot { &instruments[..1] } else { &instruments };
-    let busy_count = match std::env::var("X_OWNER").map_or(0, |text| text.parse::<u16>().unwrap()) {
-        0 => busy_count,
-        count => usize::from(count) * generator_count,
-    };
     let traffic = Traffic {
         rates,
         instruments: traded,

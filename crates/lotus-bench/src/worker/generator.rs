@@ -181,24 +181,7 @@ impl Worker for Generator {
         // The writes of new requests take time, so their iteration does not wait at all.
         let timeout_ms =
             if step_count > 0 { 0 } else { wait.saturating_sub(SLEEP_DURATION * 10).as_millis() };
-        let stepped = self.sessions.get_time();
         let has_event = self.poll_sessions(Duration::from_millis(timeout_ms as u64))?;
-        let end = self.sessions.get_time();
-        if let Some(start) = self.start_time
-            && now > start
-            && end - now > 8_000_000
-            && self.get_next_time().is_some()
-        {
-            let statistics = std::fs::read_to_string("/proc/thread-self/schedstat")?;
-            let run_delay_ms = statistics.split(' ').nth(1).unwrap().parse::<u64>()? / 1_000_000;
-            eprintln!(
-                "STALL @{} step{} poll{} wait{run_delay_ms} n{}",
-                (now - start) / 1_000_000,
-                (stepped - now) / 1_000_000,
-                (end - stepped) / 1_000_000,
-                self.sessions.get_count()
-            );
-        }
         if step_count == 0 && timeout_ms == 0 && !has_event && !self.environment.is_spinning {
             std::thread::sleep(wait.min(SLEEP_DURATION));
         }

@@ -7,11 +7,6 @@ use serde::{Deserialize, Serialize};
 const SECOND_NS: u64 = 1_000_000_000;
 const BURST_NS: u64 = 1_000_000;
 
-/// Experiment: the peak rate lasts from the start for this long.
-fn get_fill_seconds() -> u64 {
-    std::env::var("X_FILL").map_or(0, |text| text.parse().unwrap())
-}
-
 /// The request rate over time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RatePlan {
@@ -44,17 +39,13 @@ impl RatePlan {
 
     /// Returns the mean number of requests of the whole schedule.
     pub fn estimate_request_count(&self) -> u64 {
-        (self.rate * self.duration_ns as f64 / 1e9
-            + (self.get_peak_rate() - self.rate) * get_fill_seconds().max(1) as f64) as u64
+        (self.rate * self.duration_ns as f64 / 1e9 + self.get_peak_rate() - self.rate) as u64
     }
 
     /// Returns the end of the constant-rate segment that contains `time_ns`, and its rate per ns.
     fn find_segment(&self, time_ns: u64) -> (u64, f64) {
         let second = time_ns / SECOND_NS;
-        let rate = self
-            .peak
-            .filter(|peak| peak.0 == second || second < get_fill_seconds())
-            .map_or(self.rate, |peak| peak.1);
+        let rate = self.peak.filter(|peak| peak.0 == second).map_or(self.rate, |peak| peak.1);
         let base_rate = (rate - self.burst_size) / SECOND_NS as f64;
         let mut random = Pcg64Mcg::seed_from_u64(self.burst_seed.rotate_left(32) ^ second);
         let burst_start = second * SECOND_NS + random.random_range(0..SECOND_NS - BURST_NS);

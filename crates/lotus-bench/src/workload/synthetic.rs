@@ -75,7 +75,6 @@ pub(crate) struct SyntheticWorkload {
     /// Symbol indexes of the orders that the current preload pass has yet to send.
     preload_queue: Vec<u32>,
     in_flight_count: usize,
-    owners: Vec<usize>,
 }
 
 impl SyntheticWorkload {
@@ -94,39 +93,13 @@ impl SyntheticWorkload {
             orders: OrderTable::new(depths, plan.first_order_serial),
             preload_queue: Vec::new(),
             in_flight_count: 0,
-            owners: match std::env::var("X_OWNER").map_or(0, |text| text.parse::<u16>().unwrap()) {
-                0 => Vec::new(),
-                count => {
-                    let nodes: Vec<_> = (0..count)
-                        .map(|node| lotus_cluster::PlacementNode {
-                            zone: node % 3,
-                            is_matching: true,
-                        })
-                        .collect();
-                    let placement = lotus_cluster::Placement::new(&nodes, count * 2).unwrap();
-                    (0..plan.symbols.len())
-                        .map(|index| {
-                            format!("S{index:04}")
-                                .parse::<lotus_types::Symbol>()
-                                .unwrap()
-                                .get_partition(count * 2)
-                        })
-                        .map(|partition| {
-                            placement.get_voters(lotus_cluster::GroupId(partition.0))[0].get_index()
-                        })
-                        .collect()
-                }
-            },
             plan,
         }
     }
 
-    fn choose_session(&mut self, symbol_index: u32) -> SessionId {
+    fn choose_session(&mut self) -> SessionId {
         let is_busy = self.plan.other_sessions.is_empty()
             || self.random.random_bool(self.plan.shape.busy_share);
-        if let Some(&owner) = self.owners.get(symbol_index as usize).filter(|_| is_busy) {
-            return self.plan.busy_sessions[owner];
-        }
         let sessions = if is_busy { &self.plan.busy_sessions } else { &self.plan.other_sessions };
         *sessions.choose(&mut self.random).expect("busy_sessions is not empty")
     }
@@ -166,8 +139,7 @@ impl SyntheticWorkload {
             Some(1) => (Some(price), TimeInForce::FillOrKill),
             Some(_) => (Some(price), TimeInForce::ImmediateOrCancel),
         };
-        let (order_id, session) =
-            (self.orders.create_order_id(), self.choose_session(symbol_index));
+        let (order_id, session) = (self.orders.create_order_id(), self.choose_session());
         let order = Order { order_id, session, symbol_index, side, price, quantity };
         self.orders.insert(order);
         (

@@ -202,7 +202,7 @@ impl Connection {
             let length = self.port.get_output_length();
             if length > 0 && !self.is_closing {
                 let (now, send_time) = (get_time(), Time(self.send_limiter.get_send_time(length)));
-                if lotus_runtime::knob!("X_GATHER", 1) == 1 && now < send_time {
+                if now < send_time {
                     return WriteResult::DelayedUntil(send_time);
                 }
                 self.send_limiter.record_send(now.0);

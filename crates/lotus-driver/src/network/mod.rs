@@ -10,7 +10,6 @@ mod faults;
 mod handshakes;
 mod limits;
 mod listener;
-mod ring;
 mod stream;
 mod warning_limiter;
 
@@ -138,7 +137,6 @@ impl OsNetwork {
     /// Accepts and reads within the budgets. Returns the number of client reads.
     pub fn read_input(&mut self, now: Time) -> u32 {
         self.complete_handshake_steps(now);
-        self.read_ahead(&self.peer_reads, PEER_READ_SIZE);
         for _ in 0..self.peer_reads.len() {
             let Some(key) = self.peer_reads.pop_front() else { break };
             self.read_connection(key, PEER_READ_SIZE);
@@ -152,9 +150,8 @@ impl OsNetwork {
         }
         let (mut read_count, mut byte_count) = (0, 0);
         let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
-        self.read_ahead(&self.client_reads, CLIENT_READ_SIZE);
         while read_count < max_read_count
-            && (byte_count < MAX_CLIENT_READ_BYTES || lotus_runtime::knob!("X_URING", 0) == 1)
+            && byte_count < MAX_CLIENT_READ_BYTES
             && let Some(key) = self.client_reads.pop_front()
         {
             byte_count += self.read_connection(key, CLIENT_READ_SIZE);
@@ -167,29 +164,8 @@ impl OsNetwork {
     /// datagrams last, so that they delay no acknowledgement. Returns whether the budget was exhausted.
     pub fn write_output(&mut self) -> bool {
         let is_budget_exhausted = self.write_connections();
-        if lotus_runtime::knob!("X_URING", 0) == 1 {
-            ring::RING.with_borrow_mut(ring::Ring::flush_sends);
-        }
         self.datagrams.write_output(&self.system);
         is_budget_exhausted
-    }
-
-    fn read_ahead(&self, keys: &VecDeque<usize>, max_size: usize) {
-        use std::os::fd::AsRawFd;
-        if lotus_runtime::knob!("X_URING", 0) == 1 {
-            let sockets = keys.iter().take(60).filter_map(|&key| {
-                let connection = self.connections.get(key).filter(|entry| {
-                    entry.is_in_read_queue
-                        && !entry.is_closing
-                        && !entry.is_connecting
-                        && !entry.is_unauthenticated
-                        && entry.input_time.is_some()
-                })?;
-                let size = connection.port.get_input_capacity().min(max_size);
-                Some((connection.stream.as_ref().filter(|_| size > 0)?.socket.as_raw_fd(), size))
-            });
-            ring::RING.with_borrow_mut(|ring| ring.read_ahead(sockets));
-        }
     }
 
     fn write_connections(&mut self) -> bool {
@@ -331,9 +307,6 @@ impl OsNetwork {
     }
 
     fn remove_connection(&mut self, key: usize) {
-        if lotus_runtime::knob!("X_URING", 0) == 1 {
-            ring::RING.with_borrow_mut(ring::Ring::flush_sends);
-        }
         let port = self.connections.remove(key).port;
         self.accepted.remove(port.get_id());
         port.set_token(None);

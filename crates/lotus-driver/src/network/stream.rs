@@ -2,10 +2,8 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use super::ring::RING;
 use lotus_tls::TlsSession;
 use mio::net::TcpStream;
-use std::os::fd::AsRawFd;
 
 /// The most plaintext in one TLS record.
 const TLS_RECORD_SIZE: usize = 16 << 10;
@@ -27,12 +25,7 @@ impl Stream {
     #[inline]
     pub fn read(&mut self, buffer: &mut [u8], mut deliver: impl FnMut(&[u8])) -> io::Result<usize> {
         let count = loop {
-            let input = (lotus_runtime::knob!("X_URING", 0) == 1)
-                .then(|| {
-                    RING.with_borrow_mut(|ring| ring.take_input(self.socket.as_raw_fd(), buffer))
-                })
-                .flatten();
-            match input.unwrap_or_else(|| self.socket.read(buffer)) {
+            match self.socket.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => break result?,
@@ -53,10 +46,6 @@ impl Stream {
             let Ok(progress) = session.write(&self.socket, bytes) else { return bytes.len() };
             *is_full = progress.is_blocked;
             return progress.length;
-        }
-        if lotus_runtime::knob!("X_URING", 0) == 1 && !bytes.is_empty() {
-            RING.with_borrow_mut(|ring| ring.queue_send(self.socket.as_raw_fd(), bytes));
-            return bytes.len();
         }
         let mut sent_count = 0;
         while sent_count < bytes.len() && !*is_full {

@@ -33,8 +33,7 @@ pub struct OsLogBackend {
     device: LogDevice,
     kind: BackendKind,
     queue: Box<dyn WriteQueue>,
-    /// Experiment.
-    pub in_flight_count: usize,
+    in_flight_count: usize,
 }
 
 impl OsLogBackend {

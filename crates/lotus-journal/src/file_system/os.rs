@@ -59,9 +59,7 @@ impl FileSystem for OsFileSystem {
             .create(mode == OpenMode::Create)
             .truncate(mode == OpenMode::Create)
             .open(path)?;
-        if lotus_runtime::knob!("X_READ_AHEAD", 0) == 0 {
-            platform::disable_read_ahead(&file);
-        }
+        platform::disable_read_ahead(&file);
         Ok(Arc::new(OsFile { file, is_direct: false }))
     }
 

@@ -190,11 +190,8 @@ impl Router {
                     attach_count += member.attach_to_used_partitions()
                 });
             }
-            self.next_attach_time = now
-                + ATTACH_INTERVAL
-                    * lotus_runtime::knob!("X_ATTACH_SLOWDOWN", 1) as u32
-                    * attach_count as u32
-                    / ATTACH_BATCH_LENGTH as u32;
+            self.next_attach_time =
+                now + ATTACH_INTERVAL * attach_count as u32 / ATTACH_BATCH_LENGTH as u32;
         }
         if !self.gateway.attach_queue.borrow().order.is_empty() {
             context.set_timer(self.next_attach_time);

@@ -56,11 +56,7 @@ impl Window {
     #[inline]
     fn is_slow(&self, send_time: Time, now: Time) -> bool {
         let is_flood = self.offer_end_ns.get() > now.0 + FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
-        let percent = if is_flood {
-            lotus_runtime::knob!("X_FLOOD", FLOOD_SLOW_PERCENT)
-        } else {
-            SLOW_PERCENT
-        };
+        let percent = if is_flood { FLOOD_SLOW_PERCENT } else { SLOW_PERCENT };
         now.0 > send_time.0 + self.order_deadline_ns / 100 * percent
     }
 }

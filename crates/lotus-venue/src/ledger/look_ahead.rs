@@ -38,7 +38,7 @@ impl Ledger {
             }
         }
         // One request has nothing to overlap with.
-        if lotus_runtime::knob!("X_PREFETCH", 2) == 2 && requests.len() > 1 {
+        if requests.len() > 1 {
             books.prefetch_orders(&requests);
         }
     }

@@ -29,7 +29,6 @@ mod retention;
 mod sequencer;
 mod skip;
 mod snapshots;
-mod standby;
 mod state;
 mod streams;
 
@@ -54,7 +53,6 @@ use lotus_runtime::{
 use lotus_types::{Instrument, PartitionId};
 use retention::Retention;
 use sequencer::Sequencer;
-use standby::StandbyApplier;
 use std::cell::Cell;
 use std::rc::Rc;
 
@@ -73,7 +71,6 @@ pub(crate) struct Partition {
     pub id: PartitionId,
     pub group: Group,
     pub applier: Address<Applier>,
-    standby: Address<StandbyApplier>,
     pub publisher: Address<Publisher>,
     pub owners: Owners,
     sequencer: Address<Sequencer>,
@@ -122,10 +119,6 @@ impl Partition {
             id,
             group,
             applier: system.create_address(format!("applier-{id}"), applier_options),
-            standby: system.create_address(
-                format!("standby-{id}"),
-                ProcessOptions::with_class(Class::Background),
-            ),
             publisher: system.create_address(format!("publisher-{id}"), flush_options),
             sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
             supervisor: supervisor_handle,
@@ -153,10 +146,6 @@ impl Partition {
         let shared = partition.clone();
         supervisor.start_child(&partition.applier, Restart::Permanent, move || {
             Applier::new(shared.clone())
-        });
-        let shared = partition.clone();
-        supervisor.start_child(&partition.standby, Restart::Permanent, move || {
-            StandbyApplier(shared.applier.clone())
         });
         let shared = partition.clone();
         supervisor.start_child(&partition.retention, Restart::Permanent, move || {

@@ -104,8 +104,7 @@ impl Sequencer {
             submission.deadline = submission.deadline - self.window.get_typical_latency();
         }
         let direct_capacity = self.partition.options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR;
-        let must_wait = lotus_runtime::knob!("X_DIRECT", 1) == 0
-            || self.mailbox_request_count > 0
+        let must_wait = self.mailbox_request_count > 0
             || self.batch_command_count as usize >= direct_capacity
             || self.is_window_full(now);
         if !must_wait && !matches!(action, Action::Protection(_)) {

@@ -15,10 +15,7 @@ pub(super) enum Snapshotter {
 impl Snapshotter {
     pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
         match self {
-            Self::Idle(schedule)
-                if ledger.applied_bytes >= schedule.due_bytes
-                    && lotus_runtime::knob!("X_SNAPSHOTS", 1) == 1 =>
-            {
+            Self::Idle(schedule) if ledger.applied_bytes >= schedule.due_bytes => {
                 *self = Self::Due(ledger.applied_index, Time::ZERO);
             }
             Self::Due(index, time)

@@ -16,7 +16,7 @@ use lotus_types::{FeedMessage, SessionId};
 use std::rc::Rc;
 
 /// About this many commands are applied before other processes and the sockets get a turn.
-pub(super) const COMMANDS_PER_SLICE: u32 = 2048;
+const COMMANDS_PER_SLICE: u32 = 2048;
 /// A mass cancel pauses after work worth this many commands, about 100 µs.
 const MASS_CANCEL_SLICE_COST: u32 = 256;
 
@@ -68,7 +68,6 @@ impl PartitionState {
         &mut self,
         partition: &Rc<Partition>,
         streams: &mut Streams,
-        max_command_count: u32,
     ) -> Result<Progress, ApplyError> {
         let Self { ledger, reports, feed_messages, .. } = self;
         let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
@@ -79,7 +78,7 @@ impl PartitionState {
             if ledger.applied_index >= commit_index {
                 break Progress::CaughtUp;
             }
-            if command_count >= max_command_count {
+            if command_count >= COMMANDS_PER_SLICE {
                 break Progress::Behind;
             }
             let Some(entry) = partition.group.get_committed_entry(ledger.applied_index + 1) else {

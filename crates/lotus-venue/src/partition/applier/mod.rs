@@ -7,7 +7,7 @@ use super::market::MarketController;
 use super::replays::{ReplayQuery, Replays};
 use super::sequencer::Sequencer;
 use super::skip::{SkipVotes, SkipWait};
-use super::state::{COMMANDS_PER_SLICE, PartitionState, Progress};
+use super::state::{PartitionState, Progress};
 use super::streams::Streams;
 use crate::frames::{Downstream, REPLAY_TIME_PER_REPORT};
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
@@ -37,8 +37,6 @@ pub(crate) struct Applier {
     phase: Phase,
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
-    /// Since when a standby has left committed entries to the background class.
-    deferral_start: Option<Time>,
     /// The term in which this replica serves the gateways.
     serving_term: Option<u64>,
     streams: Streams,
@@ -54,7 +52,6 @@ impl Applier {
         Self {
             phase: Phase::Stopped,
             has_caught_up: false,
-            deferral_start: None,
             serving_term: None,
             streams: Streams::new(partition.id, partition.peers.clone()),
             replays: Replays::default(),
@@ -272,48 +269,20 @@ impl Applier {
         Ok(())
     }
 
-    /// Returns whether the background class may apply the committed entries.
-    fn try_defer(&mut self, now: Time) -> bool {
-        let Partition { group, peers, standby, .. } = &*self.partition;
-        let is_deferred = self.has_caught_up
-            && self.serving_term.is_none()
-            && group.get_leader().is_some_and(|leader| leader != peers.get_local_node())
-            && now - *self.deferral_start.get_or_insert(now)
-                < Duration::from_micros(lotus_runtime::knob!("X_STANDBY_US", 0));
-        if is_deferred {
-            standby.wake();
-        }
-        is_deferred
-    }
-
-    pub(super) fn apply_deferred(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.apply_slice(64, context)
-    }
-
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
-        match self.try_defer(context.get_time()) {
-            true => Ok(()),
-            false => self.apply_slice(COMMANDS_PER_SLICE, context),
-        }
-    }
-
-    fn apply_slice(&mut self, max_command_count: u32, context: &mut Context<Self>) -> Outcome {
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
-        match state.apply_slice(partition, &mut self.streams, max_command_count) {
+        match state.apply_slice(partition, &mut self.streams) {
             Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_)) => self.start_rebuild(),
             Ok(progress) => {
                 state.snapshotter.poll(&state.ledger, partition)?;
                 let queries = self.replays.poll_job(state, partition)?;
                 self.replays.retry_time.inspect(|time| context.set_timer(*time));
-                if progress == Progress::CaughtUp {
-                    self.deferral_start = None;
-                    if !std::mem::replace(&mut self.has_caught_up, true) {
-                        partition.group.set_eligible(true);
-                    }
-                } else if !self.try_defer(context.get_time()) {
+                if progress == Progress::Behind {
                     // A timer in the past fires in the next turn, after the sockets were served.
                     context.set_timer(context.get_time());
+                } else if !std::mem::replace(&mut self.has_caught_up, true) {
+                    partition.group.set_eligible(true);
                 }
                 queries.into_iter().for_each(|query| self.queue_replay(query));
                 self.update_serving(progress, context.get_time());

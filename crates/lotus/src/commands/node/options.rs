@@ -97,8 +97,6 @@ pub fn create_store_options(settings: &Settings) -> StoreOptions {
             Durability::Written => lotus_journal::Durability::Written,
         },
         segment_size,
-        write_depth: lotus_runtime::knob!("X_DEPTH", 1) as usize,
-        block_size: lotus_runtime::knob!("X_BLOCK", 4096) as usize,
         max_log_size: defaults.max_log_size.max(segment_size.saturating_mul(MIN_SEGMENT_LIMIT)),
         disk_warning_size: settings.disk_warning_size,
         disk_reserve_size: settings.disk_reserve_size,
