@@ -30,7 +30,7 @@ Only two have figures of their own.
 - Prefetching **costs** 40 to 50 ns on a single book, even a deep one: 92 and 167 ns. The guess that a deep book waits for
   memory was wrong. It is kept for the real case of hundreds of books per node, on weak evidence: in single runs of `open`
   the peak's p50 was 5.8 ms without prefetching books, 4.6 with the book's own fields only, and 5.0 to 5.7 with all stages.
-  The three stages may not pay, and need a proper comparison.
+  A later comparison showed that they pay ([request-path.md](request-path.md)).
 
 ## A bug
 

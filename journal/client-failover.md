@@ -42,3 +42,15 @@ The last needs several source addresses with `IP_BIND_ADDRESS_NO_PORT`.
 ## Planted faults
 
 Nine faults were planted in the session and subscriber. The first tests missed three: a missing drift allowance (random delays of up to 50 ms hid it), and two in the handling of replies to a replaced subscription. The tests were strengthened and now catch all nine.
+
+## Moving thousands of sessions
+
+Idle sessions used to wait a random part of 0.1 ms per session of their process. That suits the loss of a zone, but after one gateway
+fails or drains, a sixteenth of the sessions waited just as long: 770 requests were due while disconnected after a kill, and 520 after a drain.
+It was also an option that a firm had to know about.
+
+The poller now starts one idle login per 250 µs, so the wait follows the number of sessions that really move. A gateway that drains or stops
+moves 32 sessions every 2 ms, and serves the rest meanwhile. An isolated one still moves all at once, because nobody can trade there.
+
+Not built: telling a process's idle sessions that another session has timed out on their gateway. Each of them finds a paused gateway only
+with its next request or heartbeat, and loses that request. On paper it would save two fifths of the refusals after a zone pauses.

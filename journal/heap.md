@@ -25,5 +25,5 @@ they were in mimalloc's page map and the program's own mapping. Activations of 3
 went with the host's steal time. The wrong guess was that the populating thread preempted the scheduler: confining
 all background threads to other CPUs did not remove them.
 
-The latency gain of this change by itself was not measured; [cache-misses.md](cache-misses.md) has it together with five
-others. The cost is about 50 MB on a small node, and a node never returns memory to the system.
+[request-path.md](request-path.md) has the gain of populating by itself, and [cache-misses.md](cache-misses.md) that of the allocator
+together with five other changes. The cost is about 50 MB on a small node, and a node never returns memory to the system.

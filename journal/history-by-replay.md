@@ -29,3 +29,9 @@ Two consequences were not planned. Snapshot positions depend only on the log, so
 byte-identical snapshots and `lotus journal verify` can compare them. And replica groups need no Raft
 snapshots: a replica that is behind copies a peer's snapshot file and later entries, and rebuilds as it would
 after a restart (`catch-up-and-backfill.md`).
+
+## Sparse replays
+
+The independent check saw a rarely active session wait up to 5.9 s for `ReplayComplete` on a loaded host. One pass ran from the session's first
+missed report to its last, which can be most of a day. A pass now ends at the next snapshot, and the following one searches the snapshots again, so the cost is one
+interval per missed report at most. The gain was not measured.
