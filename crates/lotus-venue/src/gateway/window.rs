@@ -23,6 +23,9 @@ const MIN_BACKLOG: u32 = 128;
 const FLOOD_INTERVAL_NS: u64 = 16_000;
 /// It has offered this many requests beyond that rate.
 const FLOOD_EXCESS_COUNT: u64 = 256;
+/// A window without offers for this many order deadlines opens fully, so that one slow burst does
+/// not get the next one refused.
+const RESET_DEADLINE_COUNT: u64 = 4;
 /// The percentages of the order deadline after which a response is slow.
 const SLOW_PERCENT: u64 = 60;
 const FLOOD_SLOW_PERCENT: u64 = 35;
@@ -49,6 +52,9 @@ impl Window {
 
     #[inline]
     fn record_offer(&self, now: Time) {
+        if now.0 > self.offer_end_ns.get() + self.order_deadline_ns * RESET_DEADLINE_COUNT {
+            self.scaled_limit.set(self.max_limit * SCALE);
+        }
         let max_end_ns = now.0 + 2 * FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
         self.offer_end_ns.update(|end_ns| (end_ns.max(now.0) + FLOOD_INTERVAL_NS).min(max_end_ns));
     }
@@ -204,6 +210,20 @@ mod tests {
         let fast_counts: Vec<_> = (0..70).map(|_| run_round(&windows, false)).collect();
 
         assert_eq!((slow_counts[0], slow_counts[4], fast_counts[69]), (4096, 4, 4096));
+    }
+
+    #[test]
+    fn opens_fully_after_a_pause() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        assert_eq!((0..5).map(|_| run_round(&windows, true)).min(), Some(4));
+        let window = &windows.0[0];
+
+        let limits = [10_000_000, 40_000_000].map(|delay_ns| {
+            window.record_offer(Time(NOW.0 + delay_ns));
+            window.scaled_limit.get() / SCALE
+        });
+
+        assert_eq!(limits, [4, 4096]);
     }
 
     #[test]
