@@ -51,6 +51,7 @@ FIX, ITCH and commands that panic.
 | 202 | machines | `e6e8872` | 13 | 4,306,173 | 10,663 | 0.60 s | passed |
 | 103 | one host | `e6e8872` | 25 | 7,701,284 | 24,100 | 2.1 s | [failed](#failed-runs) |
 | 203 | machines | `89d38ee` with the fix `1ab4f9c` | 10 | 3,204,519 | 8,922 | 0.78 s | passed |
+| 103 | one host | the same | 21, for 346 faults against 335 before | 6,680,126 | 22,559 | 0.56 s | passed |
 
 A replay of reports that have left memory runs the journal again, one job at a time on each node, and the session's new
 acknowledgements wait for it. In seed 102 a rarely active session with saved state waited up to 5.9 s, and in seed 203 up to 2.4 s.
