@@ -11,7 +11,7 @@ pub(super) type CommonEvent = (u64, Symbol, Sequence, FeedEvent);
 
 /// Removes what ITCH cannot express from a native message.
 pub(super) fn reduce_native_message(message: &FeedMessage) -> Option<CommonEvent> {
-    let truncate = |sequence: Sequence| Sequence(sequence.0 % (1 << 15));
+    let truncate = |sequence: Sequence| Sequence(sequence.0 % (1 << 16));
     let mut event = message.event;
     match &mut event {
         FeedEvent::Unchanged
