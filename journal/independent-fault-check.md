@@ -52,6 +52,13 @@ FIX, ITCH and commands that panic.
 | 103 | one host | `e6e8872` | 25 | 7,701,284 | 24,100 | 2.1 s | [failed](#failed-runs) |
 | 203 | machines | `89d38ee` with the fix `1ab4f9c` | 10 | 3,204,519 | 8,922 | 0.78 s | passed |
 | 103 | one host | the same | 21, for 346 faults against 335 before | 6,680,126 | 22,559 | 0.56 s | passed |
+| 301 | one host | `a7f5a21` | 30 | 9,763,404 | 33,014 | 0.55 s | passed |
+| 401 | machines | `a7f5a21` | 30 | 9,536,280 | 29,545 | 0.83 s | passed |
+
+Seeds 301 and 401 followed the last product change. Each ran once, started by a model that wrote neither the product nor the checker.
+Seed 301 had 474 faults, of which 20 killed all nodes. Seed 401 had 143, including 17 power losses on all nodes and 2 destroyed machines.
+Both counts include drains and rolling restarts. Counting the intervals with several faults, where no limit applies, the longest gaps
+were 1.9 s and 6.2 s; seed 401 once separated all three zones for 6 s. The longest waits from connecting to `ReplayComplete` were 35 s and 24 s.
 
 A replay of reports that have left memory runs the journal again, one job at a time on each node, and the session's new
 acknowledgements wait for it. In seed 102 a rarely active session with saved state waited up to 5.9 s, and in seed 203 up to 2.4 s.
@@ -104,6 +111,8 @@ set of recent ids for each session, which is a lookup for every request, so ther
 | The group scenarios' byte limits became entry counts, when entries grew | As strict. Each is the old limit divided by the old 72 bytes, and the memory bound has the same margin over the retention limit. The old limits would have held fewer entries |
 | This check waits for the control group between faults | Weaker. The wait is right before a loss of data, because wiping a majority is outside the promises. Before any other fault it removes overlaps with a control replica's Recovery |
 | Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
+| This check expects `highest_request_id` as of the attach | Right, and as strict as the protocol page: one value passes. The page gained "when this connection attached" with that change. The old and new values differ only on a superseded connection, whose requests have no effect. In the three affected partitions of the failed seed 103, all 54,875 values equal the highest id of the earlier connections, computed separately. The rule detected all 12 wrong values planted in the 3 logins, including those that the old rule expected |
+| The simulator compares 16 bits of an ITCH tracking number instead of 15, after seed 9069429 failed | Right, and stricter. [Market data](../docs/market-data.md) promises 16 bits; the checker had kept the width from when one bit was a flag |
 
 ## Failed runs
 
