@@ -53,7 +53,11 @@ impl Generator {
             environment.partition_count,
             recorded_count * RECORDING_BYTES_PER_REQUEST,
         );
-        let choose_gateway = |index: usize| plan.sessions[index].session.0 as usize;
+        // Generators take every n-th id, so the id alone could give one all of a gateway's sessions.
+        let choose_gateway = |index: usize| {
+            let id = plan.sessions[index].session.0 as usize;
+            id + id / 256
+        };
         Ok(Self {
             sessions: Sessions::new(
                 &environment,
