@@ -112,7 +112,7 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the partition's last report that precedes this message.
         last_report_number: u64,
-        /// Highest request id of the session in the partition's journal, or 0.
+        /// Highest request id of the session in the partition when this connection attached, or 0.
         highest_request_id: RequestId,
     },
     /// The session's reports up to `last_report_number` are no longer retained, and the replay
