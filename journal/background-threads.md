@@ -30,4 +30,4 @@ contended host it would let a job hold an unpinned scheduler's CPU for 20 ms.
 ## Not the product's
 
 Every few seconds one pinned process waits 70 to 100 ms for its CPU. The guests run the kernel's memory monitor, `kdamond`, whose CPU time
-is about 85 ms in 5 s, so that is the likely cause. On a generator it shows as one late burst, and on a node as a failover.
+averages 85 ms in 5 s, so that is the likely cause. One sample of 30 s showed a burst every 5 s, but of only 13 to 29 ms, so it is not proven. On a generator it shows as one late burst, and on a node as a failover.

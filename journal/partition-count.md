@@ -40,5 +40,37 @@ floor's p50 at this rate was 1.74 ms.
   seconds' p50 was 2.9 against 4.3 ms, with as many refusals.
 - **Fat LTO was dropped**: the build took nine minutes instead of two, on a machine that was busy for part of that time.
 
-The same commit has switches that were run only to see that they work, or not at all, and are **not yet timed**: separate
-gateway nodes, widely spread replica sets, 512-byte log blocks and two writes in flight.
+## Repeated with three runs each
+
+The switches are in commit `703f7af`, after [the work on the request path](request-path.md), and the load is the same. Variants
+alternated until each had three runs with at most 20 ticks of steal time. Ten runs had more, and are left out. Figures are
+the median and the worst, in ms.
+
+| Variant | Steady second, p50 | p99 | Peak, p50 | p99 |
+|---|---|---|---|---|
+| Defaults: pinned and polling, two partitions per node | 1.48 (1.52) | 3.45 (3.64) | 3.43 (3.53) | 5.03 (5.71) |
+| One partition per node | 1.29 (1.47) | 2.88 (2.97) | 2.81 (2.84) | 4.43 (4.70) |
+| Four | 1.41 (1.50) | 3.36 (3.40) | 3.56 (3.71) | 5.38 (6.22) |
+| Nine matching nodes and seven gateways | 1.11 (1.18) | 2.29 (2.81) | 2.16 (2.17) | 3.41 (3.77) |
+| Busy sessions at their instrument's leader | 1.46 (1.52) | 3.25 (3.74) | 3.22 (3.48) | 5.33 (5.46) |
+| Replica sets spread widely | 1.49 (1.68) | 4.00 (4.56) | 3.56 (3.77) | 5.33 (6.17) |
+| Two log writes in flight | 1.82 (1.88) | 3.83 (4.37) | 3.63 (3.83) | 6.65 (9.12) |
+| 512-byte log blocks | 1.49 (1.51) | 3.65 (3.91) | 3.23 (3.51) | 5.22 (6.06) |
+| Sockets through `io_uring` | 1.44 (1.53) | 3.18 (3.82) | 3.16 (3.36) | 4.87 (7.00) |
+| Unpinned and sleeping | 1.70 (1.72) | miss | 3.27 (3.31) | 6.08 (34.9) |
+| Unpinned and polling | 1.49 (1.52) | miss | 3.40 (3.65) | miss |
+
+- **Separate gateways gain most**, probably because nine writers share the disk instead of 16 and each node does one kind of work.
+  Combined nodes stay the default, because the requirement is 16 matching nodes. Roles are a setting.
+- **Connecting to the leader no longer gains**; the single run above was noise, or the gain went with the other changes.
+- **Two writes in flight lose**, as they did on the log alone. Block size, spread and `io_uring` are within the range between runs.
+- Unpinned, over 1% of the load's first second is refused.
+
+| `failure_timeout`, heartbeat | Outage after a pause, ms | False elections in 4 s runs of `open` |
+|---|---|---|
+| 8 ms, 2 ms | 14.6, 16.7, 16.8, 19.8 | none |
+| 20 ms, 5 ms | 29.4, 29.8, 31.4 | none |
+| 60 ms, 15 ms | about 75 | |
+
+Those runs are too short to justify a lower default. Even 60 ms saw false elections in about five runs of this series, each presumably when
+[a kernel thread held a node's CPU](background-threads.md), and shorter stalls are far more frequent.
