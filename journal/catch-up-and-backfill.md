@@ -45,3 +45,9 @@ quarter to the archive; now it is eight times. That doubles the longest replay a
 orders on a node, its share of 2 million on 16 nodes, a restart under saturating load took 3.5 s with one rebuild
 thread, early in an interval. Rebuilds therefore run on four threads and no longer write snapshots. The gain is
 not measured: the one later run took 4.4 s, on a machine with a load average of 70 on 32 cores.
+
+## A backfill with hundreds of snapshots
+
+Group seed 99406 copied 2,000 entries with a snapshot after every third, and was still copying at the simulator's limit of 5 s. Commit `5a841d2`
+let a backfill exceed that limit while it advanced. That loosened a failing test, so it was reverted. The slow copy is not fixed, and the two
+million seeds that passed on `a7f5a21` ran with the looser limit.

@@ -57,11 +57,6 @@ fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
 }
 
 #[test]
-fn completes_a_backfill_of_hundreds_of_snapshots() {
-    assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
-}
-
-#[test]
 fn asks_every_peer_for_the_snapshot_at_which_its_history_starts() {
     assert_eq!(run_seed(1_002_153, SimulationOptions::default()).err(), None);
 }

@@ -421,16 +421,7 @@ impl World {
             }
             results.try_for_each(|result| result)
         };
-        let (mut timeout, mut missing_count) = (PROGRESS_TIMEOUT, u64::MAX);
-        while !self.run_until(timeout, |world| check_histories(world).is_ok())? {
-            // With a snapshot every few entries, a long backfill can outlast the timeout. It must
-            // then advance in every election timeout.
-            let old_count = std::mem::replace(&mut missing_count, self.count_missing_entries());
-            if missing_count >= old_count {
-                break;
-            }
-            timeout = self.parameters.options.election_timeout;
-        }
+        self.run_until(PROGRESS_TIMEOUT, |world| check_histories(world).is_ok())?;
         check_histories(self)
     }
 }
