@@ -41,7 +41,14 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
         FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
         FrameHeader::Presence => {
-            postcard::to_stdvec(&postcard::from_bytes::<(FrameHeader, SessionId, bool)>(frame)?)
+            let (header, mut body) = postcard::take_from_bytes::<FrameHeader>(frame)?;
+            let mut bytes = postcard::to_stdvec(&header)?;
+            while !body.is_empty() {
+                let announcement: (SessionId, bool);
+                (announcement, body) = postcard::take_from_bytes(body)?;
+                append_encoded(&mut bytes, &announcement);
+            }
+            Ok(bytes)
         }
         header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
     }
