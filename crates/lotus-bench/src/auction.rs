@@ -2,10 +2,10 @@
 
 use crate::{BenchOptions, Scenario, plan::get_open_second};
 use anyhow::{Context, Result};
+use lotus_admin::execute_market_request;
 use lotus_config::ClusterConfig;
-use lotus_control::execute_market_request;
+use lotus_partition::MarketRequest;
 use lotus_types::TradingPhase;
-use lotus_venue::MarketRequest;
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(120);

@@ -2,9 +2,9 @@
 
 use crate::{Interrupt, map_concurrently, plan::count_cores, recording_file::append_recordings};
 use anyhow::{Context, Result};
+use lotus_admin::{OpenedJournals, open_journals};
 use lotus_check::{CheckOptions, CheckResult, PartitionChecker, PartitionRecording};
 use lotus_config::ClusterConfig;
-use lotus_control::{OpenedJournals, open_journals};
 use lotus_types::PartitionId;
 use std::{path::PathBuf, sync::Mutex, time::Duration};
 

@@ -35,4 +35,4 @@ pub use run::Benchmark;
 pub use worker::{WORKER_COMMAND, run_worker};
 pub use workload::TrafficShape;
 
-use lotus_control::{Interrupt, map_concurrently};
+use lotus_admin::{Interrupt, map_concurrently};

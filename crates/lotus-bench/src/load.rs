@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use indicatif::ProgressBar;
-use lotus_control::LocalCluster;
+use lotus_admin::LocalCluster;
 use lotus_types::{PartitionId, Timestamp};
 use std::{
     collections::BTreeMap,
@@ -32,7 +32,7 @@ pub(crate) struct Workers {
     pub subscribers: Vec<WorkerProcess>,
     /// The prober and the disruptive clients.
     pub auxiliaries: Vec<WorkerProcess>,
-    pub _cpus: Option<lotus_control::CpuReservation>,
+    pub _cpus: Option<lotus_admin::CpuReservation>,
 }
 
 impl Workers {
@@ -93,7 +93,7 @@ pub(crate) fn check_nodes(
 
 fn check_node(cluster: &LocalCluster, node: u16) -> Result<()> {
     cluster.check_running(node).or_else(|error| {
-        let members = lotus_control::discover_nodes(cluster.get_config());
+        let members = lotus_admin::discover_nodes(cluster.get_config());
         if members.iter().any(|member| member.id == node) { Err(error) } else { Ok(()) }
     })
 }

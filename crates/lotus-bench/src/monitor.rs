@@ -1,7 +1,7 @@
 //! Watches leadership, catch-up and memory through the admin API during a run.
 
 use crate::status::{fetch_status, is_caught_up};
-use lotus_control::{ClusterStatus, LocalCluster};
+use lotus_admin::{ClusterStatus, LocalCluster};
 use std::{
     collections::BTreeMap,
     sync::mpsc::{Receiver, RecvTimeoutError},

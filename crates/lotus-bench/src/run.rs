@@ -13,9 +13,9 @@ use crate::{
     worker::{self, Environment, Role, SessionPlan, SubscriberPlan, WorkerProcess},
 };
 use anyhow::{Context, Result, ensure};
+use lotus_admin::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_check::CheckOptions;
 use lotus_config::{ClusterConfig, Settings, ZONE_COUNT};
-use lotus_control::{CpuReservation, LocalCluster, LocalClusterOptions, reserve_cpus};
 use lotus_types::PartitionId;
 use std::{fs::File, path::PathBuf, time::Duration};
 

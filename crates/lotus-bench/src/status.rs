@@ -1,7 +1,7 @@
 //! What a run needs to know from the cluster's status.
 
 use anyhow::{Context, Result, ensure};
-use lotus_control::{ClusterStatus, LocalCluster, PartitionSummary, ReplicaSummary};
+use lotus_admin::{ClusterStatus, LocalCluster, PartitionSummary, ReplicaSummary};
 use std::time::{Duration, Instant};
 
 /// A paused node accepts the connection and never answers.

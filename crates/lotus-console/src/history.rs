@@ -1,8 +1,8 @@
 //! Turns successive samples of the nodes into the cluster's rates, quantiles and timeline.
 
-use lotus_control::{NodeSample, SampleCursor};
+use lotus_admin::{NodeSample, SampleCursor};
+use lotus_partition::MarketStatus;
 use lotus_runtime::{HistogramSnapshot, TimelineEvent};
-use lotus_venue::MarketStatus;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
 

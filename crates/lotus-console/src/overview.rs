@@ -2,8 +2,8 @@
 
 use crate::Console;
 use crate::history::History;
+use lotus_admin::{ClusterStatus, NodeReport};
 use lotus_cluster::{ClusterId, NodeState};
-use lotus_control::{ClusterStatus, NodeReport};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;

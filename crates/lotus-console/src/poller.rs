@@ -4,8 +4,8 @@ use crate::history::History;
 use crate::overview::create_overview;
 use crate::{Console, lock_mutex};
 use axum::body::Bytes;
-use lotus_control::{AdminClient, ClusterStatus, NodeSample};
-use lotus_venue::NodeStatus;
+use lotus_admin::{AdminClient, ClusterStatus, NodeSample};
+use lotus_node::NodeStatus;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -105,7 +105,7 @@ fn fetch_samples(
         let client = client.clone().with_timeout(STATUS_TIMEOUT);
         Some((node, client.post_json("/sample", &history.get_cursor(node)).ok()?))
     };
-    lotus_control::map_concurrently(clients, fetch_sample).into_iter().flatten().collect()
+    lotus_admin::map_concurrently(clients, fetch_sample).into_iter().flatten().collect()
 }
 
 /// Fetches the symbols of each partition that the node leads and whose count has changed.

@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Json, Router};
-use lotus_control::{AdminClient, InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT};
+use lotus_admin::{AdminClient, InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT};
 use lotus_runtime::{ChildPage, ChildQuery};
 use lotus_types::Symbol;
 use serde::Deserialize;

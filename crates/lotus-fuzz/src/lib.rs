@@ -7,6 +7,7 @@
 mod chunks;
 mod client;
 mod fix;
+mod formats;
 mod market_data;
 mod node;
 mod peer;
@@ -81,13 +82,9 @@ pub const TARGETS: &[Target] = &[
         lotus_cluster::fuzzing::check_control_message,
         lotus_cluster::fuzzing::create_control_messages,
     ),
-    Target::new("venue_frames", lotus_venue::fuzzing::check_frame, venue::create_frame_seeds),
+    Target::new("venue_frames", formats::check_frame, venue::create_frame_seeds),
     Target::new("log_entries", venue::check_log, venue::create_log_seeds),
-    Target::new(
-        "venue_snapshot",
-        lotus_venue::fuzzing::check_snapshot,
-        venue::create_snapshot_seeds,
-    ),
+    Target::new("venue_snapshot", formats::check_snapshot, venue::create_snapshot_seeds),
     Target::new("book", venue::check_book, venue::create_book_seeds),
     Target::new("store", storage::check_store, storage::create_seeds),
     Target::new("reference_tables", text::check_tables, text::create_table_seeds),

@@ -10,11 +10,12 @@ use lotus_cluster::{
 use lotus_journal::{
     Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
 };
+use lotus_node::{Node, NodeOptions};
+use lotus_options::VenueOptions;
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_runtime::testing::Harness;
 use lotus_runtime::{Socket, Waker};
 use lotus_types::{Action, FirmId, OrderId, Request, RequestId, Secret, SessionId, Side};
-use lotus_venue::{Node, NodeOptions, VenueOptions};
 use std::{path::Path, sync::Arc, time::Duration};
 
 const NODE_COUNT: u16 = 3;

@@ -1,15 +1,17 @@
 //! What operators write: CSV tables, scripts, the cluster file, arguments and admin requests.
 
 use crate::samples::{INSTRUMENT, get_address};
+use lotus_access::ReferenceChange;
+use lotus_admin::NodeFault;
 use lotus_bench::SCRIPT_COLUMNS;
 use lotus_bench::fault::ScheduledFault;
 use lotus_config::{
     ClusterConfig, ConfigError, Firm, ReferenceData, SettingOverride, Settings,
     create_cluster_files, read_firms, read_instruments, read_logins,
 };
-use lotus_control::NodeFault;
+use lotus_node::{NodeStatus, OperatorCommand};
+use lotus_partition::{MarketRequest, TradeQuery};
 use lotus_types::{FirmId, Price, Quantity, Secret, Symbol, Timestamp, TradingCalendar};
-use lotus_venue::{MarketRequest, NodeStatus, OperatorCommand, ReferenceChange, TradeQuery};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

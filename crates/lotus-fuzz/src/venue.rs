@@ -1,19 +1,19 @@
 //! The venue's formats: frames between nodes, log entries, snapshots and books.
 
 use crate::chunks::{join_chunks, split_chunks};
+use crate::formats;
 use crate::samples::{self, ACTIONS, INSTRUMENT, ORIGIN};
 use lotus_book::Book;
 use lotus_types::{
     Action, BookControl, CancelScope, OrderId, ProtectionAction, Side, TradingPhase,
 };
-use lotus_venue::fuzzing;
 
 pub fn create_frame_seeds() -> Vec<Vec<u8>> {
-    samples::list_requests().flat_map(fuzzing::create_frames).collect()
+    samples::list_requests().flat_map(formats::create_frames).collect()
 }
 
 pub fn check_log(input: &[u8]) -> bool {
-    fuzzing::check_log(&split_chunks(input))
+    formats::check_log(&split_chunks(input))
 }
 
 pub fn create_log_seeds() -> Vec<Vec<u8>> {
@@ -23,11 +23,11 @@ pub fn create_log_seeds() -> Vec<Vec<u8>> {
         ProtectionAction::KillSwitch { is_engaged: true },
     ];
     let actions = [&ACTIONS[..], &protection.map(Action::Protection)].concat();
-    vec![join_chunks(&fuzzing::create_log(INSTRUMENT, &actions))]
+    vec![join_chunks(&formats::create_log(INSTRUMENT, &actions))]
 }
 
 pub fn create_snapshot_seeds() -> Vec<Vec<u8>> {
-    create_log_seeds().iter().map(|log| fuzzing::create_snapshot(&split_chunks(log))).collect()
+    create_log_seeds().iter().map(|log| formats::create_snapshot(&split_chunks(log))).collect()
 }
 
 fn encode_book(book: &Book) -> Vec<u8> {

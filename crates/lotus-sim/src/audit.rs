@@ -3,9 +3,9 @@
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::simulation::Simulation;
 use lotus_journal::{StoreContents, read_identity, read_store};
+use lotus_partition::audit::ClusterJournals;
+use lotus_partition::journal_copy::CopyName;
 use lotus_types::{JournalRecord, PartitionId};
-use lotus_venue::audit::ClusterJournals;
-use lotus_venue::journal_copy::CopyName;
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;

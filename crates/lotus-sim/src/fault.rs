@@ -6,8 +6,8 @@ use crate::network::HostIndex;
 use crate::node::Damage;
 use crate::random::MILLISECOND;
 use crate::simulation::Simulation;
+use lotus_partition::MarketRequest;
 use lotus_types::{PartitionId, Symbol};
-use lotus_venue::MarketRequest;
 
 /// A direction of traffic: the sender, then the receiver.
 pub(crate) type Link = (HostIndex, HostIndex);
@@ -95,7 +95,7 @@ pub(crate) enum Fault {
     },
     /// An operator sends a command twice, without waiting for its result.
     Operator {
-        command: lotus_venue::OperatorCommand,
+        command: lotus_node::OperatorCommand,
     },
     /// An operator interrupts trading, and reopens at the end of the fault.
     Market {
@@ -104,7 +104,7 @@ pub(crate) enum Fault {
     /// An operator submits a change at one node, without waiting for its result.
     ChangeReference {
         node: HostIndex,
-        change: lotus_venue::ReferenceChange,
+        change: lotus_access::ReferenceChange,
     },
     /// An operator submits a change at the node `through`.
     Admin {

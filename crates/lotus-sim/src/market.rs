@@ -3,11 +3,11 @@
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::Simulation;
+use lotus_partition::{MarketOptions, MarketRequest, MarketStatus};
 use lotus_types::{
     Instrument, PartitionId, SelfTradePrevention, Timestamp, TradingCalendar, TradingPhase,
     TradingRules, Transition,
 };
-use lotus_venue::{MarketOptions, MarketRequest, MarketStatus};
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -11,8 +11,10 @@ use lotus_cluster::{
 };
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
+use lotus_node::NodeOptions;
+use lotus_options::VenueOptions;
+use lotus_partition::{MarketOptions, RetentionOptions};
 use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
-use lotus_venue::{MarketOptions, NodeOptions, RetentionOptions, VenueOptions};
 use std::time::Duration;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";

@@ -3,11 +3,13 @@
 use crate::plan::Plan;
 use crate::random::Random;
 use crate::simulation::Simulation;
+use lotus_access::{FirmLimits, ReferenceChange};
+use lotus_node::OperatorCommand;
+use lotus_options::VenueOptions;
 use lotus_types::{
     CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, ProtectionAction,
     Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
 };
-use lotus_venue::{FirmLimits, OperatorCommand, ReferenceChange, VenueOptions};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

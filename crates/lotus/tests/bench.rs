@@ -4,7 +4,7 @@ mod administration;
 mod common;
 
 use common::{Workspace, format_output, wait_for_line};
-use lotus_control::ClusterStatus;
+use lotus_admin::ClusterStatus;
 use serde_json::Value;
 use std::fs;
 use std::process::{Output, Stdio};

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{ChildGuard, Workspace, wait_for_line};
-use lotus_control::LocalCluster;
+use lotus_admin::LocalCluster;
 use lotus_testing::wait_until;
 use serde_json::Value;
 use std::fs;
@@ -138,7 +138,7 @@ fn prints_the_cause_and_leaves_no_node_when_one_cannot_start() {
 fn runs_nodes_from_separate_copies_of_an_initialized_directory() {
     let workspace = Workspace::new();
     // A cluster that never starts reserves free ports, and each node has its own loopback address.
-    let options = lotus_control::LocalClusterOptions {
+    let options = lotus_admin::LocalClusterOptions {
         node_count: 3,
         partition_count: None,
         settings: Default::default(),

@@ -3,8 +3,8 @@
 mod common;
 
 use common::{ChildGuard, create_command};
+use lotus_admin::{AdminClient, CrashTarget, LocalCluster, LocalClusterOptions, NodeFault};
 use lotus_config::{ReferenceData, Settings, generate_secret, get_node_file};
-use lotus_control::{AdminClient, CrashTarget, LocalCluster, LocalClusterOptions, NodeFault};
 use lotus_runtime::ProcessTree;
 use lotus_testing::{TIMEOUT, wait_until};
 use lotus_types::{Instrument, Price, Quantity};

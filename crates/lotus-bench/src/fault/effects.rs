@@ -4,7 +4,7 @@
 //! and ending one leaves the others in effect.
 
 use super::{FaultKind, FaultTarget, ScheduledFault};
-use lotus_control::{NodeFault, PeerDelay};
+use lotus_admin::{NodeFault, PeerDelay};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A fault whose target has been resolved.

@@ -9,7 +9,7 @@ use crate::{
     status::{fetch_status, list_replicas},
 };
 use anyhow::{Context, Result};
-use lotus_control::{ClusterStatus, CrashTarget, LocalCluster, NodeFault, PartitionSummary};
+use lotus_admin::{ClusterStatus, CrashTarget, LocalCluster, NodeFault, PartitionSummary};
 use lotus_types::{PartitionId, Symbol};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};

@@ -95,7 +95,7 @@ trait Worker {
 /// `start_heap_thread` runs before the worker is pinned to a CPU.
 pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> {
     let (environment, role): (Environment, Role) = read_message(&mut std::io::stdin())?;
-    environment.cpu.map(lotus_control::avoid_pinned_cpus).transpose()?;
+    environment.cpu.map(lotus_admin::avoid_pinned_cpus).transpose()?;
     start_heap_thread()?;
     let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
@@ -104,7 +104,7 @@ pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> 
         {}
         std::process::exit(1);
     });
-    environment.cpu.map(lotus_control::pin_thread).transpose()?;
+    environment.cpu.map(lotus_admin::pin_thread).transpose()?;
     match role {
         Role::Generator(plan) => {
             drive_worker(generator::Generator::new(environment, plan)?, &instructions)

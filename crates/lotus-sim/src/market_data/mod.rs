@@ -7,10 +7,10 @@ use crate::plan::Plan;
 use crate::random::Random;
 use itch_book::{ItchBook, reduce_native_message};
 use lotus_client::{StreamEvent, StreamPosition};
+use lotus_feed::MoldOptions;
 use lotus_itch::{Body, Content, Message};
 use lotus_protocol::{Message as _, ServerMessage};
 use lotus_types::{FeedMessage, JournalRecord};
-use lotus_venue::MoldOptions;
 use std::net::{Ipv4Addr, SocketAddr};
 
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 0, 0, 1);

@@ -7,8 +7,8 @@ use crate::fault::Fault;
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::Simulation;
+use lotus_options::VenueOptions;
 use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side};
-use lotus_venue::VenueOptions;
 
 /// Makes member 0 use FIX, with only scripted damage and no refusals caused by small windows.
 fn enable_scripted_fix(plan: &mut Plan) {

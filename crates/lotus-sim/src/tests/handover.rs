@@ -10,8 +10,9 @@ use crate::plan::{Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::{GroupId, NodeId, ReplicaOptions};
+use lotus_node::Node;
+use lotus_options::VenueOptions;
 use lotus_types::{Instrument, Side};
-use lotus_venue::{Node, VenueOptions};
 
 const SEED_COUNT: u64 = 40;
 const ORDER_INTERVAL: u64 = 50 * MICROSECOND;

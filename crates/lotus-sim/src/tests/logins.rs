@@ -9,6 +9,7 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_options::PlantedBug;
 use lotus_protocol::{
     ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
 };
@@ -16,7 +17,6 @@ use lotus_types::{
     Action, JournalRecord, OrderId, PartitionId, ProtectionEvent, Request, RequestId, SessionId,
     Side,
 };
-use lotus_venue::PlantedBug;
 use std::time::Duration;
 
 const PARTITION_COUNT: u16 = 9;

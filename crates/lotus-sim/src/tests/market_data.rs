@@ -9,8 +9,8 @@ use crate::random::SECOND;
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_itch::soup::{ClientPacket, Login, Password, Username};
+use lotus_options::VenueOptions;
 use lotus_types::{SessionId, Side};
-use lotus_venue::VenueOptions;
 use std::time::Duration;
 
 fn run_with_loss(loss_percent: u32, script: impl Fn(&mut Simulation, Roles) -> Verdict) {

@@ -13,8 +13,8 @@ use crate::runner::run_simulation;
 use crate::schedule::run_schedule;
 use crate::simulation::{Simulation, Verdict};
 use lotus_cluster::replica::PlantedBug as ReplicaBug;
+use lotus_options::PlantedBug as VenueBug;
 use lotus_types::Side;
-use lotus_venue::PlantedBug as VenueBug;
 use std::ops::ControlFlow;
 use std::time::Duration;
 

@@ -9,11 +9,13 @@ use crate::network::{HostIndex, Service, get_address};
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_access::{FirmLimits, ReferenceChange};
+use lotus_node::OperatorCommand;
+use lotus_options::VenueOptions;
 use lotus_types::{
     Action, CancelReason, CancelScope, OperatorAction, ProtectionAction, RejectReason, ReportKind,
     RiskLimits, Side, TimeInForce,
 };
-use lotus_venue::{FirmLimits, OperatorCommand, ReferenceChange, VenueOptions};
 use std::time::Duration;
 
 const GRACE_PERIOD: u64 = SECOND;

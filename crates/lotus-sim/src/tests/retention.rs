@@ -8,8 +8,8 @@ use crate::node::Damage;
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_partition::{MarketRequest, RetentionOptions};
 use lotus_types::TradingPhase;
-use lotus_venue::{MarketRequest, RetentionOptions};
 
 fn set_retention(plan: &mut Plan) {
     set_small_files(plan);

@@ -5,8 +5,8 @@ use crate::fault::Fault;
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
 use crate::runner::run_simulation;
 use lotus_journal::Durability;
+use lotus_options::VenueOptions;
 use lotus_types::{Instrument, Price, Quantity};
-use lotus_venue::VenueOptions;
 
 const NODE_COUNT: u16 = 64;
 const PARTITION_COUNT: u16 = 256;

@@ -11,11 +11,11 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
 use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{Durability, GroupId};
+use lotus_options::VenueOptions;
 use lotus_types::{
     Action, Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RejectReason,
     ReportKind, Side, TimeInForce,
 };
-use lotus_venue::VenueOptions;
 
 pub(super) const PARTITION: PartitionId = PartitionId(0);
 pub(super) const REPLICAS: [HostIndex; 3] = [0, 1, 2];

@@ -9,8 +9,8 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
 use lotus_cluster::replica::Readiness;
 use lotus_journal::{GroupId, MemoryFileSystem, create_store, read_store, restore_store};
+use lotus_partition::journal_copy::CopyName;
 use lotus_types::{Action, OrderId, ProtectionAction, ReportKind, Side};
-use lotus_venue::journal_copy::CopyName;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 

@@ -7,9 +7,10 @@ use crate::market::{OVERNIGHT, create_calendar};
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_options::VenueOptions;
+use lotus_partition::MarketRequest;
 use lotus_types::TradingPhase::*;
 use lotus_types::*;
-use lotus_venue::{MarketRequest, VenueOptions};
 use std::time::Duration;
 
 fn assert_correct(

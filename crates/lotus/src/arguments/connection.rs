@@ -3,9 +3,9 @@
 use super::parse_seconds;
 use crate::commands::UsageError;
 use anyhow::Context;
+use lotus_admin::load_cluster_config;
 use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions, TlsOptions};
 use lotus_config::ClusterConfig;
-use lotus_control::load_cluster_config;
 use lotus_types::{SessionId, Symbol};
 use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};

@@ -2,8 +2,8 @@
 
 use crate::commands::UsageError;
 use anyhow::Result;
+use lotus_admin::LocalClusterOptions;
 use lotus_config::{Firm, Login, ReferenceData, SettingOverride, Settings, generate_secret};
-use lotus_control::LocalClusterOptions;
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId};
 use std::path::PathBuf;
 use std::time::Duration;

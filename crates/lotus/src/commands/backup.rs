@@ -2,7 +2,7 @@
 
 use crate::output::{print_result, run_with_progress};
 use anyhow::Result;
-use lotus_control::{back_up_cluster, load_cluster_config};
+use lotus_admin::{back_up_cluster, load_cluster_config};
 use serde_json::json;
 use std::path::PathBuf;
 

@@ -3,8 +3,8 @@
 use super::UsageError;
 use crate::output::print_result;
 use anyhow::Context;
+use lotus_admin::Interrupt;
 use lotus_bench::{BenchOptions, Benchmark};
-use lotus_control::Interrupt;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;

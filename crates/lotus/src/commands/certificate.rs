@@ -3,7 +3,7 @@
 use super::UsageError;
 use crate::output::print_result;
 use anyhow::Result;
-use lotus_control::load_cluster_config;
+use lotus_admin::load_cluster_config;
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -2,9 +2,9 @@
 
 use crate::http_server::HttpListener;
 use anyhow::Result;
+use lotus_admin::{Interrupt, load_cluster_config};
 use lotus_config::ClusterConfig;
 use lotus_console::{Console, DemoControls};
-use lotus_control::{Interrupt, load_cluster_config};
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;

@@ -1,7 +1,7 @@
 //! `lotus down`.
 
 use crate::output::{print_result, run_with_progress};
-use lotus_control::LocalCluster;
+use lotus_admin::LocalCluster;
 use serde_json::json;
 use std::path::PathBuf;
 

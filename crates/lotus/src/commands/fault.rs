@@ -1,10 +1,10 @@
 //! `lotus fault`.
 
 use super::UsageError;
+use lotus_admin::{Interrupt, LocalCluster};
 use lotus_bench::fault::{
     FaultEvent, FaultSchedule, ScheduledFault, clear_faults, validate_faults,
 };
-use lotus_control::{Interrupt, LocalCluster};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 

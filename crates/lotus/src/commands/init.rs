@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
-    let config = lotus_control::create_cluster(&arguments.directory, &addresses, &options)?;
+    let config = lotus_admin::create_cluster(&arguments.directory, &addresses, &options)?;
     for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
         // Members' software may verify the name instead of the address.
         if host.trim().parse::<IpAddr>().is_err() && config.get_certificate_file(node.id).exists() {

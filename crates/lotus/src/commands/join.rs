@@ -3,8 +3,8 @@
 use super::UsageError;
 use super::admin::nodes::{NewNodeArguments, add_node, open_cluster};
 use anyhow::{Context, Result, ensure};
+use lotus_admin::{AdminClient, LocalCluster};
 use lotus_config::{ClusterFiles, read_secret, write_cluster_files};
-use lotus_control::{AdminClient, LocalCluster};
 use lotus_tls::{TlsOptions, TlsScope};
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;

@@ -2,7 +2,7 @@
 
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::Result;
-use lotus_control::{BACKUP_RECORDS_FILE, restore_cluster};
+use lotus_admin::{BACKUP_RECORDS_FILE, restore_cluster};
 use serde_json::json;
 use std::io::Write;
 use std::path::PathBuf;

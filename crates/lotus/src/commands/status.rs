@@ -1,8 +1,8 @@
 //! `lotus status`.
 
 use anyhow::{Result, ensure};
+use lotus_admin::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
 use lotus_cluster::NodeState;
-use lotus_control::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;

@@ -2,8 +2,8 @@
 
 use crate::common::{LOTUS, Workspace, format_output};
 use crate::lock_cluster;
+use lotus_admin::{ClusterStatus, LocalCluster};
 use lotus_cluster::NodeId;
-use lotus_control::{ClusterStatus, LocalCluster};
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -124,7 +124,7 @@ fn replaces_a_node_and_restarts_without_it() {
 fn joins_through_a_seed_over_tls_and_leaves_again() {
     let cluster = Cluster::start("--nodes 3 --set force_tls=true");
     let seed = cluster.open_cluster().get_config().nodes[1].admin_address;
-    let (addresses, _reservation) = lotus_control::reserve_addresses().unwrap();
+    let (addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
     let join = format!(
         "join --dir machine --seed {seed} --ca-file cluster/tls/ca.pem --host 127.0.0.1 \
          --base-port {} --zone 2 --secret-file cluster",

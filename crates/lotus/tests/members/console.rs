@@ -2,7 +2,7 @@
 
 use crate::common::{LOTUS, create_command};
 use crate::venue::*;
-use lotus_control::{AdminClient, CrashTarget, NodeFault};
+use lotus_admin::{AdminClient, CrashTarget, NodeFault};
 use lotus_testing::{Tool, get_repository_path, run_tool};
 use lotus_types::{Side, Symbol};
 use std::process::Command;

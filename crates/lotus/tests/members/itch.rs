@@ -111,7 +111,7 @@ fn check_books(books: &Value, expected_levels: &Value) {
 fn independent_clients_build_the_exact_book_through_a_failover_and_packet_loss() {
     let venue = Venue::start_with(&SYMBOLS, |settings| configure_lines(settings, 0));
     let (config, session) = (venue.cluster.get_config(), get_session(Content::Itch));
-    let status = lotus_control::ClusterStatus::fetch(config, TIMEOUT);
+    let status = lotus_admin::ClusterStatus::fetch(config, TIMEOUT);
     let leader = status.partitions[usize::from(session.partition.0)].leader.unwrap();
     let mut addresses = config.list_itch_addresses();
     addresses.rotate_left(leader.into());

@@ -1,9 +1,9 @@
 //! Metrics, probes and the event timeline.
 
 use crate::venue::*;
+use lotus_admin::{ClusterStatus, CrashTarget, NodeAdministration, NodeFault};
 use lotus_client::Outcome;
 use lotus_cluster::NodeState;
-use lotus_control::{ClusterStatus, CrashTarget, NodeAdministration, NodeFault};
 use lotus_runtime::TimelineEvent;
 use lotus_testing::{get_repository_path, run_tool};
 use lotus_testing::{retry_until_ok, wait_until};

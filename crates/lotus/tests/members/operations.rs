@@ -1,8 +1,8 @@
 //! Failures that need an operator or halt an instrument: `lotus admin`, and a poisoned command.
 
 use crate::venue::*;
+use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_config::Durability;
-use lotus_control::{ClusterStatus, NodeFault};
 use lotus_types::{PartitionId, Symbol};
 use std::fs;
 
@@ -102,7 +102,7 @@ fn continues_from_one_survivor_and_regains_three_copies() {
     }
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
     venue.wait_for_status(|status| {
-        let count_settled = |node: &lotus_control::NodeReport| {
+        let count_settled = |node: &lotus_admin::NodeReport| {
             node.status.to_string().matches(r#""is_settled":true"#).count()
         };
         status.nodes.iter().map(count_settled).sum::<usize>() == usize::from(PARTITION_COUNT) + 1

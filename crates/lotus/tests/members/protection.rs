@@ -143,7 +143,7 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
         receive_copy(&mut live),
         DropCopy { number: 1, session: SessionId(0), report: accepted }
     );
-    let status = lotus_control::ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT);
+    let status = lotus_admin::ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT);
     let leader = status.partitions[usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)].leader;
     venue.cluster.kill_nodes(&[leader.unwrap()]).unwrap();
     venue.run_command("order new buy AAPL 4 100 --session 1 --order-id 7", 0);

@@ -119,7 +119,7 @@ fn waits_for_leaders_before_it_ends_the_day() {
     let venue = Venue::start();
     venue.cluster.stop().unwrap();
     venue.cluster.start_node(0).unwrap();
-    retry_until_ok(|| lotus_control::fetch_market_status(venue.cluster.get_config()));
+    retry_until_ok(|| lotus_admin::fetch_market_status(venue.cluster.get_config()));
     std::thread::scope(|scope| {
         scope.spawn(|| venue.run_steps(&[("admin end-day", 0, "Trading day 1 has ended.")]));
         std::thread::sleep(std::time::Duration::from_millis(500));

@@ -1,9 +1,9 @@
 //! The cluster of one test, and functions that trade on it.
 
+use lotus_admin::ClusterStatus;
+use lotus_admin::{LocalCluster, LocalClusterOptions};
 use lotus_client::*;
 use lotus_config::{Firm, Login, ReferenceData, Settings, generate_secret};
-use lotus_control::ClusterStatus;
-use lotus_control::{LocalCluster, LocalClusterOptions};
 use lotus_testing::retry_until_ok;
 use lotus_types::*;
 use std::time::Duration;

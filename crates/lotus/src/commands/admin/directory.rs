@@ -3,10 +3,11 @@
 use super::Target;
 use crate::output::print_result;
 use anyhow::{Context, Result};
+use lotus_access::{FirmLimits, FirmRecord, ReferenceRecord};
+use lotus_admin::{fetch_firm_risks, fetch_reference_records};
 use lotus_config::{ClusterConfig, escape_cell};
-use lotus_control::{fetch_firm_risks, fetch_reference_records};
+use lotus_ledger::FirmRisk;
 use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
-use lotus_venue::{FirmLimits, FirmRecord, FirmRisk, ReferenceRecord};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 

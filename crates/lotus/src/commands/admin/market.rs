@@ -4,11 +4,11 @@ use super::Target;
 use crate::arguments::parse_seconds;
 use crate::output::{print_result, run_with_progress};
 use anyhow::{Context, Result};
-use lotus_control::{
+use lotus_admin::{
     execute_market_request, fetch_market_status, load_cluster_config, wait_for_market_status,
 };
+use lotus_partition::{Interruption, MarketRequest, MarketStatus};
 use lotus_types::{Symbol, TradingPhase};
-use lotus_venue::{Interruption, MarketRequest, MarketStatus};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! `lotus admin metrics-secret`.
 
 use anyhow::Result;
-use lotus_control::LocalCluster;
+use lotus_admin::LocalCluster;
 use std::io::{self, Write};
 use std::path::PathBuf;
 

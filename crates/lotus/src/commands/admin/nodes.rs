@@ -4,11 +4,11 @@ use crate::commands::UsageError;
 use crate::commands::init::{create_addresses, resolve_host};
 use crate::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
-use lotus_cluster::{NodeId, NodeState};
-use lotus_config::{NodeConfig, Role, get_node_file};
-use lotus_control::{
+use lotus_admin::{
     ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, load_cluster_config,
 };
+use lotus_cluster::{NodeId, NodeState};
+use lotus_config::{NodeConfig, Role, get_node_file};
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -123,7 +123,7 @@ pub fn add_node(
 ) -> Result<u16> {
     let (addresses, _reservation) = match &machine.host {
         Some(host) => (create_addresses(resolve_host(host)?, machine.base_port, 0)?, None),
-        None => lotus_control::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
+        None => lotus_admin::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
     };
     let node = cluster.add_node(addresses, *zone, roles)?;
     let (id, mut output) = (node.id, open_text_output());

@@ -5,7 +5,7 @@ use super::directory::Directory;
 use crate::arguments::SwitchOperation;
 use crate::output::print_result;
 use anyhow::{Result, ensure};
-use lotus_control::execute_operator_action;
+use lotus_admin::execute_operator_action;
 use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
 use serde_json::json;
 

@@ -7,9 +7,9 @@ use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use crate::output::{open_text_output, print_json};
 use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::{AdminClient, ClusterStatus, PartitionSummary, load_cluster_config};
 use lotus_cluster::CONTROL_GROUP;
 use lotus_config::ClusterConfig;
-use lotus_control::{AdminClient, ClusterStatus, PartitionSummary, load_cluster_config};
 use lotus_types::PartitionId;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -117,7 +117,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
 
 /// `node` need not be in the local cluster file.
 fn create_client(config: &ClusterConfig, node: u16) -> Result<AdminClient> {
-    let found = lotus_control::discover_nodes(config).into_iter().find(|other| other.id == node);
+    let found = lotus_admin::discover_nodes(config).into_iter().find(|other| other.id == node);
     let found = found.with_context(|| format!("node {node} is not a member"))?;
     Ok(AdminClient::for_cluster(config, found.admin_address))
 }

@@ -3,9 +3,9 @@
 use super::nodes::{find_member, open_cluster, wait_until};
 use crate::output::print_result;
 use anyhow::{Context, Result, ensure};
+use lotus_admin::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
 use lotus_cluster::REPLICATION_FACTOR;
 use lotus_config::{ClusterConfig, NodeConfig};
-use lotus_control::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::Command;

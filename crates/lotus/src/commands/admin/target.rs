@@ -1,8 +1,8 @@
 //! The arguments that select a cluster.
 
 use crate::arguments::parse_seconds;
+use lotus_admin::load_cluster_config;
 use lotus_config::ClusterConfig;
-use lotus_control::load_cluster_config;
 use std::path::PathBuf;
 use std::time::Duration;
 

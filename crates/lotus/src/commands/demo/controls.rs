@@ -2,9 +2,9 @@
 
 use crate::output::describe_report;
 use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::{LocalCluster, NodeFault};
 use lotus_client::{Client, Outcome, SessionEvent};
 use lotus_console::{DemoControls, DemoFault, DemoStatus, OrderTicket};
-use lotus_control::{LocalCluster, NodeFault};
 use lotus_types::{
     Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report,
     ReportKind, Symbol, TimeInForce,

@@ -3,8 +3,8 @@
 use crate::commands::book::print_book;
 use crate::output::run_with_progress;
 use anyhow::{Context, Result, ensure};
+use lotus_admin::OpenedJournals;
 use lotus_client::{InstrumentSnapshot, OrderBook, RestingOrder};
-use lotus_control::OpenedJournals;
 use lotus_types::{Instrument, JournalRecord, Symbol};
 use std::path::PathBuf;
 

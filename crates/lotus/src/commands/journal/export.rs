@@ -1,12 +1,12 @@
 //! The CSV formats of `lotus journal export`. No field needs quoting: symbols hold no separator.
 
 use anyhow::Result;
+use lotus_partition::audit::ClusterJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
     PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, SessionId, Side,
     TimeInForce,
 };
-use lotus_venue::audit::ClusterJournals;
 use std::collections::HashMap;
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, Write};

@@ -6,11 +6,11 @@ mod trace;
 
 use crate::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};
+use lotus_admin::{Interrupt, LocalCluster, OpenedJournals, open_journal_copies, open_journals};
 use lotus_bench::check_recording_files;
 use lotus_config::ClusterConfig;
-use lotus_control::{Interrupt, LocalCluster, OpenedJournals, open_journal_copies, open_journals};
+use lotus_partition::audit::VerifySummary;
 use lotus_types::PartitionId;
-use lotus_venue::audit::VerifySummary;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;

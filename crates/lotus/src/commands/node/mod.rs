@@ -6,12 +6,12 @@ mod options;
 mod restart;
 
 use anyhow::{Context, Result, bail};
+use lotus_admin::Interrupt;
 use lotus_config::ClusterConfig;
-use lotus_control::Interrupt;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
 use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
+use lotus_node::Node;
 use lotus_runtime::{ExitReason, System};
-use lotus_venue::Node;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -55,7 +55,7 @@ impl RunningNode {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.cpu.map(lotus_control::avoid_pinned_cpus).transpose()?;
+    arguments.cpu.map(lotus_admin::avoid_pinned_cpus).transpose()?;
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let request_latency = running.get_system().get_metrics().register_stage("admin_request");
     let restart_process = restart::prepare_restart()?;
     // After the background threads have started, because they would inherit the CPU.
-    arguments.cpu.map(lotus_control::pin_thread).transpose()?;
+    arguments.cpu.map(lotus_admin::pin_thread).transpose()?;
     while interrupt.check().is_ok() && !running.is_restart_requested {
         running.driver.run_iteration().context("cannot poll for I/O")?;
         match running.driver.get_runtime().get_exit_reason() {

@@ -6,10 +6,13 @@ use lotus_cluster::{
 };
 use lotus_config::{ClusterConfig, Durability, Role, Settings};
 use lotus_driver::{DriverOptions, NodeTls};
+use lotus_feed::MoldOptions;
 use lotus_journal::StoreOptions;
+use lotus_node::NodeOptions;
+use lotus_options::VenueOptions;
+use lotus_partition::{MarketOptions, RetentionOptions};
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
-use lotus_venue::{MarketOptions, MoldOptions, NodeOptions, RetentionOptions, VenueOptions};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -34,7 +37,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             secret: config.peer_secret.0,
             random_seed: generate_seed()?,
             addresses: config.nodes.iter().map(|node| node.peer_address).collect(),
-            placement: lotus_control::compute_placement(config),
+            placement: lotus_admin::compute_placement(config),
             detector: DetectorOptions {
                 heartbeat_interval: settings.peer_heartbeat_interval,
                 failure_timeout: settings.failure_timeout,

@@ -3,8 +3,8 @@
 use super::{RETRIES, list_trade_quantities, run_lotus};
 use crate::common::LOTUS;
 use crate::venue::*;
+use lotus_admin::{BackupRequest, LocalCluster};
 use lotus_client::{Client, SessionOptions};
-use lotus_control::{BackupRequest, LocalCluster};
 use std::fs;
 
 #[test]

@@ -3,7 +3,7 @@
 use super::fixture_writer::write_fixture;
 use crate::common::run_lotus;
 use crate::venue::*;
-use lotus_control::reserve_addresses;
+use lotus_admin::reserve_addresses;
 use lotus_journal::format::FORMAT_VERSION;
 use lotus_protocol::ServerMessage;
 use lotus_testing::{get_repository_path, list_files, run_tool};

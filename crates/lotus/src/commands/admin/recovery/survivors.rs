@@ -1,8 +1,8 @@
 //! Chooses the replica from which a group continues after it has lost a majority.
 
+use lotus_admin::ClusterStatus;
 use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus};
-use lotus_control::ClusterStatus;
-use lotus_venue::NodeStatus;
+use lotus_node::NodeStatus;
 use std::collections::BTreeMap;
 use std::fmt;
 

@@ -5,9 +5,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use lotus_control::BackupRequest;
+use lotus_admin::BackupRequest;
+use lotus_partition::journal_copy::COPY_STEP_INTERVAL;
 use lotus_types::PartitionId;
-use lotus_venue::journal_copy::COPY_STEP_INTERVAL;
 use tokio::sync::Semaphore;
 
 /// A node writes one copy at a time.

@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use lotus_control::{CrashTarget, NodeFault};
+use lotus_admin::{CrashTarget, NodeFault};
 use lotus_driver::PeerFaults;
 use lotus_types::Symbol;
 use std::time::Duration;

@@ -4,8 +4,8 @@ use super::{Answer, Api, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use lotus_control::MarketResponse;
-use lotus_venue::MarketRequest;
+use lotus_admin::MarketResponse;
+use lotus_partition::MarketRequest;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new().route("/market", get(get_market).post(submit_request))

@@ -6,9 +6,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use lotus_admin::{convert_node, merge_nodes};
 use lotus_cluster::{Change, JoinedNode, Layout, LayoutChange, NodeId, NodeState};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
-use lotus_control::{convert_node, merge_nodes};
 use std::sync::Arc;
 
 type Config = Extension<Arc<ClusterConfig>>;

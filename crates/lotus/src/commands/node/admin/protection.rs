@@ -4,8 +4,9 @@ use super::{Answer, Api};
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use lotus_ledger::FirmRisk;
+use lotus_node::OperatorCommand;
 use lotus_types::{FirmId, PartitionId};
-use lotus_venue::{FirmRisk, OperatorCommand};
 use std::collections::BTreeMap;
 
 pub(super) fn create_routes() -> Router<Api> {

@@ -4,8 +4,8 @@ use super::{Answer, Api, RunningNode};
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_control::{ChangeResponse, RecordPage, ReferenceVersions};
-use lotus_venue::ReferenceChange;
+use lotus_access::ReferenceChange;
+use lotus_admin::{ChangeResponse, RecordPage, ReferenceVersions};
 
 const RECORDS_PER_PAGE: usize = 256;
 

@@ -4,7 +4,7 @@ use super::{Answer, Api, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use lotus_control::StatusResponse;
+use lotus_admin::StatusResponse;
 use lotus_runtime::{ProcessTree, TimelineEvent};
 use std::sync::Arc;
 

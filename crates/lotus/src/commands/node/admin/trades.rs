@@ -5,8 +5,8 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
+use lotus_partition::{TradePage, TradeQuery};
 use lotus_types::PartitionId;
-use lotus_venue::{TradePage, TradeQuery};
 use tokio::sync::{Semaphore, oneshot};
 
 /// Bounds the trade queries in the node's job queue.

@@ -1,0 +1,199 @@
+//! What the order port and the feed port share: accepting, framing, logins and logouts.
+
+use crate::Logins;
+use lotus_protocol::{
+    ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, PROTOCOL_VERSION, ServerMessage,
+};
+use lotus_runtime::{Context, ExitReason, Listener, Outcome, Process, Socket, Time};
+use lotus_types::{FirmId, Secret, SessionId};
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A connection that has not logged in by then is closed.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Connections accepted in one activation, so that a burst of logins cannot delay orders.
+const ACCEPTS_PER_ACTIVATION: usize = 16;
+/// A client that leaves this much output unread is disconnected.
+const MAX_OUTPUT_BYTES: usize = 8 << 20;
+
+/// Listens on one address and passes each new connection to a function.
+pub struct Acceptor {
+    address: SocketAddr,
+    listener: Option<Listener>,
+    handle_connection: Rc<dyn Fn(Socket)>,
+}
+
+impl Acceptor {
+    /// Creates a process that listens on `address` and passes each socket to `handle_connection`.
+    pub fn new(address: SocketAddr, handle_connection: Rc<dyn Fn(Socket)>) -> Self {
+        Self { address, listener: None, handle_connection }
+    }
+}
+
+impl Process for Acceptor {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        let network = context.get_system().get_network();
+        self.listener = Some(network.listen(self.address, context.get_waker()));
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        for _ in 0..ACCEPTS_PER_ACTIVATION {
+            let Some(socket) = self.listener.as_ref().and_then(Listener::accept) else {
+                return Ok(());
+            };
+            (self.handle_connection)(socket);
+        }
+        context.wake();
+        Ok(())
+    }
+}
+
+/// Why a connection ends, as the client is told.
+pub struct Logout {
+    /// The code that the member receives.
+    pub reason: LogoutReason,
+    value: u64,
+    /// An explanation for people, or empty.
+    pub text: String,
+}
+
+impl Logout {
+    /// Creates a logout with an explanation.
+    pub fn with_text(reason: LogoutReason, text: impl ToString) -> Self {
+        Self { reason, value: 0, text: text.to_string() }
+    }
+
+    /// Creates a logout with the number that the protocol defines for `reason`.
+    pub fn with_value(reason: LogoutReason, value: u64) -> Self {
+        Self { value, ..reason.into() }
+    }
+
+    /// Creates a protocol error that names the `expected` message.
+    pub fn for_unexpected_message(expected: &str) -> Self {
+        Self::with_text(LogoutReason::ProtocolError, format_args!("expected {expected}"))
+    }
+}
+
+impl From<LogoutReason> for Logout {
+    fn from(reason: LogoutReason) -> Self {
+        Self::with_text(reason, reason)
+    }
+}
+
+/// Checks the first message of a connection and returns the session's firm.
+pub fn authenticate(
+    logins: &Logins,
+    protocol_version: u16,
+    session: SessionId,
+    secret: &Secret,
+) -> Result<FirmId, Logout> {
+    if protocol_version != PROTOCOL_VERSION {
+        return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
+    }
+    check_credentials(logins, session, secret)
+}
+
+/// Returns the session's firm if `secret` is its secret.
+pub fn check_credentials(
+    logins: &Logins,
+    session: SessionId,
+    secret: &Secret,
+) -> Result<FirmId, Logout> {
+    if !logins.has_caught_up() {
+        return Err(LogoutReason::Move.into());
+    }
+    logins.authenticate(session, secret).ok_or_else(|| LogoutReason::BadCredentials.into())
+}
+
+/// A member's connection.
+pub struct Connection {
+    /// The member's socket.
+    pub socket: Socket,
+    /// When the client must have sent its next message.
+    idle_deadline: std::cell::Cell<Time>,
+    idle_timeout: Duration,
+}
+
+impl Connection {
+    /// Limits the output buffer of `socket` and starts the login timeout.
+    pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
+        socket.set_output_limit(MAX_OUTPUT_BYTES);
+        let idle_timeout = heartbeat_interval * IDLE_INTERVAL_COUNT;
+        Self { socket, idle_deadline: (now + LOGIN_TIMEOUT).into(), idle_timeout }
+    }
+
+    /// Starts the login timeout again.
+    pub fn restart_login(&self, now: Time) {
+        self.idle_deadline.set(now + LOGIN_TIMEOUT);
+    }
+
+    /// Passes at most `max_count` complete messages to `handle`, each with its earliest possible
+    /// arrival time. Returns whether more may be waiting.
+    #[inline]
+    pub fn read_messages(
+        &self,
+        now: Time,
+        max_count: usize,
+        mut handle: impl FnMut(ClientMessage, Time) -> Result<(), Logout>,
+    ) -> Result<bool, Logout> {
+        let mut result = Ok(true);
+        let consumed_count = self.socket.read_with(|bytes| {
+            let mut offset = 0;
+            for _ in 0..max_count {
+                result = match ClientMessage::decode(&bytes[offset..]) {
+                    Ok(Some((message, length))) => {
+                        offset += length;
+                        handle(message, self.socket.get_arrival_time_at(offset - 1)).map(|()| true)
+                    }
+                    Ok(None) => Ok(false),
+                    Err(error) => Err(Logout::with_text(LogoutReason::ProtocolError, error)),
+                };
+                if !matches!(result, Ok(true)) {
+                    break;
+                }
+            }
+            offset
+        });
+        if consumed_count > 0 {
+            self.idle_deadline.set(now + self.idle_timeout);
+        }
+        result
+    }
+
+    /// Queues `message`. A message that does not fit is lost, so [`Self::check_limits`] then fails.
+    #[inline]
+    pub fn send(&self, message: &ServerMessage) {
+        let _ = self.socket.write_with(|output| message.encode(output));
+    }
+
+    /// Must be called after sending and before the process yields to the driver.
+    #[inline]
+    pub fn check_limits(&self) -> Result<(), Logout> {
+        match self.socket.get_output_length() > MAX_OUTPUT_BYTES {
+            true => Err(LogoutReason::SlowConsumer.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns when to check again.
+    #[inline]
+    pub fn check_idle(&self, now: Time) -> Result<Time, Logout> {
+        // Unread input means that this node was stalled, and not the client.
+        let deadline = match self.socket.get_input_length() {
+            0 => self.idle_deadline.get(),
+            _ => self.idle_deadline.get() + LOGIN_TIMEOUT,
+        };
+        if now < deadline { Ok(deadline) } else { Err(LogoutReason::IdleTimeout.into()) }
+    }
+
+    /// Sends `logout`, and returns the reason with which the process exits and closes the socket.
+    pub fn log_out(&self, Logout { reason, value, text }: Logout) -> ExitReason {
+        self.send(&ServerMessage::Logout { reason, value, text });
+        ExitReason::Normal
+    }
+}

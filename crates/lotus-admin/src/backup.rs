@@ -1,0 +1,201 @@
+//! Backs up a running cluster, and restores a backup into a new one.
+//!
+//! A backup holds each partition's retained history up to its leader's commit index, the reference
+//! data and the settings. Its description is written last, so a directory without one is incomplete.
+
+use crate::journals::read_copies;
+use crate::{
+    AdminClient, ClusterStatus, LocalCluster, LocalClusterOptions, fetch_reference_records,
+};
+use anyhow::{Context, Result, ensure};
+use lotus_access::{LoginRecord, ReferenceRecord, SecretHashes};
+use lotus_config::{
+    ClusterConfig, ReferenceData, Settings, WriteMode, create_directories, open_text, write_file,
+};
+use lotus_journal::{ClusterId, GroupId, Identity, OsFileSystem, restore_store};
+use lotus_types::PartitionId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The file of a backup that holds the changes of reference data on the running cluster.
+pub const BACKUP_RECORDS_FILE: &str = "reference.json";
+/// The version of the description and of the set of files.
+const BACKUP_FORMAT_VERSION: u16 = 1;
+const DESCRIPTION_FILE: &str = "backup.json";
+const REFERENCE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
+
+/// The JSON body of `POST /partitions/{partition}/backup`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupRequest {
+    /// An absolute path on the node's machine.
+    pub directory: PathBuf,
+    /// The copy must reach this index. A leader can lose its disk while earlier partitions are copied.
+    pub min_index: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct BackupDescription {
+    format_version: u16,
+    node_count: u16,
+    partition_count: u16,
+    settings: Settings,
+}
+
+/// Writes a backup into the new or empty `directory`, which the nodes must reach by the same path.
+/// It holds every request that was acknowledged before the call.
+pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
+    let directory = &std::path::absolute(directory)?;
+    let describe = || format!("cannot create {}", directory.display());
+    create_directories(directory).with_context(describe)?;
+    ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
+
+    let mut led_partitions = BTreeMap::<u16, Vec<(PartitionId, u64)>>::new();
+    let ClusterStatus { nodes, partitions, .. } = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    for partition in partitions {
+        let describe = || {
+            format!("partition {} has no leader: {}", partition.id, partition.describe_replicas())
+        };
+        led_partitions
+            .entry(partition.leader.with_context(describe)?)
+            .or_default()
+            .push((partition.id, partition.commit_index));
+    }
+    run_in_parallel(led_partitions, |(node, partitions)| {
+        let client = AdminClient::for_cluster(config, nodes[usize::from(node)].admin_address);
+        let client = client.with_timeout(PARTITION_TIMEOUT);
+        partitions.into_iter().try_for_each(|(id, min_index)| {
+            let request = BackupRequest { directory: directory.clone(), min_index };
+            client.post_json(&format!("/partitions/{id}/backup"), &request)
+        })
+    })?;
+    read_copies(directory).context("the backup directory must be shared with every node")?;
+
+    let paths = REFERENCE_FILES.map(|name| directory.join(name));
+    let (mut reference_data, mut records) =
+        (config.load_reference_data()?, fetch_reference_records(config)?);
+    withhold_changed_logins(&mut reference_data, &mut records);
+    reference_data.write_files(paths.each_ref())?;
+    write_file(
+        &directory.join(BACKUP_RECORDS_FILE),
+        &serde_json::to_vec(&records)?,
+        WriteMode::Create,
+    )?;
+    let description = BackupDescription {
+        format_version: BACKUP_FORMAT_VERSION,
+        node_count: nodes
+            .iter()
+            .filter(|node| node.state != lotus_cluster::NodeState::Removed)
+            .count() as u16,
+        partition_count: config.partition_count,
+        settings: config.settings.clone(),
+    };
+    let text = serde_json::to_vec_pretty(&description)?;
+    Ok(write_file(&directory.join(DESCRIPTION_FILE), &text, WriteMode::Create)?)
+}
+
+/// Leaves each login that was changed, or whose firm is revoked, only in `records`. Its secret
+/// must not work on a restored cluster before they are imported.
+fn withhold_changed_logins(reference_data: &mut ReferenceData, records: &mut Vec<ReferenceRecord>) {
+    let (mut changed_sessions, mut revoked_firms) = (BTreeSet::new(), BTreeSet::new());
+    for record in records.iter() {
+        match record {
+            ReferenceRecord::Login(session, _) => _ = changed_sessions.insert(*session),
+            ReferenceRecord::Firm(id, firm) if firm.is_revoked => _ = revoked_firms.insert(*id),
+            ReferenceRecord::Firm(..) | ReferenceRecord::Instrument(_) => {}
+        }
+    }
+    let logins = &mut reference_data.logins;
+    logins.retain(|login| !changed_sessions.contains(&login.session));
+    for login in logins.extract_if(.., |login| revoked_firms.contains(&login.firm)) {
+        let hashes = Some(SecretHashes::compute(&login.secret));
+        records
+            .push(ReferenceRecord::Login(login.session, LoginRecord { firm: login.firm, hashes }));
+    }
+}
+
+/// Reads a JSON file that an editor may have saved with a byte-order mark.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_reader(BufReader::new(open_text(path)?))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
+    let path = backup_directory.join(DESCRIPTION_FILE);
+    let value: serde_json::Value = read_json(&path).context("this is no complete backup")?;
+    let (version, path) = (&value["format_version"], path.display());
+    ensure!(
+        *version == BACKUP_FORMAT_VERSION,
+        "{path} has format version {version}; this build reads version {BACKUP_FORMAT_VERSION}"
+    );
+    serde_json::from_value(value).with_context(|| format!("cannot read {path}"))
+}
+
+/// Gives the cluster in `directory`, which must never have been started, the journals and the
+/// reference data of a backup. If there is none, it creates a local one with the backup's settings.
+pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<()> {
+    let BackupDescription { node_count, partition_count, settings, .. } =
+        read_description(backup_directory)?;
+    let reference_data = read_reference_data(backup_directory)?;
+    let archives: BTreeMap<_, _> = (read_copies(backup_directory)?.iter())
+        .map(|(name, store)| {
+            (GroupId(name.partition.0), store.get_archive(GroupId(name.partition.0)))
+        })
+        .collect();
+
+    let options = LocalClusterOptions {
+        node_count,
+        partition_count: Some(partition_count),
+        settings,
+        reference_data,
+    };
+    let cluster = match LocalCluster::exists(directory) {
+        true => LocalCluster::open(directory)?,
+        false => LocalCluster::create(directory, &options)?,
+    };
+    let config = cluster.get_config();
+    let actual_count = config.partition_count;
+    ensure!(
+        actual_count == partition_count,
+        "the backup has {partition_count} partitions, but the cluster has {actual_count}"
+    );
+    let get_identity = |node_id| Identity { cluster_id: ClusterId(config.cluster_id), node_id };
+    // With no archives this only checks the store, so one used node leaves all nodes unchanged.
+    for archives in [&BTreeMap::new(), &archives] {
+        run_in_parallel(&config.nodes, |node| {
+            restore_store(
+                Arc::new(OsFileSystem),
+                &node.data_directory,
+                get_identity(node.id),
+                archives,
+            )
+            .with_context(|| {
+                format!("cannot restore node {}; restore into a new directory", node.id)
+            })
+        })?;
+    }
+    let paths = [&config.instruments_file, &config.firms_file, &config.logins_file];
+    Ok(options.reference_data.write_files(paths)?)
+}
+
+fn read_reference_data(directory: &Path) -> Result<ReferenceData> {
+    let [instruments, firms, logins] = REFERENCE_FILES.map(|name| directory.join(name));
+    let firms = lotus_config::read_firms(&firms)?;
+    let logins = lotus_config::read_logins(&logins, &firms, || None)?;
+    Ok(ReferenceData { instruments: lotus_config::read_instruments(&instruments)?, firms, logins })
+}
+
+fn run_in_parallel<T: Send>(
+    items: impl IntoIterator<Item = T>,
+    run: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    crate::map_concurrently(items, run).into_iter().collect()
+}

@@ -1,0 +1,80 @@
+//! The requests and responses with which the web console reads a node.
+
+use lotus_partition::MarketStatus;
+use lotus_runtime::{HistogramSnapshot, Time, TimelineEvent};
+use lotus_types::TradingPhase;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The most trades in an [`InstrumentView`].
+pub const MAX_RECENT_TRADE_COUNT: usize = 20;
+
+/// The body of `POST /sample`: how much of the node's timeline the caller has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SampleCursor {
+    /// Identifies one start of the node. After another, `event_number` is ignored.
+    pub start_id: u64,
+    /// The last event.
+    pub event_number: u64,
+}
+
+/// The answer to `POST /sample`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSample {
+    /// The body of the next request.
+    pub cursor: SampleCursor,
+    /// The node's monotonic time.
+    pub time: Time,
+    /// Counts by family and label value.
+    pub counters: BTreeMap<String, BTreeMap<String, u64>>,
+    /// Latencies by stage.
+    pub stages: BTreeMap<String, HistogramSnapshot>,
+    /// The next events.
+    pub events: Vec<TimelineEvent>,
+    /// The partitions that the node leads.
+    pub markets: Vec<MarketStatus>,
+}
+
+/// The body of `POST /instrument`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InstrumentQuery {
+    /// The instrument.
+    pub symbol: String,
+    /// Trades up to this feed number are omitted.
+    #[serde(default)]
+    pub after_feed_number: u64,
+}
+
+/// The answer to `POST /instrument`. Prices and quantities are decimal text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstrumentView {
+    /// The partition's last feed message that the view reflects.
+    pub feed_number: u64,
+    /// The instrument's phase.
+    pub phase: TradingPhase,
+    /// The price of its last trade.
+    pub last_price: Option<String>,
+    /// The number of resting orders.
+    pub order_count: usize,
+    /// Price and quantity of the ten best levels, including hidden quantity.
+    pub bids: Vec<(String, String)>,
+    /// Like `bids`.
+    pub offers: Vec<(String, String)>,
+    /// The latest trades that the node has in memory, newest first.
+    pub trades: Vec<TradeView>,
+}
+
+/// A trade, or all trades of an auction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TradeView {
+    /// The number of its feed message.
+    pub feed_number: u64,
+    /// Unix time in milliseconds.
+    pub time_ms: u64,
+    /// Its price.
+    pub price: String,
+    /// Its quantity.
+    pub quantity: String,
+}

@@ -1,0 +1,102 @@
+//! Reads and changes the trading day of a whole cluster through the admin API.
+
+use crate::AdminClient;
+use crate::broadcast::call_all_nodes;
+use anyhow::{Result, bail, ensure};
+use lotus_config::ClusterConfig;
+use lotus_partition::{MarketRequest, MarketStatus};
+use lotus_types::PartitionId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A node's answer to `GET /market` and `POST /market`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarketResponse {
+    /// The partitions that the node leads. They do not show the effect of this request yet.
+    pub partitions: Vec<MarketStatus>,
+    /// Why the request can never take effect.
+    pub rejection: Option<String>,
+}
+
+/// Returns the status of each partition that has a leader, in partition order.
+pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> {
+    merge_responses(call_nodes(config, None)?)
+}
+
+/// Like [`fetch_market_status`], but waits up to `timeout` until every partition has a leader.
+pub fn wait_for_market_status(
+    config: &ClusterConfig,
+    timeout: Duration,
+) -> Result<Vec<MarketStatus>> {
+    let (start, mut statuses) = (Instant::now(), fetch_market_status(config)?);
+    while statuses.len() < config.partition_count.into() {
+        let count = usize::from(config.partition_count) - statuses.len();
+        ensure!(start.elapsed() < timeout, "{count} partitions have no leader after {timeout:?}");
+        std::thread::sleep(POLL_INTERVAL);
+        statuses = fetch_market_status(config).unwrap_or_default();
+    }
+    Ok(statuses)
+}
+
+/// Repeats `request` until every partition that it applies to has committed its complete effect,
+/// and returns their states at that point.
+pub fn execute_market_request(
+    config: &ClusterConfig,
+    request: MarketRequest,
+    timeout: Duration,
+) -> Result<Vec<MarketStatus>> {
+    let mut pending: Vec<_> = match request.get_symbol() {
+        Some(symbol) => vec![symbol.get_partition(config.partition_count).0],
+        None => (0..config.partition_count).collect(),
+    };
+    let (start, mut completed) = (Instant::now(), Vec::new());
+    let mut responses = call_nodes(config, Some(request))?;
+    loop {
+        for status in merge_responses(responses)? {
+            if pending.contains(&status.partition.0) && request.is_complete(&status) {
+                pending.retain(|&partition| partition != status.partition.0);
+                completed.push(status);
+            }
+        }
+        if pending.is_empty() {
+            return Ok(completed);
+        } else if start.elapsed() >= timeout {
+            bail!(
+                "partitions {pending:?} have not completed the request after {timeout:?}; \
+                 it may still take effect, and `lotus admin market` shows whether it has"
+            );
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        // The request may be partly applied, so a restart of all nodes must not abort it.
+        responses = call_nodes(config, Some(request)).unwrap_or_default();
+    }
+}
+
+/// Calls all nodes concurrently. Fails only if none answers.
+fn call_nodes(
+    config: &ClusterConfig,
+    request: Option<MarketRequest>,
+) -> Result<Vec<MarketResponse>> {
+    let call_node = |client: &AdminClient| match request {
+        Some(request) => client.post_json("/market", &request),
+        None => client.get_json("/market"),
+    };
+    Ok(call_all_nodes(config, NODE_TIMEOUT, call_node)?.into_values().collect())
+}
+
+/// A deposed leader may still answer, so the newest status of each partition wins.
+fn merge_responses(responses: Vec<MarketResponse>) -> Result<Vec<MarketStatus>> {
+    if let Some(rejection) = responses.iter().find_map(|response| response.rejection.as_ref()) {
+        bail!("{rejection}");
+    }
+    let mut statuses: Vec<_> =
+        responses.into_iter().flat_map(|response| response.partitions).collect();
+    statuses.sort_by_key(|status| status.applied_index);
+    let newest: BTreeMap<PartitionId, _> =
+        statuses.into_iter().map(|status| (status.partition, status)).collect();
+    Ok(newest.into_values().collect())
+}

@@ -1,0 +1,207 @@
+//! The state of a cluster, assembled from the `GET /status` answers of its nodes.
+
+mod partition;
+
+pub use partition::{PartitionSummary, ReplicaSummary};
+
+use crate::create::compute_placement;
+use crate::{AdminClient, map_concurrently, merge_nodes};
+use anyhow::{Result, bail, ensure};
+use lotus_cluster::{CONTROL_GROUP, Layout, NodeId, NodeState};
+use lotus_config::{ClusterConfig, NodeConfig};
+use lotus_node::NodeStatus;
+use partition::summarize_group;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The nodes and partitions of a cluster. Its JSON form is the output of `lotus status --json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Whether every partition has a leader.
+    pub is_trading: bool,
+    /// Indexed by node id.
+    pub nodes: Vec<NodeReport>,
+    /// Indexed by partition id.
+    pub partitions: Vec<PartitionSummary>,
+    /// The control group.
+    pub control: PartitionSummary,
+    /// The newest layout of any node that answered.
+    pub layout: Layout,
+}
+
+/// One node's answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    /// The node.
+    pub id: u16,
+    /// Its zone.
+    pub zone: u16,
+    /// The stage of its membership.
+    pub state: NodeState,
+    /// Its listener for the admin API.
+    pub admin_address: SocketAddr,
+    /// Its listener for member sessions.
+    pub order_address: SocketAddr,
+    /// Its listener for subscribers.
+    pub feed_address: SocketAddr,
+    /// Where FIX sessions connect.
+    pub fix_address: Option<SocketAddr>,
+    /// Listener for SoupBinTCP.
+    pub itch_address: Option<SocketAddr>,
+    /// Process id on its own machine, if it answered.
+    pub pid: Option<u32>,
+    /// Resident memory, if it answered.
+    pub rss_bytes: Option<u64>,
+    /// The number of partitions whose leader its gateway cannot reach.
+    pub unreachable_partition_count: u16,
+    /// The conditions of its storage that need an operator.
+    pub warnings: Vec<String>,
+    /// Why it did not answer.
+    pub error: Option<String>,
+    /// The complete answer, including the fields of a later version, or null.
+    pub status: serde_json::Value,
+    /// The fields of `status` that this version knows.
+    #[serde(skip)]
+    pub parsed_status: Option<NodeStatus>,
+}
+
+/// The answer to `GET /status`.
+#[derive(Serialize, Deserialize)]
+pub struct StatusResponse {
+    /// The node's process id.
+    pub pid: u32,
+    /// Its resident memory, or `None` where `/proc` is unavailable.
+    pub rss_bytes: Option<u64>,
+    /// Everything that its scheduler knows.
+    #[serde(flatten)]
+    pub status: NodeStatus,
+}
+
+impl ClusterStatus {
+    /// Asks all nodes concurrently, and waits at most `timeout` for each.
+    pub fn fetch(config: &ClusterConfig, timeout: Duration) -> Self {
+        Self::fetch_nodes(config, timeout, |_| true)
+    }
+
+    /// Asks only the nodes whose id satisfies `is_asked`. The others count as unreachable.
+    pub fn fetch_nodes(
+        config: &ClusterConfig,
+        timeout: Duration,
+        is_asked: impl Fn(u16) -> bool + Sync,
+    ) -> Self {
+        let fetch_node = |node: &NodeConfig| {
+            ensure!(!node.removed, "it was removed");
+            ensure!(is_asked(node.id), "it was not asked");
+            let client = AdminClient::for_cluster(config, node.admin_address);
+            let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
+            anyhow::Ok((StatusResponse::deserialize(&answer)?, answer))
+        };
+        let mut answers = map_concurrently(&config.nodes, fetch_node);
+        let get_version = |(node, answer): (_, &Result<(StatusResponse, _)>)| {
+            Some((answer.as_ref().ok()?.0.status.control.layout_version, node))
+        };
+        let versions = config.nodes.iter().zip(&answers).filter_map(get_version);
+        let layout = fetch_layout(config, versions.collect(), timeout);
+        let node_configs = merge_nodes(config, &layout);
+        answers.extend(map_concurrently(&node_configs[config.nodes.len()..], fetch_node));
+        let mut nodes = Vec::new();
+        for (node, answer) in node_configs.iter().zip(answers) {
+            let error = answer.as_ref().err().map(|error| format!("{error:#}"));
+            let (view, status) = answer.ok().unzip();
+            nodes.push(NodeReport {
+                id: node.id,
+                zone: node.zone,
+                state: match layout.placement.is_member(NodeId(node.id)) {
+                    _ if node.removed => NodeState::Removed,
+                    true => layout.placement.get_node_state(NodeId(node.id)),
+                    false => NodeState::Active,
+                },
+                admin_address: node.admin_address,
+                order_address: node.order_address,
+                feed_address: node.feed_address,
+                fix_address: node.fix_address,
+                itch_address: node.itch_address,
+                pid: view.as_ref().map(|view| view.pid),
+                rss_bytes: view.as_ref().and_then(|view| view.rss_bytes),
+                unreachable_partition_count: (view.as_ref().and_then(|view| view.status.gateway))
+                    .map_or(0, |gateway| {
+                        config.partition_count.saturating_sub(gateway.open_partition_count as u16)
+                    }),
+                warnings: view.as_ref().map_or(Vec::new(), |view| list_warnings(&view.status)),
+                error,
+                status: status.unwrap_or_default(),
+                parsed_status: view.map(|view| view.status),
+            });
+        }
+        let summarize = |group| summarize_group(group, &layout, &nodes);
+        let partitions: Vec<_> = layout.placement.iterate_groups().map(summarize).collect();
+        let is_trading = partitions.iter().all(|partition| partition.leader.is_some());
+        Self { is_trading, partitions, control: summarize(CONTROL_GROUP), nodes, layout }
+    }
+
+    /// Iterates over the nodes that answered.
+    pub fn iterate_answers(&self) -> impl Iterator<Item = (&NodeReport, &NodeStatus)> {
+        self.nodes.iter().filter_map(|node| Some((node, node.parsed_status.as_ref()?)))
+    }
+
+    /// Fails with the first cause unless every node answered and every partition has a leader that
+    /// every gateway reaches.
+    pub fn check_trading(&self) -> Result<()> {
+        for NodeReport { id, state, error, .. } in &self.nodes {
+            if let Some(error) = error.as_ref().filter(|_| *state != NodeState::Removed) {
+                bail!("node {id} does not answer: {error}");
+            }
+        }
+        if let Some(partition) = self.partitions.iter().find(|partition| partition.leader.is_none())
+        {
+            bail!("partition {} has no leader: {}", partition.id, partition.describe_replicas());
+        }
+        for NodeReport { id, unreachable_partition_count: count, .. } in &self.nodes {
+            ensure!(*count == 0, "the gateway of node {id} cannot reach {count} partitions");
+        }
+        Ok(())
+    }
+
+    /// Iterates over the partitions and the control group.
+    pub fn iterate_groups(&self) -> impl Iterator<Item = &PartitionSummary> {
+        self.partitions.iter().chain([&self.control])
+    }
+
+    /// Returns whether every replica of every group leads or could take over, and holds the whole
+    /// history.
+    pub fn is_replicated(&self) -> bool {
+        self.iterate_groups().flat_map(|group| &group.replicas).all(ReplicaSummary::is_ready)
+    }
+}
+
+fn list_warnings(status: &NodeStatus) -> Vec<String> {
+    let disk_warning = (status.disk.level > lotus_journal::DiskLevel::Normal).then(|| {
+        let megabytes = status.disk.available_bytes.unwrap_or(0) / 1_000_000;
+        format!("the disk is {}, with {megabytes} MB available", format_variant(status.disk.level))
+    });
+    let retention_warning = status.partitions.iter().find_map(|partition| {
+        Some(format!("a closed day is not archived: {}", partition.retention.error.as_ref()?))
+    });
+    disk_warning.into_iter().chain(retention_warning).collect()
+}
+
+/// Fetches the newest layout. `versions` has the layout version of each node that answered.
+fn fetch_layout(
+    config: &ClusterConfig,
+    mut versions: Vec<(u64, &NodeConfig)>,
+    timeout: Duration,
+) -> Layout {
+    versions.retain(|&(version, _)| version > 0);
+    versions.sort_by_key(|&(version, _)| std::cmp::Reverse(version));
+    let layout = versions.into_iter().find_map(|(_, node)| {
+        let client = AdminClient::for_cluster(config, node.admin_address);
+        client.with_timeout(timeout).get_json("/layout").ok()
+    });
+    layout.unwrap_or_else(|| Layout::new(compute_placement(config)))
+}
+
+/// Returns the JSON name of a unit variant.
+fn format_variant(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().expect("a unit variant is a JSON string").to_owned()
+}

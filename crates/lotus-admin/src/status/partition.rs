@@ -1,0 +1,199 @@
+//! The state of one replica group, merged from the answers of its nodes.
+
+use super::{NodeReport, format_variant};
+use lotus_cluster::replica::{Readiness, RecoveryPhase};
+use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus, Layout, NodeId};
+use lotus_node::NodeStatus;
+use lotus_partition::PartitionPhase;
+use lotus_types::PartitionId;
+use serde::Serialize;
+
+/// One partition, as its replicas see it.
+#[derive(Clone, Debug, Serialize)]
+pub struct PartitionSummary {
+    /// The partition.
+    pub id: PartitionId,
+    /// The node that accepts orders.
+    pub leader: Option<u16>,
+    /// The highest term of any replica.
+    pub term: u64,
+    /// The highest commit index of any replica.
+    pub commit_index: u64,
+    /// In order of preference as leader.
+    pub replicas: Vec<ReplicaSummary>,
+}
+
+/// One replica of a partition.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaSummary {
+    /// The node that holds it.
+    pub node: u16,
+    /// `leader`, `standby`, `joining`, `deposed`, `unreachable`, the step of its recovery or
+    /// rebuild, or a readiness such as `backfilling`.
+    pub state: String,
+    /// Whether it is deleted once its replacement is ready.
+    pub is_retiring: bool,
+    /// Committed entries that it has not stored, if it answered.
+    pub lag: Option<u64>,
+    /// Older entries of the retained history that it has yet to fetch from its peers.
+    pub missing_entry_count: u64,
+    /// The nodes that its recovery or election waits for.
+    pub waiting_for: Vec<u16>,
+    /// Whether its recovery waits for something that an operator can override.
+    pub can_force_recovery: bool,
+}
+
+impl ReplicaSummary {
+    /// Returns whether the replica leads or could take over, and holds the whole history.
+    pub fn is_ready(&self) -> bool {
+        ["leader", "standby"].contains(&self.state.as_str()) && self.missing_entry_count == 0
+    }
+}
+
+impl PartitionSummary {
+    /// Returns `the control group` or text such as `partition 3`.
+    pub fn get_name(&self) -> String {
+        match GroupId(self.id.0) {
+            CONTROL_GROUP => "the control group".to_owned(),
+            _ => format!("partition {}", self.id),
+        }
+    }
+
+    /// Returns whether the partition has no leader and waits for something that an operator can
+    /// override.
+    pub fn can_force_recovery(&self) -> bool {
+        // While a replica repeats its probes, it is briefly in that phase and cannot be forced.
+        let majority_loss = format_variant(RecoveryPhase::MajorityLostData);
+        let is_waiting =
+            |replica: &ReplicaSummary| replica.can_force_recovery || replica.state == majority_loss;
+        self.leader.is_none() && self.replicas.iter().any(is_waiting)
+    }
+
+    /// Returns what a partition without a leader waits for, such as `an election`.
+    pub fn describe_wait(&self) -> String {
+        let list_replicas = |state: &str| {
+            self.replicas.iter().filter(|replica| replica.state == state).collect::<Vec<_>>()
+        };
+        let mut unreachable: Vec<_> =
+            list_replicas("unreachable").iter().map(|replica| replica.node).collect();
+        unreachable.sort();
+        let sort_nodes = |replica: &ReplicaSummary| {
+            let mut nodes = replica.waiting_for.clone();
+            nodes.sort();
+            nodes
+        };
+        if let Some(replica) =
+            list_replicas(&format_variant(RecoveryPhase::MajorityLostData)).first()
+        {
+            let nodes = sort_nodes(replica);
+            format!("an operator, because nodes {nodes:?}, a majority, may have lost data")
+        } else if 2 * unreachable.len() >= self.replicas.len() {
+            format!("nodes {unreachable:?}, without which there is no quorum")
+        } else if let Some(replica) =
+            self.replicas.iter().find(|replica| replica.can_force_recovery)
+        {
+            let (node, nodes) = (replica.node, sort_nodes(replica));
+            format!(
+                "nodes {nodes:?}, without which the restarted node {node} cannot verify its log"
+            )
+        } else {
+            "a recovery, a rebuild or an election".to_owned()
+        }
+    }
+
+    /// Returns text such as `partition 3 has node 0 leader, node 1 standby`.
+    pub fn describe_group(&self) -> String {
+        format!("{} has {}", self.get_name(), self.describe_replicas())
+    }
+
+    /// Returns text such as `node 0 leader, node 1 standby (lag 3), node 2 unreachable`.
+    pub fn describe_replicas(&self) -> String {
+        let describe_replica = |replica: &ReplicaSummary| {
+            let ReplicaSummary { node, state, lag, missing_entry_count, waiting_for, .. } = replica;
+            let mut text = format!("node {node} {state}");
+            if replica.is_retiring {
+                text += " (retiring)";
+            }
+            if let Some(lag @ 1..) = lag {
+                text += &format!(" (lag {lag})");
+            }
+            if *missing_entry_count > 0 {
+                text += &format!(" ({missing_entry_count} older entries missing)");
+            }
+            if !waiting_for.is_empty() {
+                text += &format!(" (waiting for nodes {waiting_for:?})");
+            }
+            text
+        };
+        self.replicas.iter().map(describe_replica).collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// What the replicas of partitions and of the control group have in common.
+#[derive(Clone, Copy)]
+struct ReplicaView<'a> {
+    phase: PartitionPhase,
+    replica: &'a GroupStatus,
+}
+
+fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> {
+    if group == CONTROL_GROUP {
+        let replica = status.control.replica.as_ref()?;
+        let phase =
+            if replica.is_serving { PartitionPhase::Trading } else { PartitionPhase::Standby };
+        return Some(ReplicaView { phase, replica });
+    }
+    let partition = status.partitions.iter().find(|view| view.partition.0 == group.0)?;
+    Some(ReplicaView { phase: partition.phase, replica: &partition.replica })
+}
+
+/// `nodes` is indexed by node id.
+pub(super) fn summarize_group(
+    group: GroupId,
+    layout: &Layout,
+    nodes: &[NodeReport],
+) -> PartitionSummary {
+    let get_status = |node: u16| nodes.get(usize::from(node))?.parsed_status.as_ref();
+    let voters: Vec<_> = (layout.iterate_hosts(group))
+        .map(|NodeId(node)| (node, get_status(node).and_then(|status| find_replica(status, group))))
+        .collect();
+    let views = || voters.iter().filter_map(|&(node, view)| Some((node, view?)));
+    let term = views().map(|(_, view)| view.replica.term).max().unwrap_or(0);
+    let commit_index = views().map(|(_, view)| view.replica.commit_index).max().unwrap_or(0);
+    // A deposed leader believes that it trades until it learns of the higher term.
+    let leader = views()
+        .find(|(_, view)| view.phase == PartitionPhase::Trading && view.replica.term == term);
+    let leader = leader.map(|(node, _)| node);
+    let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
+        node,
+        state: match view {
+            None if get_status(node).is_none() => "unreachable".to_owned(),
+            None => "joining".to_owned(),
+            Some(_) if leader == Some(node) => "leader".to_owned(),
+            Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
+            Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
+                "joining".to_owned()
+            }
+            Some(ReplicaView { phase: PartitionPhase::Standby, replica })
+                if replica.recovery.is_none() && replica.readiness < Readiness::Ready =>
+            {
+                match replica.catch_up_source {
+                    Some(_) => format_variant(RecoveryPhase::CatchingUp),
+                    None => format_variant(replica.readiness),
+                }
+            }
+            Some(view) => {
+                view.replica.recovery.map_or_else(|| format_variant(view.phase), format_variant)
+            }
+        },
+        is_retiring: layout.retiring_replicas.contains(&(group.0, NodeId(node))),
+        lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
+        missing_entry_count: view.map_or(0, |view| view.replica.history.missing_entry_count),
+        waiting_for: view.map_or(Vec::new(), |view| {
+            view.replica.waiting_for.iter().map(|node| node.0).collect()
+        }),
+        can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
+    };
+    let replicas = voters.iter().map(summarize_replica).collect();
+    PartitionSummary { id: PartitionId(group.0), leader, term, commit_index, replicas }
+}

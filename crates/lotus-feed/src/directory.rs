@@ -1,0 +1,43 @@
+//! Tells a subscriber which nodes serve each channel, at its login and after each change.
+
+use super::FeedServer;
+use lotus_access::Connection;
+use lotus_cluster::{Layout, NodeId};
+use lotus_protocol::ServerMessage;
+use lotus_types::PartitionId;
+use std::sync::Arc;
+
+/// The three target voters, and as many retiring replicas.
+const MAX_ADDRESS_COUNT: usize = 6;
+
+impl FeedServer {
+    /// Sends the channels whose replicas differ from those in `sent_layout`, and updates that.
+    pub(super) fn send_directory(
+        &self,
+        connection: &Connection,
+        sent_layout: &mut Option<Arc<Layout>>,
+    ) {
+        let layout = self.control.get_layout();
+        if sent_layout.as_ref().is_some_and(|sent| sent.version == layout.version) {
+            return;
+        }
+        let get_address = |node: NodeId| match self.addresses.get(node.get_index()) {
+            Some(&address) => address,
+            None => layout.joined_nodes[&node].client_address,
+        };
+        for group in layout.placement.iterate_groups() {
+            let mut hosts = Vec::from_iter(layout.iterate_hosts(group));
+            if sent_layout.as_ref().is_none_or(|sent| sent.iterate_hosts(group).ne(hosts.clone())) {
+                let leader = self.peers.get_leader(group).map(|(leader, _)| leader);
+                hosts.sort_by_key(|&host| Some(host) != leader);
+                let addresses =
+                    hosts.into_iter().take(MAX_ADDRESS_COUNT).map(get_address).collect();
+                connection.send(&ServerMessage::ChannelInfo {
+                    partition: PartitionId(group.0),
+                    addresses,
+                });
+            }
+        }
+        *sent_layout = Some(layout);
+    }
+}

@@ -1,0 +1,181 @@
+//! Sends one encoding of one channel on the lines that are assigned to this node.
+//!
+//! Replicas do not coordinate. All would send the same messages, so two senders on a line only
+//! cause duplicates, and receivers fill what a change of sender omits from the other line or by
+//! re-request.
+
+use super::Endpoint;
+use crate::cursor::{Cursor, Encoding, Session, Wait};
+use lotus_cluster::NodeId;
+use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter};
+use lotus_partition::Partition;
+use lotus_runtime::{ExitReason, Time};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The first heartbeat follows a message this soon, which reveals the loss of a last packet.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const HEARTBEAT_BACKOFF_FACTOR: u32 = 4;
+/// A line repeats the end of a session for this long, and sends nothing else. A receiver may abort
+/// at another session's name, so it must first have time to request the last messages.
+const SESSION_END_DURATION: Duration = Duration::from_secs(1);
+const SESSION_END_INTERVAL: Duration = Duration::from_millis(100);
+/// Once a turn has queued this many datagrams, each channel adds only one packet.
+const DATAGRAMS_PER_TURN: usize = 16;
+
+/// Returns the nodes that send line A and line B. The first of `voters` is the preferred leader,
+/// so it sends only in place of a suspected node.
+pub(super) fn select_senders(
+    voters: &[NodeId],
+    is_suspected: impl Fn(NodeId) -> bool,
+) -> [Option<NodeId>; 2] {
+    [1, 2].map(|index| {
+        voters.get(index).into_iter().chain(voters).copied().find(|&node| !is_suspected(node))
+    })
+}
+
+/// Builds the packet that starts at the position of `cursor`, and ends before `end_position`.
+pub(super) fn build_packet(
+    buffer: &mut Vec<u8>,
+    cursor: &mut Cursor,
+    session: &Session,
+    end_position: u64,
+) -> Result<Wait, ExitReason> {
+    let sequence = session.convert_to_sequence(cursor.position);
+    let mut writer = PacketWriter::new(buffer, session.name, sequence);
+    cursor.read_messages(end_position.min(session.positions.end), |message| {
+        writer.push_message(|output| message.encode(output))
+    })
+}
+
+pub(super) fn encode_session_end(session: &Session) -> Vec<u8> {
+    let (sequence, mut packet) = (session.convert_to_sequence(session.positions.end), Vec::new());
+    Header { session: session.name, sequence, count: END_OF_SESSION }.encode(&mut packet);
+    packet
+}
+
+pub(super) struct LineSender {
+    /// Empty while both lines are assigned to other nodes.
+    pub destinations: Vec<SocketAddr>,
+    cursor: Cursor,
+    /// The session that contains the position of `cursor`, or 0 before it has one.
+    day: u32,
+    heartbeat_interval: Duration,
+    next_heartbeat_time: Time,
+    /// The packet that ended the previous session, and until when it is repeated.
+    session_end: (Vec<u8>, Time),
+}
+
+impl LineSender {
+    pub fn new(partition: Rc<Partition>, encoding: Encoding) -> Self {
+        Self {
+            destinations: Vec::new(),
+            cursor: Cursor::new(partition, encoding),
+            day: 0,
+            heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
+            next_heartbeat_time: Time::ZERO,
+            session_end: (Vec::new(), Time::ZERO),
+        }
+    }
+
+    pub fn get_partition(&self) -> &Rc<Partition> {
+        &self.cursor.partition
+    }
+
+    /// Sends what is due, and returns when it must be called again at the latest.
+    pub fn send_packets(&mut self, endpoint: &mut Endpoint, now: Time) -> Result<Time, ExitReason> {
+        if !self.destinations.is_empty() {
+            self.cursor.wake_on_change(endpoint.serial, &endpoint.waker);
+        }
+        // A stale replica stays silent, so that its heartbeats do not hide a failure.
+        let is_active = !self.destinations.is_empty() && self.cursor.partition.is_current();
+        if !is_active || self.day == 0 {
+            self.skip_backlog(now);
+        }
+        if !is_active {
+            return Ok(Time::MAX);
+        }
+        if now < self.session_end.1 {
+            if now >= self.next_heartbeat_time {
+                self.next_heartbeat_time = now + SESSION_END_INTERVAL;
+                self.send_packet(endpoint, &self.session_end.0);
+            }
+            return Ok(self.next_heartbeat_time.min(self.session_end.1));
+        }
+        let Some(session) = self.cursor.open_session(self.day) else { return Ok(Time::MAX) };
+        loop {
+            let first_position = self.cursor.position;
+            let wait = build_packet(&mut endpoint.buffer, &mut self.cursor, &session, u64::MAX)?;
+            if self.cursor.position > first_position {
+                self.send_packet(endpoint, &endpoint.buffer);
+                self.heartbeat_interval = MIN_HEARTBEAT_INTERVAL;
+                self.next_heartbeat_time = now + MIN_HEARTBEAT_INTERVAL;
+            } else if now >= self.next_heartbeat_time {
+                self.send_heartbeat(endpoint, now);
+            }
+            match wait {
+                Wait::Wakeup => return Ok(self.next_heartbeat_time),
+                // A line is live. Receivers ask for what has left memory.
+                Wait::History | Wait::Unavailable => self.skip_backlog(now),
+                Wait::Nothing if self.cursor.position >= session.positions.end => {
+                    self.end_session(&session, now);
+                    self.day += 1;
+                }
+                Wait::Nothing if endpoint.socket.get_output_count() < DATAGRAMS_PER_TURN => {
+                    continue;
+                }
+                Wait::Nothing => {}
+            }
+            return Ok(now);
+        }
+    }
+
+    fn end_session(&mut self, session: &Session, now: Time) {
+        self.session_end = (encode_session_end(session), now + SESSION_END_DURATION);
+        self.next_heartbeat_time = now;
+    }
+
+    fn skip_backlog(&mut self, now: Time) {
+        if let Some(session) = self.cursor.open_session(0) {
+            if (1..session.name.day).contains(&self.day)
+                && let Some(ended_session) = self.cursor.open_session(self.day)
+            {
+                self.end_session(&ended_session, now);
+            }
+            (self.day, self.cursor.position) = (session.name.day, session.live_position);
+        }
+    }
+
+    /// Sends the packet without messages that `endpoint` holds.
+    fn send_heartbeat(&mut self, endpoint: &Endpoint, now: Time) {
+        self.send_packet(endpoint, &endpoint.buffer);
+        self.heartbeat_interval =
+            MAX_HEARTBEAT_INTERVAL.min(self.heartbeat_interval * HEARTBEAT_BACKOFF_FACTOR);
+        self.next_heartbeat_time = now + self.heartbeat_interval;
+    }
+
+    fn send_packet(&self, endpoint: &Endpoint, packet: &[u8]) {
+        self.destinations.iter().for_each(|&address| endpoint.socket.send_to(packet, address));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_lines_on_different_nodes_while_two_are_unsuspected() {
+        let select = |voters: &[u16], suspects: &[u16]| {
+            let voters: Vec<_> = voters.iter().copied().map(NodeId).collect();
+            select_senders(&voters, |node| suspects.contains(&node.0)).map(|node| node.unwrap().0)
+        };
+        assert_eq!(select(&[7, 8, 9], &[]), [8, 9]);
+        assert_eq!(select(&[7, 8, 9], &[7]), [8, 9]);
+        assert_eq!(select(&[7, 8, 9], &[8]), [7, 9]);
+        assert_eq!(select(&[7, 8, 9], &[9]), [8, 7]);
+        assert_eq!(select(&[7, 8], &[]), [8, 7]);
+        assert_eq!(select(&[7], &[]), [7, 7]);
+    }
+}

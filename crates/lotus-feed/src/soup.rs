@@ -1,0 +1,261 @@
+//! The process behind one SoupBinTCP connection, which serves one session or one GLIMPSE snapshot.
+
+use super::FeedServer;
+use super::backpressure::Backpressure;
+use super::cursor::{Cursor, Wait};
+use super::snapshot::{Chunks, encode_glimpse};
+use lotus_access::Grant;
+use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
+use lotus_itch::{Content, SessionName};
+use lotus_partition::HistoryError;
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
+use lotus_types::PartitionId;
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::rc::Rc;
+use std::time::Duration;
+
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Some clients send their heartbeats ten seconds apart by default.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Below the protocol's one second, so that a client can detect a failed node sooner.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that is not current for this long disconnects, so that the client moves to another.
+const STALE_TIMEOUT: Duration = Duration::from_millis(500);
+const PACKETS_PER_ACTIVATION: usize = 64;
+
+enum Phase {
+    Streaming {
+        day: u32,
+    },
+    ComputingSnapshot(Job<Result<Option<Chunks>, HistoryError>>),
+    SendingSnapshot(Chunks),
+    /// The end of the session was sent. Closing first could reset the connection and discard it.
+    Ended,
+}
+
+pub(super) struct SoupConnection {
+    server: Rc<FeedServer>,
+    socket: Socket,
+    /// `None` before the login.
+    subscription: Option<(Cursor, Phase)>,
+    grant: Option<Grant>,
+    backpressure: Backpressure,
+    input_deadline: Time,
+    next_heartbeat_time: Time,
+    stale_since: Option<Time>,
+}
+
+fn send_packet(socket: &Socket, packet: ServerPacket<'_>) {
+    let _ = socket.write_with(|output| packet.encode(output));
+}
+
+/// Tells the client `cause`, and returns the reason with which the process exits.
+fn close_connection(socket: &Socket, cause: impl Display) -> ExitReason {
+    send_packet(socket, ServerPacket::Debug(cause.to_string().as_bytes()));
+    ExitReason::Normal
+}
+
+impl SoupConnection {
+    pub fn new(server: Rc<FeedServer>, socket: Socket, now: Time) -> Self {
+        Self {
+            server,
+            socket,
+            subscription: None,
+            grant: None,
+            backpressure: Backpressure::default(),
+            input_deadline: now + LOGIN_TIMEOUT,
+            next_heartbeat_time: now + HEARTBEAT_INTERVAL,
+            stale_since: None,
+        }
+    }
+
+    /// Returns whether more packets may be waiting.
+    fn read_packets(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
+        for _ in 0..PACKETS_PER_ACTIVATION {
+            let mut result = Ok(None);
+            self.socket.read_with(|bytes| {
+                let mut remaining = bytes;
+                result = ClientPacket::decode(&mut remaining).map(|packet| match packet? {
+                    ClientPacket::Login(login) => Some(ClientPacket::Login(login)),
+                    ClientPacket::Logout => Some(ClientPacket::Logout),
+                    ClientPacket::Heartbeat | ClientPacket::Debug(_) => {
+                        Some(ClientPacket::Heartbeat)
+                    }
+                });
+                bytes.len() - remaining.len()
+            });
+            match result.map_err(|error| close_connection(&self.socket, error))? {
+                None => return Ok(false),
+                Some(ClientPacket::Logout) => return Err(ExitReason::Normal),
+                Some(ClientPacket::Login(_)) if self.subscription.is_some() => {
+                    return Err(close_connection(&self.socket, "already logged in"));
+                }
+                Some(ClientPacket::Login(login)) => {
+                    self.log_in(&login, context).map_err(|reason| {
+                        send_packet(&self.socket, ServerPacket::LoginRejected(reason));
+                        ExitReason::Normal
+                    })?
+                }
+                Some(_) => {}
+            }
+            if !matches!(self.subscription, None | Some((_, Phase::Ended))) {
+                self.input_deadline = context.get_time() + IDLE_TIMEOUT;
+            }
+        }
+        Ok(true)
+    }
+
+    fn log_in(&mut self, login: &Login, context: &Context<Self>) -> Result<(), RejectReason> {
+        if !self.server.logins.has_caught_up() {
+            return Err(RejectReason::SessionUnavailable);
+        }
+        let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
+        let grant = self.server.logins.authenticate_soup(session, &login.password);
+        self.grant = Some(grant.ok_or(RejectReason::NotAuthorized)?);
+        self.socket.set_authenticated(session.0);
+        let subscription = self.start_subscription(login, context);
+        self.subscription = Some(subscription.ok_or(RejectReason::SessionUnavailable)?);
+        Ok(())
+    }
+
+    /// Accepts the login, unless this node cannot serve its session.
+    fn start_subscription(
+        &self,
+        login: &Login,
+        context: &Context<Self>,
+    ) -> Option<(Cursor, Phase)> {
+        // Of several channels none is the default, because it would pass for the whole market.
+        let has_one_channel = self.server.peers.get_placement().get_group_count() == 1;
+        let name = match has_one_channel && login.session.trim_ascii().is_empty() {
+            true => SessionName::for_current_day(Content::Itch, PartitionId(0)),
+            false => SessionName::parse(&login.session)?,
+        };
+        let partition = self.server.find_partition(name.partition)?;
+        let mut cursor = Cursor::new(partition.clone(), name.content.into());
+        let session = cursor.open_session(name.day).filter(|_| partition.is_current())?;
+        let day = session.name.day;
+        let (sequence, phase) = if name.content == Content::Glimpse {
+            // Every snapshot is different, so none can be resumed.
+            let is_valid = login.sequence <= 1 && session.positions.end == u64::MAX;
+            let history = is_valid.then(|| partition.capture_history())??;
+            let channel = partition.get_itch_channel();
+            let encode = move || encode_glimpse(&history, channel, day);
+            let job = context.get_system().spawn_job(JobQueue::Feed, context.get_waker(), encode);
+            (1, Phase::ComputingSnapshot(job))
+        } else {
+            cursor.position = match login.sequence {
+                0 => session.positions.start.max(session.live_position - 1),
+                sequence => session.convert_to_position(sequence),
+            };
+            (session.convert_to_sequence(cursor.position), Phase::Streaming { day })
+        };
+        let session = SessionName { day, ..name };
+        send_packet(&self.socket, ServerPacket::LoginAccepted { session, sequence });
+        Some((cursor, phase))
+    }
+
+    /// Sends what is ready, and returns whether more is.
+    fn send_messages(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
+        let Self { socket, subscription: Some((cursor, phase)), .. } = self else {
+            return Ok(false);
+        };
+        let refuse = || close_connection(socket, "this replica lacks the requested messages");
+        let is_complete = match phase {
+            Phase::Streaming { day } => {
+                let Some(session) = cursor.open_session(*day) else { return Ok(false) };
+                let end_position = session.positions.end;
+                let wait = cursor.read_messages(end_position, |message| {
+                    let encode = |output: &mut Vec<u8>| message.encode(output);
+                    socket.write_with(|output| append_sequenced(output, encode)).is_ok()
+                })?;
+                let (serial, waker) = (context.get_address().get_id().serial, context.get_waker());
+                match wait {
+                    Wait::Nothing => {}
+                    Wait::Wakeup => cursor.wake_on_change(serial, &waker),
+                    Wait::History => cursor.start_job(end_position, waker),
+                    Wait::Unavailable => return Err(refuse()),
+                }
+                if wait != Wait::Nothing {
+                    return Ok(false);
+                }
+                cursor.position >= end_position
+            }
+            Phase::ComputingSnapshot(job) => {
+                let Some(result) = job.try_take() else { return Ok(false) };
+                let chunks = cursor.partition.unwrap_history_result(result)?.flatten();
+                *phase = Phase::SendingSnapshot(chunks.ok_or_else(refuse)?);
+                false
+            }
+            Phase::SendingSnapshot(Chunks(chunks)) => {
+                let _ = socket
+                    .write_with(|output| output.extend(chunks.pop_front().unwrap_or_default()));
+                chunks.is_empty()
+            }
+            Phase::Ended => return Ok(false),
+        };
+        if is_complete {
+            send_packet(socket, ServerPacket::EndOfSession);
+            *phase = Phase::Ended;
+        }
+        Ok(!is_complete)
+    }
+
+    /// Checks the login and the replica, and sends a heartbeat if one is due. Returns when the next one is.
+    fn poll_heartbeat(&mut self, now: Time) -> Result<Time, ExitReason> {
+        let cursor = match &self.subscription {
+            None | Some((_, Phase::Ended)) => return Ok(Time::MAX),
+            Some((cursor, _)) => cursor,
+        };
+        if now >= self.next_heartbeat_time {
+            self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
+            if self.grant.is_some_and(|grant| !self.server.logins.is_current(&grant)) {
+                return Err(close_connection(&self.socket, "the credentials were revoked"));
+            }
+            if cursor.partition.is_current() {
+                self.stale_since = None;
+            } else if now >= *self.stale_since.get_or_insert(now) + STALE_TIMEOUT {
+                return Err(close_connection(&self.socket, "this replica is not current"));
+            }
+            send_packet(&self.socket, ServerPacket::Heartbeat);
+        }
+        Ok(self.next_heartbeat_time)
+    }
+}
+
+impl Process for SoupConnection {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.socket.set_waker(context.get_waker());
+        self.handle_wakeup(context)
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        let mut has_more = self.read_packets(context)?;
+        if self.backpressure.poll_capacity(&self.socket, now) {
+            has_more |= self.send_messages(context)?;
+        }
+        let deadline = self.input_deadline.min(self.backpressure.get_deadline());
+        if self.socket.is_closed() || now >= deadline {
+            return Err(ExitReason::Normal);
+        }
+        let deadline = deadline.min(self.poll_heartbeat(now)?);
+        // A timer in the past fires in the next turn, after the sockets were served.
+        context.set_timer(if has_more { now } else { deadline });
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+
+    fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
+        if let Some((cursor, _)) = &self.subscription {
+            let serial = context.get_address().get_id().serial;
+            let publisher = &cursor.partition.publisher;
+            let _ = publisher.call(|publisher, _| publisher.remove_subscriber(serial));
+        }
+    }
+}

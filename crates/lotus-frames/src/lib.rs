@@ -1,0 +1,193 @@
+//! Messages between gateways and partition leaders.
+//!
+//! A frame is a [`FrameHeader`] followed by items. A gateway opens a *stream* to a leader by
+//! committing a fence, and names it with the fence's nonce. Both ends ignore frames of any other
+//! stream, so a message that was delayed past a failover has no effect.
+
+mod packing;
+
+use lotus_cluster::{NodeId, Peers, Service};
+use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
+use lotus_types::{
+    FirmId, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, Request, RequestId,
+    RequestLabel, SessionId,
+};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The most reports in one [`Downstream::Replayed`].
+pub const REPLAY_CHUNK_LENGTH: usize = 128;
+/// Limits the replays of one session, and those of one partition, to 250,000 reports per second.
+pub const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
+/// Gathered items of this size are sent without waiting for more.
+pub const MAX_FRAME_BYTES: usize = 64 << 10;
+
+/// Identifies a stream between one gateway and one partition's leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamId {
+    /// The partition that the stream serves.
+    pub partition: PartitionId,
+    /// The nonce of the fence that opened it.
+    #[serde(with = "postcard::fixint::le")]
+    pub nonce: u64,
+}
+
+/// The start of every frame.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FrameHeader {
+    /// [`Upstream`] items follow.
+    Upstream(StreamId),
+    /// [`Downstream`] items follow.
+    Downstream(StreamId),
+    /// The sending replica has failed twice on this command. Nothing follows.
+    SkipVote(PartitionId, CommandPosition),
+    /// From a gateway to every node. Each item is a session and whether it is connected there.
+    Presence,
+}
+
+/// From a gateway to a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Upstream {
+    /// A member request to sequence.
+    Request(ForwardedRequest),
+    /// Makes a login the session's only one in the partition.
+    Attach {
+        /// The session that logs in.
+        session: SessionId,
+        /// Its firm.
+        firm: FirmId,
+        /// The connection that claims it.
+        login: Login,
+        /// Whether the login asked for cancel on disconnect.
+        cancel_on_disconnect: bool,
+    },
+    /// Opens the stream. `received` is the last stream number that the gateway has seen.
+    Fence {
+        /// `None` asks for no missed reports.
+        received: Option<u64>,
+    },
+    /// Asks for the next reports of a session.
+    Replay {
+        /// The session whose reports are missing.
+        session: SessionId,
+        /// The number of the last report that it has.
+        after_number: u64,
+    },
+    /// Reads or writes one of a session's registers.
+    Checkpoint(CheckpointRequest),
+}
+
+/// A member request, with what the leader needs to sequence it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardedRequest {
+    /// The sender.
+    pub session: SessionId,
+    /// The epoch of its attach, or its provisional epoch.
+    pub session_epoch: u64,
+    /// The sender's firm.
+    pub firm: FirmId,
+    /// In the gateway's clock.
+    #[serde(with = "postcard::fixint::le")]
+    pub deadline: u64,
+    /// What the member sent.
+    pub request: Request,
+    /// See [`lotus_ledger::RequestCommand::previous_order_ids`].
+    pub previous_order_ids: Box<[OrderId]>,
+    /// The identifiers of a FIX request.
+    pub label: Option<Box<RequestLabel>>,
+}
+
+/// From a leader to a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Downstream {
+    /// A committed report for one of the gateway's sessions.
+    Report {
+        /// Counts the partition's reports to this gateway.
+        stream_number: u64,
+        /// The recipient.
+        session: SessionId,
+        /// The report, with any FIX identifiers.
+        report: LabeledReport,
+    },
+    /// A request that did not enter the log.
+    Declined {
+        /// The request's sender.
+        session: SessionId,
+        /// The session epoch that the request carried.
+        session_epoch: u64,
+        /// The request's id.
+        request_id: RequestId,
+        /// Why it was declined.
+        reason: DeclineReason,
+    },
+    /// Answers an [`Upstream::Attach`] that took effect.
+    Attached(Attached),
+    /// Another login holds the session.
+    Superseded {
+        /// The session that the gateway's login has lost.
+        session: SessionId,
+        /// The login that holds it.
+        winner: Login,
+    },
+    /// Answers [`Upstream::Replay`] with the next reports, if there are any.
+    Replayed {
+        /// The recipient.
+        session: SessionId,
+        /// Consecutive reports, at most [`REPLAY_CHUNK_LENGTH`].
+        reports: Vec<LabeledReport>,
+    },
+    /// Answers [`Upstream::Replay`] if the next report is no longer retained.
+    ReportsExpired {
+        /// The session that asked.
+        session: SessionId,
+        /// The number of its last expired report.
+        last_report_number: u64,
+    },
+    /// The fence is applied. If `is_complete`, every report up to `stream_number` has been sent;
+    /// otherwise each session must attach again to learn what it missed.
+    Opened {
+        /// The number of the partition's latest report to this gateway.
+        stream_number: u64,
+        /// Whether the missed reports were resent.
+        is_complete: bool,
+    },
+    /// The sender does not serve this stream.
+    Closed,
+    /// Answers [`Upstream::Checkpoint`].
+    Checkpoint(CheckpointReply),
+}
+
+/// Why a request did not enter the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeclineReason {
+    /// The leader could not sequence it.
+    Refused(RefuseReason),
+    /// It failed validation.
+    Invalid(RejectReason),
+}
+
+/// Sends one frame. A frame that finds the link down is dropped: both ends close their streams
+/// when a link changes, and the next fence resolves whatever was lost.
+pub fn send_frame(
+    peers: &Peers,
+    node: NodeId,
+    header: FrameHeader,
+    append_items: impl FnOnce(&mut Vec<u8>),
+) {
+    let _ = peers.send(node, Service::Application, |output| {
+        append_encoded(output, &header);
+        append_items(output);
+    });
+}
+
+/// Sends a frame with one item to `leader`.
+pub fn send_upstream(peers: &Peers, leader: NodeId, stream: StreamId, item: &Upstream) {
+    send_frame(peers, leader, FrameHeader::Upstream(stream), |output| item.append_to(output));
+}
+
+/// Sends a frame with one item to `gateway`.
+pub fn send_downstream(peers: &Peers, gateway: NodeId, stream: StreamId, item: &Downstream) {
+    let header = FrameHeader::Downstream(stream);
+    send_frame(peers, gateway, header, |output| item.append_to(output));
+}

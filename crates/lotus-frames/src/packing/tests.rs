@@ -1,0 +1,172 @@
+//! Round trips of the three packed items.
+
+use super::*;
+use lotus_ledger::encoding::Items;
+use lotus_ledger::{Command, RequestCommand};
+use lotus_types::{
+    Action, AveragePrice, CancelReason, CancelScope, Liquidity, OrderId, OrderOptions, Price,
+    ProtectionAction, Quantity, RejectReason, Report, ReportKind, Request, RequestId,
+    SelfTradePrevention, Sequence, Side, Symbol, TimeInForce, Timestamp,
+};
+use std::fmt::Debug;
+
+const SYMBOL: Symbol = Symbol(*b"ABCDEFGH");
+/// Each field is one of these plus its own offset, so that swapped or truncated fields differ.
+const BASES: [u64; 3] = [0, 0x0123_4567_89ab_cd00, u64::MAX - 20];
+
+/// Returns the six kinds of action that a command packs, and then six that it does not.
+fn list_actions(base: u64, side: Side) -> Vec<Action> {
+    let (order_id, new_order_id) = (OrderId(base), OrderId(base + 1));
+    let (price, quantity) = (Price(base + 2), Quantity(base + 3));
+    let create_order = |price, time_in_force, options| Action::New {
+        order_id,
+        side,
+        price,
+        quantity,
+        time_in_force,
+        options,
+    };
+    let options = OrderOptions {
+        display_quantity: base as u32 + 4,
+        is_post_only: true,
+        self_trade_prevention: Some(SelfTradePrevention::CancelBoth),
+    };
+    let prevention_off = OrderOptions {
+        self_trade_prevention: Some(SelfTradePrevention::Off),
+        ..OrderOptions::NONE
+    };
+    let packed_kinds = [
+        TimeInForce::Day,
+        TimeInForce::ImmediateOrCancel,
+        TimeInForce::FillOrKill,
+        TimeInForce::GoodTillCancel,
+    ];
+    let mut actions =
+        packed_kinds.map(|kind| create_order(Some(price), kind, OrderOptions::NONE)).to_vec();
+    actions.extend([
+        Action::Cancel { order_id, side },
+        Action::Replace { order_id, new_order_id, side, price, quantity },
+        create_order(None, TimeInForce::ImmediateOrCancel, OrderOptions::NONE),
+        create_order(Some(price), TimeInForce::Day, options),
+        create_order(Some(Price(0)), TimeInForce::Day, prevention_off),
+        Action::Protection(ProtectionAction::OrderStatus { order_id }),
+        Action::Protection(ProtectionAction::MassCancel {
+            scope: CancelScope::Firm,
+            side: Some(side),
+        }),
+        Action::Protection(ProtectionAction::KillSwitch { is_engaged: side == Side::Buy }),
+    ]);
+    actions
+}
+
+#[rustfmt::skip]
+fn list_report_kinds(base: u64, side: Side) -> Vec<ReportKind> {
+    use ReportKind::*;
+    let (order_id, new_order_id, price) = (OrderId(base), OrderId(base + 1), Price(base + 2));
+    let [quantity, open_quantity, executed_quantity] = [3, 4, 5].map(|offset| Quantity(base + offset));
+    let (request_id, sequence) = (RequestId(base + 6), Sequence(base + 7));
+    let (average_price, time_in_force) = (AveragePrice(base + 8), TimeInForce::GoodTillCancel);
+    let mut kinds = vec![
+        Replaced { request_id, sequence, order_id, new_order_id, side, price, open_quantity,
+            executed_quantity, average_price },
+        Executed { sequence, order_id, side, price, quantity, open_quantity, executed_quantity,
+            average_price, liquidity: Liquidity::Auction },
+        Rejected { request_id, order_id, reason: RejectReason::TradedNotionalLimit },
+        MassCanceled { request_id, canceled_count: base + 9 },
+        OrderStatus { request_id, order_id, side, price, open_quantity, executed_quantity,
+            average_price, time_in_force },
+    ];
+    for request_id in [None, Some(request_id)] {
+        kinds.push(Canceled { request_id, sequence, order_id, side, canceled_quantity: quantity,
+            executed_quantity, average_price, reason: CancelReason::Operator });
+    }
+    for action in list_actions(base, side) {
+        if let Action::New { price, time_in_force, options, .. } = action {
+            kinds.push(Accepted { request_id, sequence, order_id, side, price, quantity,
+                time_in_force, options });
+        }
+    }
+    kinds
+}
+
+/// Asserts that the items survive as one sequence, and that `packed_count` of them are packed.
+fn assert_round_trip<T: Item + Debug>(
+    packed_count: usize,
+    create_items: impl Fn(u64, Side) -> Vec<T>,
+) {
+    for (base, side) in BASES.into_iter().flat_map(|base| [(base, Side::Buy), (base, Side::Sell)]) {
+        let (expected, mut bytes, mut decoded) = (create_items(base, side), Vec::new(), Vec::new());
+        expected.iter().for_each(|item| item.append_to(&mut bytes));
+
+        Items::<T>::new(&bytes).visit_all(|item| decoded.push(item)).unwrap();
+
+        assert_eq!(format!("{decoded:?}"), format!("{expected:?}"));
+        assert_eq!(
+            expected.iter().filter(|item| item.append_packed(&mut bytes)).count(),
+            packed_count
+        );
+        for item in expected {
+            bytes.clear();
+            item.append_to(&mut bytes);
+            for length in 1..bytes.len() {
+                let result = Items::<T>::new(&bytes[..length]).visit_next(drop);
+                assert!(result.is_err(), "{item:?} decodes from its first {length} bytes");
+            }
+        }
+    }
+}
+
+#[test]
+fn restores_commands_with_every_kind_of_action() {
+    assert_round_trip(6, |base, side| {
+        let create_items = |action| {
+            [vec![], vec![OrderId(base)]].map(|previous_order_ids| {
+                Command::Request(RequestCommand {
+                    session: SessionId(base as u32 + 10),
+                    session_epoch: base + 11,
+                    gateway_epoch: base as u32 + 12,
+                    request_id: RequestId(base + 13),
+                    instrument: base as u32 + 20,
+                    action,
+                    previous_order_ids: previous_order_ids.into(),
+                    label: None,
+                })
+            })
+        };
+        list_actions(base, side).into_iter().flat_map(create_items).collect()
+    });
+}
+
+#[test]
+fn restores_forwarded_requests_with_every_kind_of_action() {
+    assert_round_trip(12, |base, side| {
+        let create_items = |action| {
+            [vec![], vec![OrderId(base)]].map(|previous_order_ids| {
+                Upstream::Request(ForwardedRequest {
+                    session: SessionId(base as u32 + 10),
+                    session_epoch: base + 11,
+                    firm: FirmId(base as u32 + 12),
+                    deadline: base + 20,
+                    request: Request { request_id: RequestId(base + 13), symbol: SYMBOL, action },
+                    previous_order_ids: previous_order_ids.into(),
+                    label: None,
+                })
+            })
+        };
+        list_actions(base, side).into_iter().flat_map(create_items).collect()
+    });
+}
+
+#[test]
+fn restores_every_kind_of_report() {
+    assert_round_trip(14, |base, side| {
+        let create_items = |kind| {
+            let report =
+                Report { number: base + 10, timestamp: Timestamp(base + 11), symbol: SYMBOL, kind };
+            let (session, report) =
+                (SessionId(base as u32 + 12), LabeledReport { report, labels: None });
+            [Downstream::Closed, Downstream::Report { stream_number: base + 20, session, report }]
+        };
+        list_report_kinds(base, side).into_iter().flat_map(create_items).collect()
+    });
+}

@@ -1,0 +1,333 @@
+//! The front end for FIX 4.4. It moves data between the socket, a [`lotus_fix::Acceptor`], which
+//! holds the protocol, and the [`Member`].
+
+use super::adapter::MemberEvent;
+use super::member::Member;
+use super::register::{Completion, Register};
+use super::session::Session;
+use lotus_access::{Logout, check_credentials};
+use lotus_fix::{
+    Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH, Message,
+    Output, split_frame,
+};
+use lotus_frames::DeclineReason;
+use lotus_ledger::RegisterKind;
+use lotus_options::PlantedBug;
+use lotus_protocol::{LogoutReason, PartitionPosition};
+use lotus_runtime::{Context, ExitReason, Socket, Time};
+use lotus_types::{PartitionId, Timestamp};
+
+/// Messages read in one activation, which takes about as long as a native one.
+const MESSAGES_PER_ACTIVATION: usize = 64;
+/// An activation also ends after this much output, which a `ResendRequest` can cause.
+const OUTPUT_BYTES_PER_ACTIVATION: usize = 32 << 10;
+
+pub(super) enum FixState {
+    AwaitingLogon,
+    ReadingCheckpoint(Box<(Register, Logon)>),
+    Open(Box<(Register, Acceptor)>),
+}
+
+fn convert_disconnect(disconnect: Disconnect) -> Logout {
+    match disconnect {
+        Disconnect::Requested => LogoutReason::Requested.into(),
+        Disconnect::Violation(text) => Logout::with_text(LogoutReason::ProtocolError, text),
+        Disconnect::Timeout(text) => Logout::with_text(LogoutReason::IdleTimeout, text),
+        Disconnect::TooFarBehind => LogoutReason::SlowConsumer.into(),
+        Disconnect::NumbersExhausted => LogoutReason::Move.into(),
+    }
+}
+
+impl FixState {
+    pub fn is_logged_on(&self) -> bool {
+        matches!(self, Self::Open(open) if open.1.is_logged_on())
+    }
+
+    fn can_read(&self) -> bool {
+        match self {
+            Self::AwaitingLogon => true,
+            Self::ReadingCheckpoint(_) => false,
+            Self::Open(open) => open.1.can_read(),
+        }
+    }
+
+    /// Executes the acceptor's effects and passes it the member's events, until neither has any.
+    fn exchange_events(
+        &mut self,
+        member: &mut Member,
+        shared: &mut AcceptorContext,
+    ) -> Result<(), Logout> {
+        while let Some(effect) = shared.effects.pop_front() {
+            match effect {
+                Effect::Submit(request) => member.handle_labeled_request(
+                    (request.symbol, request.action, request.label),
+                    request.min_request_id,
+                    Time(request.arrival_time),
+                ),
+                Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
+                Effect::Attach(partition) => {
+                    if let Self::Open(open) = self
+                        && member.gateway.options.has_bug(PlantedBug::RefuseResentEarly)
+                    {
+                        let last_number = open.1.get_report_numbers()[usize::from(partition.0)];
+                        open.1.handle_replay_complete(shared, partition, last_number);
+                    }
+                    member.require_attachment(partition);
+                }
+                Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
+            }
+        }
+        while let Some(event) = member.take_event() {
+            match (&mut *self, event) {
+                (Self::Open(open), event) => {
+                    handle_event(open, member, event, shared).map_err(convert_disconnect)?
+                }
+                (Self::ReadingCheckpoint(reading), MemberEvent::Checkpoint(partition, reply)) => {
+                    if let Some(Completion::Read(data)) = reading.0.handle_reply(partition, reply) {
+                        self.resume_session(member, &data, &shared.output)?;
+                    }
+                }
+                _ => unreachable!("a member has no other events before it has started"),
+            }
+        }
+        Ok(())
+    }
+
+    fn resume_session(
+        &mut self,
+        member: &Member,
+        checkpoint: &[u8],
+        output: &Output,
+    ) -> Result<(), Logout> {
+        let Self::ReadingCheckpoint(reading) = std::mem::replace(self, Self::AwaitingLogon) else {
+            unreachable!("the caller has matched the state");
+        };
+        let (register, logon) = *reading;
+        let acceptor =
+            Acceptor::new(logon, checkpoint, member.gateway.get_partition_count(), output)
+                .map_err(|error| Disconnect::Violation(format!("unreadable checkpoint: {error}")))
+                .map_err(convert_disconnect)?;
+        *self = Self::Open(Box::new((register, acceptor)));
+        Ok(())
+    }
+
+    /// Does what is due, and returns when to call it again.
+    fn poll(&mut self, member: &mut Member, shared: &mut AcceptorContext) -> Result<Time, Logout> {
+        self.exchange_events(member, shared)?;
+        Ok(match self {
+            Self::AwaitingLogon => Time::MAX,
+            Self::ReadingCheckpoint(reading) => reading.0.poll(member),
+            Self::Open(open) => {
+                let (register, acceptor) = &mut **open;
+                let deadline = Time(
+                    acceptor
+                        .poll(shared, member.find_oldest_message_number())
+                        .map_err(convert_disconnect)?,
+                );
+                if let Some(checkpoint) = acceptor.take_checkpoint() {
+                    register.start_write(checkpoint);
+                }
+                let deadline = deadline.min(register.poll(member));
+                // A `ResendRequest` that had to wait can rewind the reports.
+                self.exchange_events(member, shared)?;
+                deadline
+            }
+        })
+    }
+}
+
+fn handle_event(
+    (register, acceptor): &mut (Register, Acceptor),
+    member: &mut Member,
+    event: MemberEvent,
+    shared: &mut AcceptorContext,
+) -> Result<(), Disconnect> {
+    match event {
+        MemberEvent::Report(report) => acceptor.handle_report(shared, &report),
+        MemberEvent::Declined { symbol, label, reason, retry_after_us } => {
+            let decline = match reason {
+                DeclineReason::Refused(reason) => Decline::Refused(reason, retry_after_us),
+                DeclineReason::Invalid(reason) => Decline::Invalid(reason),
+            };
+            acceptor.handle_decline(shared, (symbol, &label), decline);
+        }
+        MemberEvent::ReplayComplete(partition, last_report_number) => {
+            acceptor.handle_replay_complete(shared, partition, last_report_number);
+        }
+        MemberEvent::ReportsExpired(partition, last_report_number) => {
+            acceptor.handle_expiry(shared, partition, last_report_number);
+        }
+        MemberEvent::Checkpoint(partition, reply) => {
+            if let Some(Completion::Write) = register.handle_reply(partition, reply) {
+                acceptor.handle_checkpoint_stored(shared)?;
+                // No report may precede the reply to the `Logon`.
+                if !member.has_started {
+                    let positions: Vec<_> =
+                        ((0..).map(PartitionId).zip(acceptor.get_report_numbers()))
+                            .map(|(partition, &last_report_number)| PartitionPosition {
+                                partition,
+                                last_report_number,
+                                is_urgent: false,
+                            })
+                            .collect();
+                    member.start(&positions);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn explain_logout(logout: &Logout) -> String {
+    format!("{:?}: {}", logout.reason, logout.text)
+}
+
+/// A message that does not fit is lost, and the connection then ends as a slow consumer.
+fn flush_output(output: &mut Output, socket: &Socket) {
+    if !output.bytes.is_empty() {
+        let _ = socket.write_with(|bytes| bytes.append(&mut output.bytes));
+    }
+}
+
+impl Session {
+    /// Runs `function` with the gateway's shared state, and then sends its output.
+    fn run_fix<R>(
+        &mut self,
+        function: impl FnOnce(&mut FixState, &mut Member, &mut AcceptorContext) -> R,
+    ) -> Option<R> {
+        let (state, member) = (self.fix.as_mut()?, self.member.as_mut()?);
+        let shared = &mut *self.gateway.fix_context.borrow_mut();
+        // A session that panicked, or whose socket was closed, has left its own behind.
+        shared.effects.clear();
+        shared.output.bytes.clear();
+        shared.output.now = self.gateway.system.get_time().0;
+        shared.output.wall_time = Timestamp(self.gateway.system.get_wall_time());
+        let result = function(state, member, shared);
+        flush_output(&mut shared.output, &self.connection.socket);
+        Some(result)
+    }
+
+    /// Handles the next complete messages. Returns whether more may be waiting.
+    pub fn read_fix_messages(&mut self, context: &Context<Self>) -> Result<bool, Logout> {
+        let socket = &self.connection.clone().socket;
+        let output_limit = socket.get_output_length() + OUTPUT_BYTES_PER_ACTIVATION;
+        let mut result = Ok(true);
+        socket.read_with(|bytes| {
+            let mut offset = 0;
+            for _ in 0..MESSAGES_PER_ACTIVATION {
+                result = match split_frame(&bytes[offset..]) {
+                    _ if !self.fix.as_ref().is_some_and(FixState::can_read) => Ok(false),
+                    Frame::Incomplete => Ok(false),
+                    Frame::Garbled(_) if self.member.is_none() => {
+                        Err(Logout::for_unexpected_message("Logon"))
+                    }
+                    Frame::Garbled(length) => {
+                        offset += length;
+                        Ok(true)
+                    }
+                    Frame::TooLong => Err(convert_disconnect(Disconnect::Violation(format!(
+                        "BodyLength is above {MAX_BODY_LENGTH}"
+                    )))),
+                    Frame::Message(message) => {
+                        offset += message.get_bytes().len();
+                        let arrival_time = socket.get_arrival_time_at(offset - 1).0;
+                        self.handle_fix_message(&message, arrival_time, context).map(|()| true)
+                    }
+                };
+                if !matches!(result, Ok(true)) || socket.get_output_length() > output_limit {
+                    break;
+                }
+            }
+            offset
+        });
+        result
+    }
+
+    fn handle_fix_message(
+        &mut self,
+        message: &Message,
+        arrival_time: u64,
+        context: &Context<Self>,
+    ) -> Result<(), Logout> {
+        if let Some(member) = self.member.as_ref().filter(|_| Logon::is_reset_request(message)) {
+            let wall_time = Timestamp(self.gateway.system.get_wall_time());
+            let logon =
+                Logon::decode(message, arrival_time, wall_time).map_err(convert_disconnect)?;
+            if logon.session != member.session || member.find_oldest_message_number().is_some() {
+                let text = "a reset needs the same SenderCompID and no unanswered request";
+                return Err(convert_disconnect(Disconnect::Violation(text.to_owned())));
+            }
+            // The session starts over as it would on a new connection.
+            self.connection.restart_login(context.get_time());
+            return self.log_on(logon, context);
+        }
+        let result = self.run_fix(|state, member, shared| {
+            if let FixState::Open(open) = state {
+                open.1.handle_message(shared, message, arrival_time).map_err(convert_disconnect)?;
+            }
+            state.exchange_events(member, shared)
+        });
+        result.unwrap_or_else(|| {
+            let mut output = Output::default();
+            output.wall_time = Timestamp(self.gateway.system.get_wall_time());
+            let logon =
+                Logon::decode(message, arrival_time, output.wall_time).map_err(convert_disconnect);
+            logon.and_then(|logon| self.log_on(logon, context)).inspect_err(|logout| {
+                // Engines count a Logout as a message, so a condition that will pass gets none.
+                if logout.reason != LogoutReason::Move {
+                    Logon::refuse(&mut output, message, explain_logout(logout));
+                    flush_output(&mut output, &self.connection.socket);
+                }
+            })
+        })
+    }
+
+    fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
+        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
+        // FIX keeps the first of two connections. Between gateways the later one must win.
+        let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
+            session.fix.as_ref().is_some_and(FixState::is_logged_on)
+                && !session.connection.socket.is_closed()
+        };
+        let previous = self.gateway.find_session(logon.session);
+        if previous.is_some_and(|previous| previous.call(is_logged_on) == Ok(true)) {
+            return Err(LogoutReason::Move.into());
+        }
+        let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
+        member.adapter = Some(Box::default());
+        let register = Register::new(&member, RegisterKind::Fix, Box::default());
+        self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));
+        self.member = Some(member);
+        Ok(())
+    }
+
+    /// Sends what the member has produced and what is due, and sets the timer.
+    #[inline(never)]
+    pub fn poll_fix(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
+        let result = self.run_fix(|state, member, shared| {
+            let could_read = state.can_read();
+            context.set_timer(state.poll(member, shared)?);
+            if !could_read && state.can_read() {
+                context.wake();
+            }
+            Ok(())
+        });
+        result.unwrap_or(Ok(()))
+    }
+
+    /// Sends `logout`, if there is one, and returns the unused sequence numbers.
+    pub fn close_fix(&mut self, logout: Option<Logout>) -> ExitReason {
+        self.run_fix(|state, member, shared| {
+            let FixState::Open(open) = std::mem::replace(state, FixState::AwaitingLogon) else {
+                return;
+            };
+            let (mut register, acceptor) = *open;
+            let explanation = logout.as_ref().map(explain_logout);
+            if let Some(checkpoint) = acceptor.close(&mut shared.output, explanation.as_deref()) {
+                register.start_write(checkpoint);
+                register.poll(member);
+            }
+        });
+        ExitReason::Normal
+    }
+}

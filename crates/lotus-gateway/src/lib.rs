@@ -1,0 +1,210 @@
+//! The order and FIX ports: one process per member connection, and a router that connects them to
+//! the partition leaders. A gateway keeps no durable state.
+//!
+//! ```text
+//! gateway          rest_for_one
+//! ├─ router        one stream to each partition's leader
+//! ├─ forwarder     one frame to each leader per turn
+//! ├─ sessions      session × n, temporary
+//! └─ listeners
+//! ```
+
+mod adapter;
+mod attachment;
+mod fix;
+mod forwarder;
+mod member;
+mod metrics;
+mod native;
+mod register;
+mod renames;
+mod requests;
+mod route;
+mod router;
+mod session;
+mod throttle;
+mod usage;
+mod window;
+
+pub use router::Router;
+
+use forwarder::Forwarder;
+use lotus_access::{Acceptor, Reference};
+use lotus_cluster::Peers;
+use lotus_options::VenueOptions;
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{
+    Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
+};
+use lotus_types::{FirmId, SessionId};
+use requests::InFlight;
+use route::Route;
+use rustc_hash::FxHashMap;
+use session::Session;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use window::FirmWindows;
+
+/// What the processes of a gateway share. No borrow is held across a call to another process.
+pub struct Gateway {
+    /// Receives the leaders' frames.
+    pub router: Address<Router>,
+    forwarder: Address<Forwarder>,
+    system: System,
+    peers: Peers,
+    options: VenueOptions,
+    reference: Rc<Reference>,
+    metrics: metrics::GatewayMetrics,
+    /// Indexed by partition.
+    routes: Box<[Cell<Route>]>,
+    /// The current connection of each session that is logged in.
+    directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
+    /// The sessions that may have work for a route when it opens.
+    active_sessions: RefCell<BTreeSet<SessionId>>,
+    /// The sessions that have yet to attach to some partition, each at most once.
+    attach_queue: RefCell<AttachQueue>,
+    firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
+    firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
+    /// The sessions whose connections have ended since the last announcement.
+    ended_sessions: RefCell<BTreeSet<SessionId>>,
+    /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
+    spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
+    fix_context: RefCell<lotus_fix::AcceptorContext>,
+}
+
+#[derive(Default)]
+struct AttachQueue {
+    order: VecDeque<SessionId>,
+    members: BTreeSet<SessionId>,
+}
+
+impl AttachQueue {
+    fn push(&mut self, session: SessionId) {
+        if self.members.insert(session) {
+            self.order.push_back(session);
+        }
+    }
+
+    fn pop(&mut self) -> Option<SessionId> {
+        self.order.pop_front().inspect(|session| _ = self.members.remove(session))
+    }
+}
+
+impl Gateway {
+    /// Starts the gateway's processes under `parent`, with the order port at `address`.
+    pub fn start(
+        parent: &Supervisor,
+        address: SocketAddr,
+        fix_address: Option<SocketAddr>,
+        peers: Peers,
+        options: VenueOptions,
+        reference: Rc<Reference>,
+    ) -> Rc<Self> {
+        let system = parent.get_system();
+        let rest_for_one = SupervisorOptions::with_strategy(Strategy::RestForOne);
+        let supervisor = parent.start_supervisor("gateway", rest_for_one);
+        let router_options = ProcessOptions {
+            timer_class: Class::Normal,
+            ..ProcessOptions::with_class(Class::Control)
+        };
+        let partition_count = peers.get_placement().get_group_count();
+        let gateway = Rc::new(Self {
+            router: system.create_address("router", router_options),
+            forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
+            system: system.clone(),
+            routes: (0..partition_count).map(|_| Cell::default()).collect(),
+            metrics: metrics::GatewayMetrics::new(system.get_metrics()),
+            directory: RefCell::default(),
+            active_sessions: RefCell::default(),
+            attach_queue: RefCell::default(),
+            firm_windows: RefCell::default(),
+            firm_buckets: RefCell::default(),
+            ended_sessions: RefCell::default(),
+            spare_queues: RefCell::default(),
+            fix_context: RefCell::default(),
+            peers,
+            options,
+            reference,
+        });
+        gateway.peers.subscribe_leaders(gateway.router.get_waker());
+        gateway.peers.subscribe_suspicion(gateway.router.get_waker());
+        let shared = gateway.clone();
+        supervisor
+            .start_child(&gateway.router, Restart::Permanent, move || Router::new(shared.clone()));
+        let shared = gateway.clone();
+        supervisor.start_child(&gateway.forwarder, Restart::Permanent, move || {
+            Forwarder::new(shared.peers.clone(), shared.get_partition_count())
+        });
+        let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
+        for (name, address, is_fix) in
+            [("order-listener", Some(address), false), ("fix-listener", fix_address, true)]
+        {
+            let Some(address) = address else { continue };
+            let (shared, sessions) = (gateway.clone(), sessions.clone());
+            let start_session = Rc::new(move |socket| {
+                let address = shared.system.create_address("session", ProcessOptions::default());
+                let fix = is_fix.then_some(fix::FixState::AwaitingLogon);
+                sessions.start_temporary_child(&address, Session::new(shared.clone(), socket, fix));
+            });
+            let listener =
+                system.create_address(name, ProcessOptions::with_class(Class::Background));
+            supervisor.start_child(&listener, Restart::Permanent, move || {
+                Acceptor::new(address, start_session.clone())
+            });
+        }
+        gateway
+    }
+
+    /// Returns the number of sessions that are logged in.
+    pub fn get_session_count(&self) -> usize {
+        self.directory.borrow().len()
+    }
+
+    /// Returns each session that is connected or has just disconnected, and whether it is connected.
+    pub fn take_announcements(&self) -> Vec<(SessionId, bool)> {
+        let directory = self.directory.borrow();
+        let ended = self.ended_sessions.take().into_iter().filter(|id| !directory.contains_key(id));
+        directory.keys().map(|&id| (id, true)).chain(ended.map(|id| (id, false))).collect()
+    }
+
+    /// Applies a change of its login or firm to the session's connection, if it has one here.
+    pub fn apply_login_change(&self, session: SessionId) {
+        let Some(address) = self.find_session(session) else { return };
+        let _ = address.call(|session, context| {
+            session.run_as_member(context, |member| {
+                member.throttle = self.create_throttle(member.firm);
+                let is_current = self.reference.logins.is_current(&member.grant);
+                is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
+            });
+        });
+    }
+
+    fn create_throttle(&self, firm: FirmId) -> Option<Box<throttle::Throttle>> {
+        let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
+        let limits = self.reference.find_rate_limits(firm).unwrap_or(self.options.rate_limits);
+        throttle::Throttle::new(limits, bucket, self.get_partition_count())
+    }
+
+    /// Returns the number of partitions to whose leader a stream is open.
+    pub fn get_open_route_count(&self) -> usize {
+        self.routes.iter().filter(|route| route.get().get_stream().is_some()).count()
+    }
+
+    fn get_partition_count(&self) -> u16 {
+        self.routes.len() as u16
+    }
+
+    #[inline]
+    fn find_session(&self, session: SessionId) -> Option<Address<Session>> {
+        self.directory.borrow().get(&session).cloned()
+    }
+
+    /// Returns the sessions that are logged in, in order.
+    fn list_sessions(&self) -> Vec<SessionId> {
+        let mut sessions: Vec<_> = self.directory.borrow().keys().copied().collect();
+        sessions.sort_unstable();
+        sessions
+    }
+}

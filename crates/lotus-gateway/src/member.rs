@@ -1,0 +1,204 @@
+//! The state of one logged-in connection. Its logic is in `attachment.rs`, `requests.rs` and `usage.rs`.
+
+use super::Gateway;
+use super::adapter::Adapter;
+use super::attachment::Attachment;
+use super::renames::Renames;
+use super::route::Route;
+use super::throttle::Throttle;
+use super::usage::Usage;
+use super::window::FirmWindows;
+use lotus_access::{Connection, Grant, Logout};
+use lotus_ledger::Login;
+use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
+use lotus_runtime::Time;
+use lotus_types::{FirmId, PartitionId, RequestId, SessionId};
+use smallvec::SmallVec;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The longest that a deferred message waits for other output.
+const MAX_DEFERRAL: Duration = Duration::from_millis(20);
+
+pub(super) struct Member {
+    pub gateway: Rc<Gateway>,
+    pub connection: Rc<Connection>,
+    /// Takes the output instead of the connection, unless the protocol is the native one.
+    pub adapter: Option<Box<Adapter>>,
+    pub session: SessionId,
+    pub firm: FirmId,
+    pub login: Login,
+    /// A front end may clear it before [`start`](Self::start).
+    pub cancel_on_disconnect: bool,
+    pub grant: Box<Grant>,
+    pub throttle: Option<Box<Throttle>>,
+    /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
+    pub has_started: bool,
+    /// Indexed by partition.
+    pub attachments: Box<[Attachment]>,
+    /// `None` before the start, and in a venue with too few partitions to need a usage register.
+    pub usage: Option<Box<Usage>>,
+    pub windows: FirmWindows,
+    pub renames: Renames,
+    pub last_request_id: RequestId,
+    /// The partitions that have not had their `ReplayComplete`.
+    pub unannounced_count: u16,
+    /// Paces this session's replays, over all partitions.
+    pub next_replay_time: Time,
+    /// Encoded messages that can wait, so that a login costs one send and not one per partition.
+    deferred_output: Vec<u8>,
+    /// The partitions that may have work. While there is one, the session is in the gateway's
+    /// active set.
+    active_partitions: SmallVec<[PartitionId; 8]>,
+    /// The earliest time for which a timer is set or requested, and whether that has changed.
+    timer: (Time, bool),
+}
+
+impl Member {
+    pub fn new(
+        gateway: Rc<Gateway>,
+        connection: Rc<Connection>,
+        session: SessionId,
+        firm: FirmId,
+        login: Login,
+    ) -> Self {
+        let partition_count = gateway.get_partition_count();
+        let create_windows = || FirmWindows::new(partition_count, &gateway.options);
+        let windows =
+            gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
+        Self {
+            cancel_on_disconnect: true,
+            grant: Box::new(gateway.reference.logins.create_grant(session)),
+            throttle: gateway.create_throttle(firm),
+            gateway,
+            connection,
+            adapter: None,
+            has_started: false,
+            session,
+            firm,
+            login,
+            attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
+            usage: None,
+            windows,
+            renames: Renames::new(login.token),
+            last_request_id: RequestId(0),
+            unannounced_count: partition_count,
+            next_replay_time: Time::ZERO,
+            deferred_output: Vec::new(),
+            active_partitions: SmallVec::new(),
+            timer: (Time::MAX, false),
+        }
+    }
+
+    /// Attaches at once where the client has unanswered requests, and in the background to the other
+    /// partitions that the session may have used.
+    pub fn start(&mut self, positions: &[PartitionPosition]) {
+        self.has_started = true;
+        for position in positions {
+            self.get_attachment(position.partition).set_delivered(position.last_report_number);
+        }
+        self.open_usage();
+        for position in positions.iter().filter(|position| position.is_urgent) {
+            self.get_attachment(position.partition).is_urgent = true;
+            self.require_attachment(position.partition);
+        }
+    }
+
+    /// Fails if `winner` is another connection that this one does not outrank.
+    pub fn check_superseded(&self, winner: Login) -> Result<(), Logout> {
+        match winner != self.login && winner.epoch >= self.login.epoch {
+            true => Err(Logout::with_value(LogoutReason::Superseded, winner.epoch)),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn get_attachment(&mut self, partition: PartitionId) -> &mut Attachment {
+        &mut self.attachments[usize::from(partition.0)]
+    }
+
+    #[inline]
+    pub fn get_route(&self, partition: PartitionId) -> Route {
+        self.gateway.routes[usize::from(partition.0)].get()
+    }
+
+    #[inline]
+    pub fn get_time(&self) -> Time {
+        self.gateway.system.get_time()
+    }
+
+    #[inline]
+    pub fn send(&mut self, message: &ServerMessage) {
+        if let Some(adapter) = &mut self.adapter {
+            return adapter.handle_message(message);
+        }
+        self.flush_deferred();
+        self.connection.send(message);
+    }
+
+    /// Sends `message` with the next output, or soon.
+    pub fn defer(&mut self, message: &ServerMessage) {
+        if let Some(adapter) = &mut self.adapter {
+            return adapter.handle_message(message);
+        }
+        message.encode(&mut self.deferred_output);
+        self.request_timer(self.get_time() + MAX_DEFERRAL);
+    }
+
+    #[inline]
+    pub fn flush_deferred(&mut self) {
+        if !self.deferred_output.is_empty() {
+            let bytes = std::mem::take(&mut self.deferred_output);
+            let _ = self.connection.socket.write_with(|output| output.extend_from_slice(&bytes));
+        }
+    }
+
+    /// Makes the router call [`advance`](Self::advance) whenever a route opens.
+    #[inline]
+    pub fn mark_active(&mut self, partition: PartitionId) {
+        if std::mem::replace(&mut self.get_attachment(partition).is_active, true) {
+            return;
+        }
+        if self.active_partitions.is_empty() {
+            self.gateway.active_sessions.borrow_mut().insert(self.session);
+            self.request_timer(self.get_time() + MAX_DEFERRAL);
+        }
+        self.active_partitions.push(partition);
+    }
+
+    #[inline]
+    pub fn request_timer(&mut self, deadline: Time) {
+        if deadline < self.timer.0 {
+            self.timer = (deadline, true);
+        }
+    }
+
+    #[inline]
+    pub fn take_timer_request(&mut self) -> Option<Time> {
+        std::mem::take(&mut self.timer.1).then_some(self.timer.0)
+    }
+
+    pub fn handle_timer(&mut self) {
+        self.timer = (Time::MAX, false);
+        self.flush_deferred();
+        if self.unannounced_count > 0 {
+            self.poll_usage();
+        }
+        if self.active_partitions.is_empty() {
+            return;
+        }
+        for index in (0..self.active_partitions.len()).rev() {
+            let partition = self.active_partitions[index];
+            if self.get_attachment(partition).has_work() {
+                self.check_request_timeouts(partition);
+                self.advance(partition);
+            } else {
+                self.get_attachment(partition).is_active = false;
+                self.active_partitions.swap_remove(index);
+            }
+        }
+        if self.active_partitions.is_empty() {
+            self.gateway.active_sessions.borrow_mut().remove(&self.session);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The front end for the native protocol.
+
+use super::session::{MESSAGES_PER_ACTIVATION, Session};
+use lotus_access::{Logout, authenticate};
+use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
+use lotus_runtime::{Context, Time};
+use std::time::Duration;
+
+/// How far a login epoch may be ahead of the wall clock, which bounds a session's self-lockout.
+const MAX_EPOCH_LEAD: Duration = Duration::from_hours(24);
+
+impl Session {
+    /// Handles the next complete messages. Returns whether more may be waiting.
+    #[inline]
+    pub fn read_native_messages(&mut self, context: &Context<Self>) -> Result<bool, Logout> {
+        self.connection.clone().read_messages(
+            context.get_time(),
+            MESSAGES_PER_ACTIVATION,
+            |message, arrival_time| self.handle_client_message(message, arrival_time, context),
+        )
+    }
+
+    #[inline]
+    fn handle_client_message(
+        &mut self,
+        message: ClientMessage,
+        arrival_time: Time,
+        context: &Context<Self>,
+    ) -> Result<(), Logout> {
+        match (&mut self.member, message) {
+            (Some(member), ClientMessage::Request { request, expiry }) => {
+                member.handle_request(request, arrival_time, (expiry != 0).then_some(Time(expiry)));
+            }
+            (Some(member), ClientMessage::Heartbeat { client_time }) => {
+                let gateway_time = context.get_time().0;
+                member.send(&ServerMessage::Heartbeat { client_time, gateway_time });
+            }
+            (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
+            (None, login @ ClientMessage::Login { .. }) => self.log_in(login, context)?,
+            (None, _) => return Err(Logout::for_unexpected_message("Login")),
+            (Some(_), _) => {
+                return Err(Logout::for_unexpected_message(
+                    "an order request, Heartbeat or Logout",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn log_in(&mut self, message: ClientMessage, context: &Context<Self>) -> Result<(), Logout> {
+        let ClientMessage::Login {
+            protocol_version,
+            session,
+            secret,
+            login_epoch,
+            cancel_on_disconnect,
+            partitions,
+        } = message
+        else {
+            unreachable!("the caller has matched a Login");
+        };
+        let gateway = &self.gateway;
+        let firm = authenticate(&gateway.reference.logins, protocol_version, session, &secret)?;
+        let max_epoch = gateway.system.get_wall_time() / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
+        if login_epoch > max_epoch {
+            return Err(LogoutReason::InvalidEpoch.into());
+        }
+        let partition_count = gateway.get_partition_count();
+        if partitions.iter().any(|position| position.partition.0 >= partition_count) {
+            return Err(LogoutReason::InvalidReportNumber.into());
+        }
+        let mut member = self.create_member(session, firm, login_epoch, context)?;
+        member.cancel_on_disconnect = cancel_on_disconnect;
+        self.connection.send(&ServerMessage::LoginAccepted {
+            firm,
+            partition_count,
+            gateway_time: context.get_time().0,
+            order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
+            heartbeat_interval_ms: gateway.options.session_heartbeat_interval.as_millis() as u32,
+        });
+        self.member.insert(member).start(&partitions);
+        Ok(())
+    }
+}

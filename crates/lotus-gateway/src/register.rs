@@ -1,0 +1,112 @@
+//! Reads and writes one register of a session in a majority of three partitions, so that one
+//! unavailable partition neither blocks a logon nor stops the session's output.
+//!
+//! A read fences earlier connections in a majority. It therefore finds every write that they saw
+//! complete, and they can complete no other.
+
+use super::member::Member;
+use lotus_frames::Upstream;
+use lotus_ledger::{CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint};
+use lotus_options::PlantedBug;
+use lotus_runtime::Time;
+use lotus_types::PartitionId;
+use smallvec::SmallVec;
+use std::time::Duration;
+
+pub(super) const COPY_COUNT: u16 = 3;
+/// How often an unfinished operation looks for streams that have opened or changed.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopyState {
+    Unsent,
+    /// Sent on the stream with this nonce.
+    Sent(u64),
+    Answered,
+}
+
+pub(super) enum Completion {
+    /// Holds the latest checkpoint, which is empty if there is none.
+    Read(Box<[u8]>),
+    Write,
+}
+
+/// Starts with a read. One operation is in progress at a time.
+pub(super) struct Register {
+    kind: RegisterKind,
+    copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT as usize]>,
+    quorum_size: usize,
+    revision: u32,
+    /// The data of the operation in progress.
+    pending_data: Option<Box<[u8]>>,
+    latest: StoredCheckpoint,
+}
+
+impl Register {
+    /// The read also writes `initial_data`, unless that is empty.
+    pub fn new(member: &Member, kind: RegisterKind, initial_data: Box<[u8]>) -> Self {
+        let partition_count = member.gateway.get_partition_count();
+        let first = (member.session.0 % u32::from(partition_count)) as u16;
+        // Partitions with adjacent numbers share their nodes, and so fail together.
+        let stride = (partition_count / COPY_COUNT).max(1);
+        let partitions =
+            (first..partition_count).chain(0..first).step_by(stride.into()).take(COPY_COUNT.into());
+        let is_minority = member.gateway.options.has_bug(PlantedBug::CheckpointMinority);
+        Self {
+            kind,
+            quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
+            copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
+            revision: 0,
+            pending_data: Some(initial_data),
+            latest: StoredCheckpoint::default(),
+        }
+    }
+
+    pub fn start_write(&mut self, data: Vec<u8>) {
+        self.revision += 1;
+        self.pending_data = Some(data.into());
+        self.copies.iter_mut().for_each(|(_, state)| *state = CopyState::Unsent);
+    }
+
+    /// Sends the operation wherever it may have been lost, and returns when to call it again.
+    pub fn poll(&mut self, member: &Member) -> Time {
+        let Some(data) = &self.pending_data else { return Time::MAX };
+        for (partition, state) in &mut self.copies {
+            if let Some(stream) = member.get_route(*partition).get_stream()
+                && ![CopyState::Answered, CopyState::Sent(stream.nonce)].contains(state)
+            {
+                *state = CopyState::Sent(stream.nonce);
+                let (session, login, revision) = (member.session, member.login, self.revision);
+                let request = CheckpointRequest {
+                    session,
+                    kind: self.kind,
+                    login,
+                    revision,
+                    data: data.clone(),
+                };
+                member.send_upstream(*partition, stream, &Upstream::Checkpoint(request));
+            }
+        }
+        member.get_time() + POLL_INTERVAL
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        from: PartitionId,
+        reply: CheckpointReply,
+    ) -> Option<Completion> {
+        self.pending_data.as_ref().filter(|_| reply.revision == self.revision)?;
+        self.copies.iter_mut().find(|(partition, _)| *partition == from)?.1 = CopyState::Answered;
+        if reply.stored.version > self.latest.version {
+            self.latest = reply.stored;
+        }
+        let answers = self.copies.iter().filter(|(_, state)| *state == CopyState::Answered);
+        (answers.count() >= self.quorum_size).then(|| {
+            self.pending_data = None;
+            match self.revision {
+                0 => Completion::Read(std::mem::take(&mut self.latest.data)),
+                _ => Completion::Write,
+            }
+        })
+    }
+}

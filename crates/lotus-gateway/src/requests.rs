@@ -1,0 +1,301 @@
+//! A connection's requests, from their arrival to their one outcome.
+
+use super::attachment::Attachment;
+use super::member::Member;
+use super::route::Stream;
+use super::window::Permit;
+use lotus_frames::{DeclineReason, ForwardedRequest, Upstream};
+use lotus_options::PlantedBug;
+use lotus_protocol::ServerMessage;
+use lotus_runtime::Time;
+use lotus_types::{
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
+    RequestId,
+};
+use std::time::Duration;
+
+/// A request without an outcome for this long, on a stream that seems healthy, causes a fence.
+const FENCE_AFTER: Duration = Duration::from_millis(500);
+/// Timeouts are checked no more often than this, so that a stall cannot cause a storm of timers.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
+/// Emptied request queues that a gateway keeps for reuse.
+const MAX_SPARE_QUEUE_COUNT: usize = 1024;
+
+/// A request that has no outcome yet.
+pub(super) struct InFlight {
+    request: Request,
+    arrival_time: Time,
+    deadline: Time,
+    /// The stream that carried it and when, or `None` while the gateway holds it. Once that stream
+    /// has ended, the request is in doubt.
+    sent: Option<(u64, Time)>,
+    is_pending_sent: bool,
+    permit: Permit,
+}
+
+impl Member {
+    #[inline]
+    pub fn handle_request(&mut self, request: Request, arrival_time: Time, expiry: Option<Time>) {
+        let partition = request.symbol.get_partition(self.gateway.get_partition_count());
+        let request_id = request.request_id;
+        self.gateway.metrics.count_request(request.action.is_cancel());
+        if request_id <= self.last_request_id.max(self.get_attachment(partition).highest_request_id)
+        {
+            return self.send(&ServerMessage::Invalid {
+                request_id,
+                reason: RejectReason::DuplicateRequestId,
+            });
+        }
+        self.last_request_id = request_id;
+        self.renames.handle_request(&request);
+        let (options, now) = (&self.gateway.options, self.get_time());
+        let pending_time = arrival_time + options.order_deadline * 2;
+        let deadline = match request.action.is_cancel() {
+            true => arrival_time + options.cancel_deadline,
+            false => (arrival_time + options.order_deadline).min(expiry.unwrap_or(Time::MAX)),
+        };
+        if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
+            return self.decline(&request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
+        }
+        if let Some(Err(delay)) =
+            self.throttle.as_ref().map(|throttle| throttle.admit(&request.action, now))
+        {
+            return self.refuse(&request, RefuseReason::Throttled, delay);
+        }
+        let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
+        let oldest_send_time = oldest.and_then(|entry| entry.sent).map(|(_, time)| time);
+        let Some(permit) =
+            self.windows.try_acquire(partition, &request.action, oldest_send_time, now)
+        else {
+            return self.decline(&request, DeclineReason::Refused(RefuseReason::Overloaded));
+        };
+        let route = self.get_route(partition);
+        let attachment = &mut self.attachments[usize::from(partition.0)];
+        if attachment.in_flight.capacity() == 0 {
+            attachment.in_flight = self.gateway.spare_queues.borrow_mut().pop().unwrap_or_default();
+        }
+        let stream = route.get_stream().filter(|&stream| attachment.is_ready(&route, stream));
+        let sent = stream.map(|stream| (stream.nonce, now));
+        let is_pending_sent = false;
+        attachment.in_flight.push_back(InFlight {
+            request,
+            arrival_time,
+            deadline,
+            sent,
+            is_pending_sent,
+            permit,
+        });
+        if let Some(stream) = stream {
+            self.forward_request(partition, stream, request, deadline);
+            self.mark_active(partition);
+            self.request_timer(pending_time);
+        } else {
+            attachment.settled_nonce = None;
+            self.require_attachment(partition);
+            let is_held = self.get_attachment(partition).settled_nonce.is_none();
+            self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
+        }
+    }
+
+    #[inline]
+    fn forward_request(
+        &self,
+        partition: PartitionId,
+        stream: Stream,
+        request: Request,
+        deadline: Time,
+    ) {
+        let forwarded = ForwardedRequest {
+            session: self.session,
+            session_epoch: self.attachments[usize::from(partition.0)].session_epoch,
+            firm: self.firm,
+            deadline: deadline.0,
+            request,
+            previous_order_ids: self.renames.get_previous_order_ids(&request),
+            label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request.request_id)),
+        };
+        self.send_upstream(partition, stream, &Upstream::Request(forwarded));
+    }
+
+    /// Sends the requests that are held, or that an earlier stream carried without effect, and
+    /// refuses those that cannot go any more. Every report before the stream's fence is delivered.
+    pub fn settle_requests(&mut self, partition: PartitionId, stream: Stream) {
+        let attachment = self.get_attachment(partition);
+        if attachment.settled_nonce.replace(stream.nonce) == Some(stream.nonce) {
+            return;
+        }
+        let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
+        let now = self.get_time();
+        self.retain_requests(partition, |member, entry| {
+            if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
+                return None;
+            }
+            let Request { request_id, action, .. } = entry.request;
+            // The release of a kill switch must not follow the engagement that was sent after it.
+            let is_release =
+                action == Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
+            let is_overtaken = request_id <= highest_request_id
+                || ((!action.is_cancel() || is_release) && request_id < highest_cancel_id);
+            if now >= entry.deadline || is_overtaken {
+                return Some(DeclineReason::Refused(RefuseReason::Unavailable));
+            }
+            entry.sent = Some((stream.nonce, now));
+            member.forward_request(partition, stream, entry.request, entry.deadline);
+            None
+        });
+    }
+
+    /// Rejects the held requests whose ids an earlier connection has used in the partition.
+    pub fn reject_resent_requests(&mut self, partition: PartitionId) {
+        let highest_request_id = self.get_attachment(partition).highest_request_id;
+        self.retain_requests(partition, |_, entry| {
+            (entry.request.request_id <= highest_request_id)
+                .then_some(DeclineReason::Invalid(RejectReason::DuplicateRequestId))
+        });
+    }
+
+    /// Refuses expired held requests, sends `Pending`, and fences if a request seems lost.
+    pub fn check_request_timeouts(&mut self, partition: PartitionId) {
+        let (now, options) = (self.get_time(), self.gateway.options);
+        let open_nonce = self.get_route(partition).get_stream().map(|stream| stream.nonce);
+        let mut next_check_time = Time::MAX;
+        self.retain_requests(partition, |member, entry| {
+            let is_in_doubt = entry.sent.is_some_and(|(nonce, _)| Some(nonce) != open_nonce);
+            let timeout = match entry.sent {
+                None => entry.deadline,
+                Some(_) if is_in_doubt && options.has_bug(PlantedBug::RefuseInDoubt) => now,
+                Some(_) if is_in_doubt => now + FENCE_AFTER,
+                Some((_, send_time)) => {
+                    let fence_time = send_time + FENCE_AFTER.max(options.order_deadline * 4);
+                    if now >= fence_time {
+                        member.gateway.close_route(partition);
+                        // The ledger also drops the requests of a superseded connection, whose
+                        // notice may have been lost with a stream. An attach repeats the notice.
+                        member.get_attachment(partition).require_again();
+                    }
+                    fence_time.max(now + MIN_CHECK_INTERVAL)
+                }
+            };
+            if now >= timeout {
+                return Some(DeclineReason::Refused(RefuseReason::Unavailable));
+            }
+            next_check_time = next_check_time.min(timeout);
+            let pending_time = entry.arrival_time + options.order_deadline * 2;
+            if now < pending_time {
+                next_check_time = next_check_time.min(pending_time);
+            } else if !std::mem::replace(&mut entry.is_pending_sent, true) {
+                member.send(&ServerMessage::Pending { request_id: entry.request.request_id });
+            }
+            None
+        });
+        self.request_timer(next_check_time.max(now + MIN_CHECK_INTERVAL));
+    }
+
+    /// Removes and declines each request in flight for which `decide` returns a reason.
+    fn retain_requests(
+        &mut self,
+        partition: PartitionId,
+        mut decide: impl FnMut(&mut Self, &mut InFlight) -> Option<DeclineReason>,
+    ) {
+        let mut in_flight = std::mem::take(&mut self.get_attachment(partition).in_flight);
+        in_flight.retain_mut(|entry| {
+            decide(self, entry).map(|reason| self.decline(&entry.request, reason)).is_none()
+        });
+        self.get_attachment(partition).in_flight = in_flight;
+        self.recycle_queue(partition);
+    }
+
+    /// Ends the request, if any, whose outcome is the report that was just delivered.
+    #[inline]
+    pub fn complete_request(&mut self, partition: PartitionId, report: &ReportKind) {
+        let Some((request, arrival_time)) =
+            report.get_request_id().and_then(|id| self.take_request(partition, id))
+        else {
+            return;
+        };
+        let is_rejected = matches!(report, ReportKind::Rejected { .. });
+        self.gateway.metrics.count_report(is_rejected);
+        self.gateway.metrics.response_latency.record_interval(arrival_time, self.get_time());
+        let attachment = self.get_attachment(partition);
+        let highest_id = match request.action.is_cancel() {
+            true => &mut attachment.highest_cancel_id,
+            false => &mut attachment.highest_request_id,
+        };
+        *highest_id = request.request_id.max(*highest_id);
+        self.renames.handle_outcome(&request, is_rejected);
+    }
+
+    pub fn handle_decline(
+        &mut self,
+        partition: PartitionId,
+        session_epoch: u64,
+        request_id: RequestId,
+        reason: DeclineReason,
+    ) {
+        let epochs =
+            [self.get_attachment(partition).session_epoch, self.login.get_provisional_epoch()];
+        if epochs.contains(&session_epoch)
+            && let Some((request, _)) = self.take_request(partition, request_id)
+        {
+            self.decline(&request, reason);
+        }
+    }
+
+    /// Removes a request that was sent, and returns it with its arrival time.
+    #[inline(always)]
+    fn take_request(
+        &mut self,
+        partition: PartitionId,
+        request_id: RequestId,
+    ) -> Option<(Request, Time)> {
+        let in_flight = &mut self.get_attachment(partition).in_flight;
+        let index = match in_flight.front()?.request.request_id == request_id {
+            true => 0,
+            false => in_flight
+                .binary_search_by_key(&request_id, |entry| entry.request.request_id)
+                .ok()?,
+        };
+        let (_, send_time) = in_flight[index].sent?;
+        let entry = if index == 0 { in_flight.pop_front() } else { in_flight.remove(index) }?;
+        entry.permit.release(send_time, self.get_time());
+        self.recycle_queue(partition);
+        Some((entry.request, entry.arrival_time))
+    }
+
+    #[inline]
+    fn recycle_queue(&mut self, partition: PartitionId) {
+        let in_flight = &mut self.attachments[usize::from(partition.0)].in_flight;
+        if in_flight.is_empty() && in_flight.capacity() > 0 {
+            let (queue, mut spare_queues) =
+                (std::mem::take(in_flight), self.gateway.spare_queues.borrow_mut());
+            if spare_queues.len() < MAX_SPARE_QUEUE_COUNT {
+                spare_queues.push(queue);
+            }
+        }
+    }
+
+    fn decline(&mut self, request: &Request, reason: DeclineReason) {
+        match reason {
+            DeclineReason::Invalid(reason) => {
+                self.gateway.metrics.invalid_count.increment();
+                self.renames.handle_outcome(request, true);
+                self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
+            }
+            DeclineReason::Refused(reason) => {
+                let deadline_count = if reason == RefuseReason::Unavailable { 4 } else { 1 };
+                self.refuse(request, reason, self.gateway.options.order_deadline * deadline_count);
+            }
+        }
+    }
+
+    fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
+        self.gateway.metrics.count_refusal(reason);
+        self.renames.handle_outcome(request, true);
+        let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        self.send(&ServerMessage::Refused {
+            request_id: request.request_id,
+            reason,
+            retry_after_us,
+        });
+    }
+}

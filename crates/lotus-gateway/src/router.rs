@@ -1,0 +1,251 @@
+//! Keeps a stream open to each partition's leader, and passes what arrives to the sessions.
+//!
+//! A request in flight when a stream ends may be in the next leader's log, so it cannot be refused
+//! truthfully. The router therefore fences first: once the fence is applied, nothing from earlier
+//! streams can take effect, and the leader has sent every report before it. Only then do the
+//! sessions treat their unanswered requests as void.
+
+use super::Gateway;
+use super::member::Member;
+use super::route::{Route, RouteState, Stream};
+use lotus_access::Logout;
+use lotus_cluster::{GroupId, NodeId};
+use lotus_frames::{Downstream, StreamId, Upstream, send_upstream};
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{Context, Outcome, Process, Time};
+use lotus_types::{PartitionId, SessionId};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
+const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_FENCE_DOUBLINGS: u32 = 4;
+/// Background attaches are sent in batches of about this many, this often. Attaching the sessions
+/// of a failed gateway to every partition at once would outweigh the opening burst.
+const ATTACH_BATCH_LENGTH: usize = 64;
+const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
+/// This many sessions are told to move, this often, which is a rate of logins that the other
+/// gateways absorb. Each session is then without a connection for only a few milliseconds.
+const MOVE_BATCH_LENGTH: usize = 32;
+const MOVE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
+pub struct Router {
+    gateway: Rc<Gateway>,
+    next_attach_time: Time,
+    next_move_time: Time,
+}
+
+impl Router {
+    pub(super) fn new(gateway: Rc<Gateway>) -> Self {
+        Self { gateway, next_attach_time: Time::ZERO, next_move_time: Time::ZERO }
+    }
+
+    /// Closes the streams to `node`, whose link went up or down.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        for cell in &self.gateway.routes {
+            if cell.get().get_current_stream().is_some_and(|stream| stream.leader == node) {
+                cell.update(|route| Route { state: RouteState::Closed, ..route });
+            }
+        }
+        self.gateway.router.wake();
+    }
+
+    /// Handles one item that `leader` sent on the stream `id`.
+    #[inline(always)]
+    pub fn handle_downstream(&mut self, leader: NodeId, id: StreamId, item: Downstream) {
+        let StreamId { partition, nonce } = id;
+        let Some(cell) = self.gateway.routes.get(usize::from(partition.0)) else { return };
+        let (route, stream) = (cell.get(), Stream { leader, nonce });
+        if route.get_current_stream() != Some(stream) {
+            return;
+        }
+        match item {
+            Downstream::Report { stream_number, session, report } => {
+                if route.received != Some(stream_number.wrapping_sub(1)) {
+                    return self.gateway.close_route(partition);
+                }
+                cell.set(Route { received: Some(stream_number), ..route });
+                self.visit_member(session, |member| {
+                    member.handle_reports(partition, [report], false)
+                });
+            }
+            Downstream::Replayed { session, reports } => {
+                self.visit_member(session, |member| {
+                    member.handle_reports(partition, reports, true)
+                });
+            }
+            Downstream::ReportsExpired { session, last_report_number } => {
+                self.call_member(session, |member| {
+                    member.handle_expiry(partition, last_report_number)
+                });
+            }
+            Downstream::Declined { session, session_epoch, request_id, reason } => {
+                self.visit_member(session, |member| {
+                    member.handle_decline(partition, session_epoch, request_id, reason)
+                });
+            }
+            Downstream::Attached(attached) => {
+                self.call_member(attached.session, |member| {
+                    member.handle_attach(partition, attached)
+                });
+            }
+            Downstream::Superseded { session, winner } => {
+                self.call_member(session, |member| member.check_superseded(winner));
+            }
+            Downstream::Opened { stream_number, is_complete } => {
+                cell.set(Route {
+                    state: RouteState::Open(stream),
+                    received: Some(stream_number),
+                    generation: route.generation + u32::from(!is_complete),
+                    timeout_count: 0,
+                    ..route
+                });
+                self.handle_open(partition, is_complete);
+            }
+            Downstream::Checkpoint(reply) => {
+                self.visit_member(reply.session, |member| {
+                    member.handle_checkpoint(partition, reply)
+                });
+            }
+            Downstream::Closed => self.gateway.close_route(partition),
+        }
+    }
+
+    fn handle_open(&self, partition: PartitionId, is_complete: bool) {
+        let sessions: Vec<_> = self.gateway.active_sessions.borrow().iter().copied().collect();
+        for session in sessions {
+            self.visit_member(session, |member| member.advance(partition));
+        }
+        if !is_complete {
+            let mut queue = self.gateway.attach_queue.borrow_mut();
+            self.gateway.list_sessions().into_iter().for_each(|session| queue.push(session));
+            self.gateway.router.wake();
+        }
+    }
+
+    #[inline]
+    fn visit_member(&self, session: SessionId, function: impl FnOnce(&mut Member)) {
+        self.call_member(session, |member| {
+            function(member);
+            Ok(())
+        });
+    }
+
+    /// Runs `function` in the session's process, which logs out if it fails.
+    #[inline]
+    fn call_member(
+        &self,
+        session: SessionId,
+        function: impl FnOnce(&mut Member) -> Result<(), Logout>,
+    ) {
+        if let Some(address) = self.gateway.find_session(session) {
+            // A session that panics exits and closes its socket; its client then logs in again.
+            let _ = address.call(|session, context| session.run_as_member(context, function));
+        }
+    }
+
+    /// Fences every partition whose stream is closed, timed out or leads to a former leader.
+    fn update_routes(&self, context: &mut Context<Self>) {
+        let Gateway { peers, routes, system, .. } = &*self.gateway;
+        let now = context.get_time();
+        for (partition, cell) in (0..).map(PartitionId).zip(routes) {
+            let mut route = cell.get();
+            let claim = peers.get_leader(GroupId(partition.0));
+            let Some((leader, term)) =
+                claim.filter(|&(leader, _)| peers.get_link(leader).is_some())
+            else {
+                cell.set(Route { state: RouteState::Closed, ..route });
+                continue;
+            };
+            let is_current = route.term == term
+                && route.get_current_stream().is_some_and(|stream| stream.leader == leader);
+            route.timeout_count = match route.state {
+                RouteState::Open(_) if is_current => continue,
+                RouteState::Fencing { retry_time, .. } if is_current && now < retry_time => {
+                    context.set_timer(retry_time);
+                    continue;
+                }
+                RouteState::Fencing { .. } if is_current => route.timeout_count + 1,
+                _ => 0,
+            };
+            let nonce = system.generate_random();
+            let retry_time =
+                now + FENCE_TIMEOUT * (1 << route.timeout_count.min(MAX_FENCE_DOUBLINGS));
+            let state = RouteState::Fencing { stream: Stream { leader, nonce }, retry_time };
+            cell.set(Route { state, term, ..route });
+            let fence = Upstream::Fence { received: route.received };
+            send_upstream(peers, leader, StreamId { partition, nonce }, &fence);
+            context.set_timer(retry_time);
+        }
+    }
+
+    fn attach_in_background(&mut self, context: &mut Context<Self>) {
+        let now = context.get_time();
+        if now >= self.next_attach_time {
+            let mut attach_count = 0;
+            while attach_count < ATTACH_BATCH_LENGTH {
+                let Some(session) = self.gateway.attach_queue.borrow_mut().pop() else { break };
+                attach_count += 1;
+                self.visit_member(session, |member| {
+                    attach_count += member.attach_to_used_partitions()
+                });
+            }
+            self.next_attach_time =
+                now + ATTACH_INTERVAL * attach_count as u32 / ATTACH_BATCH_LENGTH as u32;
+        }
+        if !self.gateway.attach_queue.borrow().order.is_empty() {
+            context.set_timer(self.next_attach_time);
+        }
+    }
+
+    fn move_sessions_if_due(&mut self, context: &mut Context<Self>) {
+        let Gateway { peers, directory, .. } = &*self.gateway;
+        if !peers.should_move_clients() || self.gateway.get_session_count() == 0 {
+            return;
+        }
+        let now = context.get_time();
+        if now >= self.next_move_time {
+            // Nobody can trade at an isolated gateway, so nobody gains by staying.
+            self.next_move_time = if peers.is_isolated() { now } else { now + MOVE_INTERVAL };
+            let sessions: Vec<_> =
+                directory.borrow().keys().copied().take(MOVE_BATCH_LENGTH).collect();
+            for session in sessions {
+                self.call_member(session, |_| Err(LogoutReason::Move.into()));
+            }
+        }
+        context.set_timer(self.next_move_time);
+    }
+}
+
+impl Gateway {
+    /// Ends the partition's stream, so that the router fences it again.
+    pub(super) fn close_route(&self, partition: PartitionId) {
+        self.routes[usize::from(partition.0)]
+            .update(|route| Route { state: RouteState::Closed, ..route });
+        self.router.wake();
+    }
+}
+
+impl Process for Router {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        // The sessions have exited with the previous router.
+        self.gateway.routes.iter().for_each(|route| route.set(Route::default()));
+        context.wake();
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.update_routes(context);
+        self.attach_in_background(context);
+        self.move_sessions_if_due(context);
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+}

@@ -1,0 +1,141 @@
+//! The process behind one order-entry connection. A front end decodes its protocol and passes
+//! everything after the login to a [`Member`], which holds the session logic of every protocol.
+
+use super::Gateway;
+use super::fix::FixState;
+use super::member::Member;
+use lotus_access::{Connection, Logout};
+use lotus_ledger::Login;
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket};
+use lotus_types::{FirmId, SessionId};
+use std::convert::Infallible;
+use std::rc::Rc;
+
+/// Messages read in one activation, so that a flooding session shares the scheduler with others.
+pub(super) const MESSAGES_PER_ACTIVATION: usize = 256;
+
+pub(super) struct Session {
+    pub gateway: Rc<Gateway>,
+    pub connection: Rc<Connection>,
+    pub member: Option<Member>,
+    /// `None` if the protocol is the native one.
+    pub fix: Option<FixState>,
+}
+
+impl Session {
+    pub fn new(gateway: Rc<Gateway>, socket: Socket, fix: Option<FixState>) -> Self {
+        let interval = gateway.options.session_heartbeat_interval;
+        let connection = Rc::new(Connection::new(socket, gateway.system.get_time(), interval));
+        Self { gateway, connection, member: None, fix }
+    }
+
+    /// Runs `function` on behalf of another process, and ends the session if it fails.
+    #[inline]
+    pub fn run_as_member(
+        &mut self,
+        context: &mut Context<Self>,
+        function: impl FnOnce(&mut Member) -> Result<(), Logout>,
+    ) {
+        let result = self.member.as_mut().map_or(Ok(()), function);
+        if let Err(reason) = self.finish_activation(result, context) {
+            context.get_address().exit(reason);
+        }
+    }
+
+    #[inline]
+    fn finish_activation(
+        &mut self,
+        result: Result<(), Logout>,
+        context: &mut Context<Self>,
+    ) -> Outcome {
+        let is_fix = self.fix.is_some();
+        let result = result.and_then(|()| if is_fix { self.poll_fix(context) } else { Ok(()) });
+        if let Some(deadline) = self.member.as_mut().and_then(Member::take_timer_request) {
+            context.set_timer(deadline);
+        }
+        let result = result.and_then(|()| self.connection.check_limits());
+        result.map_err(|logout| match is_fix {
+            true => self.close_fix(Some(logout)),
+            false => self.connection.log_out(logout),
+        })
+    }
+
+    /// Makes this the session's connection at this gateway, unless one with a higher epoch is.
+    pub fn create_member(
+        &self,
+        session: SessionId,
+        firm: FirmId,
+        login_epoch: u64,
+        context: &Context<Self>,
+    ) -> Result<Member, Logout> {
+        self.connection.socket.set_authenticated(session.0);
+        let gateway = &self.gateway;
+        if gateway.peers.should_move_clients() {
+            return Err(LogoutReason::Move.into());
+        }
+        let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
+        if let Some(previous) = gateway.find_session(session) {
+            let mut previous_epoch = None;
+            let _ = previous.call(|previous, context| {
+                previous.run_as_member(context, |member| {
+                    previous_epoch = Some(member.login.epoch).filter(|&epoch| epoch >= login_epoch);
+                    previous_epoch.map_or_else(|| member.check_superseded(login), |_| Ok(()))
+                });
+            });
+            if let Some(epoch) = previous_epoch {
+                return Err(Logout::with_value(LogoutReason::Superseded, epoch));
+            }
+        }
+        gateway.directory.borrow_mut().insert(session, context.get_address().clone());
+        Ok(Member::new(gateway.clone(), self.connection.clone(), session, firm, login))
+    }
+}
+
+impl Process for Session {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.connection.socket.set_waker(context.get_waker());
+        self.handle_timer(context)
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let result = match self.fix {
+            None => self.read_native_messages(context),
+            Some(_) => self.read_fix_messages(context),
+        };
+        match result {
+            Ok(true) => context.wake(),
+            Ok(false) if self.connection.socket.is_closed() => return Err(self.close_fix(None)),
+            _ => {}
+        }
+        self.finish_activation(result.map(drop), context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        if let Some(member) = &mut self.member {
+            member.handle_timer();
+        }
+        // A FIX session has its own heartbeat rules.
+        if self.fix.as_ref().is_some_and(FixState::is_logged_on) {
+            return self.finish_activation(Ok(()), context);
+        }
+        let idle_deadline = self.connection.check_idle(context.get_time());
+        let result = idle_deadline.map(|deadline| context.set_timer(deadline));
+        self.finish_activation(result, context)
+    }
+
+    fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
+        self.member.iter_mut().for_each(Member::close_usage);
+        if let Some(member) = &self.member
+            && self.gateway.find_session(member.session).as_ref() == Some(context.get_address())
+        {
+            self.gateway.directory.borrow_mut().remove(&member.session);
+            self.gateway.active_sessions.borrow_mut().remove(&member.session);
+            if self.gateway.options.cancel_on_disconnect {
+                self.gateway.ended_sessions.borrow_mut().insert(member.session);
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Limits what one firm has in flight from this gateway to one partition.
+//!
+//! Without the limit, a flood would queue in the sockets between nodes, where neither priority nor
+//! expiry applies, and delay everyone. The window shrinks only while its firm both fills it and
+//! sees slow responses, so the flooder is refused and a firm that shares its queue is not.
+//!
+//! "Slow" is stricter for a flood, which would otherwise keep its leader so busy that the other
+//! firms' requests barely met their deadline (`journal/overload.md`).
+
+use lotus_options::{CANCEL_CAPACITY_FACTOR, VenueOptions};
+use lotus_runtime::Time;
+use lotus_types::{Action, PartitionId};
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// The limit is kept in these fractions of a request. A prompt response adds one of them, and a
+/// slow one removes a whole request, so a full window settles where one response in nine is slow.
+const SCALE: u32 = 8;
+const MIN_LIMIT: u32 = 4;
+/// Fewer requests in flight than this are never taken for a standing queue.
+const MIN_BACKLOG: u32 = 128;
+/// A flood offers more than one request in this time, which is 62,500 per second.
+const FLOOD_INTERVAL_NS: u64 = 16_000;
+/// It has offered this many requests beyond that rate.
+const FLOOD_EXCESS_COUNT: u64 = 256;
+/// A window without offers for this many order deadlines opens fully, so that one slow burst does
+/// not get the next one refused.
+const RESET_DEADLINE_COUNT: u64 = 4;
+/// The percentages of the order deadline after which a response is slow.
+const SLOW_PERCENT: u64 = 60;
+const FLOOD_SLOW_PERCENT: u64 = 35;
+
+/// A self-adjusting limit on unanswered orders. Cancels have a multiple of it, for themselves.
+#[derive(Clone)]
+struct Window {
+    /// Orders, then cancels.
+    in_flight_counts: [Cell<u32>; 2],
+    scaled_limit: Cell<u32>,
+    max_limit: u32,
+    /// When the offered requests would end if each took [`FLOOD_INTERVAL_NS`].
+    offer_end_ns: Cell<u64>,
+    order_deadline_ns: u64,
+}
+
+impl Window {
+    /// Returns the requests of one kind in flight, in units of the order limit.
+    #[inline]
+    fn get_load(&self, is_cancel: bool) -> u32 {
+        let count = self.in_flight_counts[usize::from(is_cancel)].get();
+        if is_cancel { count / CANCEL_CAPACITY_FACTOR } else { count }
+    }
+
+    #[inline]
+    fn record_offer(&self, now: Time) {
+        if now.0 > self.offer_end_ns.get() + self.order_deadline_ns * RESET_DEADLINE_COUNT {
+            self.scaled_limit.set(self.max_limit * SCALE);
+        }
+        let max_end_ns = now.0 + 2 * FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
+        self.offer_end_ns.update(|end_ns| (end_ns.max(now.0) + FLOOD_INTERVAL_NS).min(max_end_ns));
+    }
+
+    #[inline]
+    fn is_slow(&self, send_time: Time, now: Time) -> bool {
+        let is_flood = self.offer_end_ns.get() > now.0 + FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
+        let percent = if is_flood { FLOOD_SLOW_PERCENT } else { SLOW_PERCENT };
+        now.0 > send_time.0 + self.order_deadline_ns / 100 * percent
+    }
+}
+
+/// One firm's windows, two per partition. The second is for status requests, so that polling
+/// neither fills nor shrinks the window of orders and cancels.
+#[derive(Clone)]
+pub(super) struct FirmWindows(Rc<[Window]>);
+
+impl FirmWindows {
+    pub fn new(partition_count: u16, options: &VenueOptions) -> Self {
+        let window = Window {
+            in_flight_counts: Default::default(),
+            scaled_limit: Cell::new(options.firm_window * SCALE),
+            max_limit: options.firm_window,
+            offer_end_ns: Cell::new(0),
+            order_deadline_ns: options.order_deadline.as_nanos() as u64,
+        };
+        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).collect())
+    }
+
+    /// Takes a slot, unless the window is full. `oldest_send_time` is that of an earlier request in
+    /// flight, whose age stops a growing queue before any slow response has come back.
+    #[inline]
+    pub fn try_acquire(
+        &self,
+        partition: PartitionId,
+        action: &Action,
+        oldest_send_time: Option<Time>,
+        now: Time,
+    ) -> Option<Permit> {
+        let is_cancel = action.is_cancel() && !action.is_status_request();
+        let window_index = 2 * u32::from(partition.0) + u32::from(action.is_status_request());
+        let window = &self.0[window_index as usize];
+        window.record_offer(now);
+        let load = window.get_load(is_cancel);
+        if load >= MIN_BACKLOG
+            && !is_cancel
+            && oldest_send_time.is_some_and(|time| window.is_slow(time, now))
+        {
+            window.scaled_limit.update(|limit| limit.min(load * SCALE));
+        }
+        (load < window.scaled_limit.get() / SCALE).then(|| {
+            window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
+            Permit { windows: self.clone(), window_index, is_cancel, is_slow: false }
+        })
+    }
+}
+
+/// A slot in a window. Dropping it frees the slot, also when its session crashes.
+pub(super) struct Permit {
+    windows: FirmWindows,
+    window_index: u32,
+    is_cancel: bool,
+    is_slow: bool,
+}
+
+impl Permit {
+    /// Frees the slot of a request whose response has arrived.
+    #[inline]
+    pub fn release(mut self, send_time: Time, now: Time) {
+        self.is_slow = self.windows.0[self.window_index as usize].is_slow(send_time, now);
+    }
+}
+
+impl Drop for Permit {
+    #[inline]
+    fn drop(&mut self) {
+        let window = &self.windows.0[self.window_index as usize];
+        let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
+        if !self.is_slow {
+            window.scaled_limit.set((limit + 1).min(max_limit * SCALE));
+        } else if window.get_load(self.is_cancel) * SCALE * 2 > limit {
+            window.scaled_limit.set((limit - SCALE).max(MIN_LIMIT.min(max_limit) * SCALE));
+        }
+        window.in_flight_counts[usize::from(self.is_cancel)].update(|count| count - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{OrderId, Price, ProtectionAction, Quantity, Side};
+
+    const REPLACE: Action = Action::Replace {
+        order_id: OrderId(1),
+        new_order_id: OrderId(2),
+        side: Side::Buy,
+        price: Price(1),
+        quantity: Quantity(1),
+    };
+    const CANCEL: Action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+    const STATUS: Action =
+        Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
+    const NOW: Time = Time(1_000_000_000);
+    const SLOW_SEND_TIME: Time = Time(NOW.0 - 4_000_000);
+
+    fn fill_window(windows: &FirmWindows, action: Action, is_backlogged: bool) -> Vec<Permit> {
+        let oldest_send_time = is_backlogged.then_some(SLOW_SEND_TIME);
+        std::iter::from_fn(|| windows.try_acquire(PartitionId(0), &action, oldest_send_time, NOW))
+            .collect()
+    }
+
+    fn run_round(windows: &FirmWindows, is_slow: bool) -> usize {
+        let (permits, send_time) =
+            (fill_window(windows, REPLACE, false), if is_slow { SLOW_SEND_TIME } else { NOW });
+        let permit_count = permits.len();
+        permits.into_iter().for_each(|permit| permit.release(send_time, NOW));
+        permit_count
+    }
+
+    /// Offers orders for 0.2 s, each answered after 2.5 ms, and returns the share that is admitted.
+    fn measure_admitted_share(rate: u64) -> f64 {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        let mut in_flight = std::collections::VecDeque::<(Time, Permit)>::new();
+        let (offered_count, mut admitted_count) = (rate / 5, 0);
+        for now in (0..offered_count).map(|index| Time(index * 1_000_000_000 / rate)) {
+            while let Some((send_time, permit)) =
+                in_flight.pop_front_if(|(time, _)| time.0 + 2_500_000 <= now.0)
+            {
+                permit.release(send_time, now);
+            }
+            let oldest_send_time = in_flight.front().map(|(time, _)| *time);
+            if let Some(permit) =
+                windows.try_acquire(PartitionId(0), &REPLACE, oldest_send_time, now)
+            {
+                in_flight.push_back((now, permit));
+                admitted_count += 1;
+            }
+        }
+        f64::from(admitted_count) / offered_count as f64
+    }
+
+    #[test]
+    fn throttles_a_flood_but_not_the_required_rate_at_the_same_latency() {
+        assert_eq!(measure_admitted_share(40_000), 1.0);
+        let flood_share = measure_admitted_share(250_000);
+        assert!(flood_share < 0.05, "flood_share is {flood_share}");
+    }
+
+    #[test]
+    fn shrinks_under_a_slow_flood_and_recovers() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        let slow_counts: Vec<_> = (0..5).map(|_| run_round(&windows, true)).collect();
+        let fast_counts: Vec<_> = (0..70).map(|_| run_round(&windows, false)).collect();
+
+        assert_eq!((slow_counts[0], slow_counts[4], fast_counts[69]), (4096, 4, 4096));
+    }
+
+    #[test]
+    fn opens_fully_after_a_pause() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        assert_eq!((0..5).map(|_| run_round(&windows, true)).min(), Some(4));
+        let window = &windows.0[0];
+
+        let limits = [10_000_000, 40_000_000].map(|delay_ns| {
+            window.record_offer(Time(NOW.0 + delay_ns));
+            window.scaled_limit.get() / SCALE
+        });
+
+        assert_eq!(limits, [4, 4096]);
+    }
+
+    #[test]
+    fn does_not_shrink_for_a_light_sender_that_sees_slow_responses() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        for _ in 0..100_000 {
+            windows
+                .try_acquire(PartitionId(0), &REPLACE, Some(SLOW_SEND_TIME), NOW)
+                .unwrap()
+                .release(SLOW_SEND_TIME, NOW);
+        }
+        assert_eq!(fill_window(&windows, REPLACE, false).len(), 4096);
+    }
+
+    #[test]
+    fn keeps_the_capacity_of_orders_and_cancels_during_slow_status_polling() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        for permit in fill_window(&windows, STATUS, true) {
+            permit.release(SLOW_SEND_TIME, NOW);
+        }
+
+        let permits = [STATUS, REPLACE, CANCEL].map(|action| fill_window(&windows, action, false));
+
+        assert_eq!(permits.each_ref().map(Vec::len), [4, 4096, 16_384]);
+    }
+
+    #[test]
+    fn stops_a_backlog_of_orders_and_keeps_room_for_cancels() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        let orders = fill_window(&windows, REPLACE, true);
+
+        assert_eq!((orders.len(), fill_window(&windows, CANCEL, true).len()), (128, 512));
+    }
+}

@@ -1,0 +1,231 @@
+//! The ITCH encoding of a partition's feed.
+//!
+//! Its numbering is replicated state, so every replica and every replay gives a message the same
+//! number. A message's *position* counts from 1 over all days, and each day is one transport
+//! session. Without a reader the ledger only counts messages and does not create them.
+//! Reserved symbols do not appear.
+
+mod identifiers;
+mod recorder;
+mod restatement;
+mod translation;
+
+pub use recorder::ItchLease;
+pub(super) use restatement::Restatement;
+pub use translation::ItchChannel;
+
+use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use identifiers::{BLOCK_ALIGNMENT, Identifiers};
+use lotus_book::{Book, RestingOrder};
+use lotus_itch::Message;
+use lotus_types::{FeedEvent, FeedMessage, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
+use recorder::Recorder;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use translation::{Translator, create_system_event, has_message};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ItchState {
+    message_count: u64,
+    #[serde(skip)]
+    recorder: Option<Box<Recorder>>,
+    /// `message_count` at the end of each past session.
+    session_ends: Vec<u64>,
+    is_system_open: bool,
+    is_market_open: bool,
+    identifiers: Identifiers,
+}
+
+impl ItchState {
+    #[inline]
+    pub fn get_next_position(&self) -> u64 {
+        self.message_count + 1
+    }
+
+    /// Returns the number of the current session, from 1.
+    #[inline]
+    pub fn get_day(&self) -> u32 {
+        self.session_ends.len() as u32 + 1
+    }
+
+    /// Returns the positions of a session. Those of the current one end at `u64::MAX`.
+    pub fn find_session(&self, day: u32) -> Option<Range<u64>> {
+        let index = (day as usize).checked_sub(1)?;
+        let previous_end = if index == 0 { 0 } else { *self.session_ends.get(index - 1)? };
+        Some(previous_end + 1..self.session_ends.get(index).map_or(u64::MAX, |end| end + 1))
+    }
+
+    /// Unless it already does so, starts to keep the last `capacity` messages at `positions`,
+    /// which have not been reached yet.
+    pub fn record_messages(
+        &mut self,
+        channel: ItchChannel,
+        positions: Range<u64>,
+        capacity: usize,
+    ) -> ItchLease {
+        let create_recorder = || Box::new(Recorder::new(channel, positions, capacity));
+        self.recorder.get_or_insert_with(create_recorder).lease.clone()
+    }
+
+    pub(super) fn stop_recording(&mut self) {
+        self.recorder = None;
+    }
+
+    /// Returns a recorded message.
+    #[inline]
+    pub fn get_message(&self, position: u64) -> Option<&Message> {
+        self.recorder.as_ref()?.get_message(position)
+    }
+
+    pub fn into_messages(self) -> impl Iterator<Item = Message> {
+        self.recorder.into_iter().flat_map(|recorder| recorder.messages)
+    }
+
+    /// Returns the messages that bring a new reader to this state and `books`.
+    pub fn into_snapshot(
+        mut self,
+        channel: ItchChannel,
+        books: &[Book],
+        timestamp: Timestamp,
+    ) -> impl Iterator<Item = Message> {
+        let codes = [('O', true), ('S', self.is_system_open), ('Q', self.is_market_open)];
+        let book_message_count: usize = books.iter().map(|book| 2 + book.get_order_count()).sum();
+        let positions = self.get_next_position()..u64::MAX;
+        let _lease = self.record_messages(channel, positions, codes.len() + book_message_count);
+        for (code, _) in codes.into_iter().filter(|&(_, has_occurred)| has_occurred) {
+            self.emit_system_event(timestamp, code);
+        }
+        books
+            .iter()
+            .enumerate()
+            .for_each(|(index, book)| self.emit_listing(index, book, timestamp));
+        for (index, book) in books.iter().enumerate() {
+            self.emit_orders(index, book.get_instrument().symbol, book.iterate_orders(), timestamp);
+        }
+        self.into_messages()
+    }
+
+    #[inline(always)]
+    pub(super) fn handle_feed_message(
+        &mut self,
+        message: &FeedMessage,
+        indexes: &FxHashMap<Symbol, InstrumentIndex>,
+    ) {
+        let is_visible = has_message(&message.event) & !message.symbol.is_reserved();
+        if self.recorder.is_none() && !message.sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
+            self.message_count += u64::from(is_visible);
+        } else {
+            self.translate_feed_message(message, indexes, is_visible);
+        }
+    }
+
+    #[inline(never)]
+    fn translate_feed_message(
+        &mut self,
+        &FeedMessage { timestamp, symbol, sequence, event, .. }: &FeedMessage,
+        indexes: &FxHashMap<Symbol, InstrumentIndex>,
+        is_visible: bool,
+    ) {
+        let index = indexes[&symbol] as usize;
+        if sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
+            self.identifiers.extend_blocks(index, sequence);
+        }
+        if is_visible {
+            self.emit_translation(index, timestamp, |translator| {
+                translator.translate_event(symbol, sequence, event)
+            });
+        }
+    }
+
+    pub(super) fn handle_market_phase(&mut self, timestamp: Timestamp, phase: TradingPhase) {
+        if self.message_count == 0 {
+            self.emit_system_event(timestamp, 'O');
+        }
+        if phase != TradingPhase::Closed && !std::mem::replace(&mut self.is_system_open, true) {
+            self.emit_system_event(timestamp, 'S');
+        }
+        let is_open = matches!(phase, TradingPhase::Continuous | TradingPhase::ClosingAuction);
+        if std::mem::replace(&mut self.is_market_open, is_open) != is_open {
+            self.emit_system_event(timestamp, if is_open { 'Q' } else { 'M' });
+        }
+    }
+
+    /// Starts the day of the instrument with the next `index`.
+    fn add_instrument(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
+        self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
+        self.emit_listing(index, book, timestamp);
+    }
+
+    fn emit_listing(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
+        let instrument @ Instrument { symbol, .. } = book.get_instrument();
+        if symbol.is_reserved() {
+            return;
+        }
+        self.emit_translation(index, timestamp, |translator| {
+            translator.translate_listing(instrument)
+        });
+        let event = FeedEvent::PhaseChanged { phase: book.get_phase() };
+        self.emit_translation(index, timestamp, |translator| {
+            translator.translate_event(symbol, Sequence(0), event)
+        });
+    }
+
+    fn emit_orders(
+        &mut self,
+        index: usize,
+        symbol: Symbol,
+        orders: impl Iterator<Item = RestingOrder>,
+        timestamp: Timestamp,
+    ) {
+        for order in orders.filter(|_| !symbol.is_reserved()) {
+            let quantity = order.get_displayed_quantity();
+            let event = FeedEvent::Added { side: order.side, price: order.price, quantity };
+            self.emit_translation(index, timestamp, |translator| {
+                translator.translate_event(symbol, order.reference, event)
+            });
+        }
+    }
+
+    fn emit_system_event(&mut self, timestamp: Timestamp, code: char) {
+        self.emit_message(|_, _| create_system_event(timestamp, code));
+    }
+
+    fn emit_translation(
+        &mut self,
+        index: usize,
+        timestamp: Timestamp,
+        translate: impl FnOnce(Translator<'_>) -> Message,
+    ) {
+        self.emit_message(|channel, identifiers| {
+            translate(Translator::new(channel, identifiers, index, timestamp))
+        });
+    }
+
+    fn emit_message(&mut self, create: impl FnOnce(ItchChannel, &Identifiers) -> Message) {
+        self.message_count += 1;
+        self.recorder.take_if(|recorder| !recorder.is_leased());
+        if let Some(recorder) = &mut self.recorder
+            && recorder.positions.contains(&self.message_count)
+        {
+            recorder.push_message(create(recorder.channel, &self.identifiers));
+        }
+    }
+}
+
+impl Ledger {
+    /// Announces a new instrument, or the changed reference data of a listed one.
+    pub(super) fn announce_listing(
+        &mut self,
+        index: InstrumentIndex,
+        is_new: bool,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let timestamp = step.timestamp;
+        self.itch.handle_market_phase(timestamp, self.trading_day.get_market_phase());
+        step.access_book(index, |book| match is_new {
+            true => self.itch.add_instrument(index as usize, book, timestamp),
+            false => self.itch.emit_listing(index as usize, book, timestamp),
+        })
+    }
+}

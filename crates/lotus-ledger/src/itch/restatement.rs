@@ -1,0 +1,90 @@
+//! Starts a session with the directory and the orders that still rest, in steps of bounded cost.
+
+use super::{Identifiers, ItchState};
+use crate::InstrumentIndex;
+use lotus_book::{Book, RestingOrder};
+use lotus_types::{Sequence, Timestamp};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+const ORDERS_PER_STEP: usize = 16;
+/// The cost of a step, counted in commands.
+const STEP_COST: u32 = 16;
+
+/// What happens next to one instrument. Every instrument is listed before any order is emitted.
+enum Stage {
+    List,
+    /// Collects the orders' references, from this cursor of [`Book::scan_orders`].
+    Scan(usize),
+    /// Gives the references their identifiers in ascending order.
+    Number,
+    /// Emits the orders, starting with this one.
+    Emit(Option<RestingOrder>),
+}
+
+pub(crate) struct Restatement {
+    instrument_index: usize,
+    stage: Stage,
+    /// A heap, because a sort cannot pause.
+    references: BinaryHeap<Reverse<Sequence>>,
+}
+
+impl ItchState {
+    /// Ends the session, and returns the steps that start the next.
+    pub(crate) fn start_next_session(&mut self, timestamp: Timestamp) -> Restatement {
+        if std::mem::take(&mut self.is_system_open) {
+            self.emit_system_event(timestamp, 'E');
+        }
+        self.emit_system_event(timestamp, 'C');
+        self.session_ends.push(self.message_count);
+        self.identifiers = Identifiers::default();
+        self.emit_system_event(timestamp, 'O');
+        Restatement { instrument_index: 0, stage: Stage::List, references: BinaryHeap::new() }
+    }
+}
+
+impl Restatement {
+    /// Returns the instrument of the next step, or `None` after the last step.
+    pub fn find_instrument(&mut self, instrument_count: usize) -> Option<InstrumentIndex> {
+        if self.instrument_index == instrument_count && matches!(self.stage, Stage::List) {
+            (self.instrument_index, self.stage) = (0, Stage::Scan(0));
+        }
+        (self.instrument_index < instrument_count)
+            .then_some(self.instrument_index as InstrumentIndex)
+    }
+
+    /// Takes the next step, in `book`, and returns its cost.
+    pub fn apply_step(&mut self, itch: &mut ItchState, book: &Book, timestamp: Timestamp) -> u32 {
+        let (index, references) = (self.instrument_index, &mut self.references);
+        self.stage = match self.stage {
+            Stage::List => {
+                itch.add_instrument(index, book, timestamp);
+                references.reserve(book.get_order_count());
+                self.instrument_index += 1;
+                Stage::List
+            }
+            Stage::Scan(cursor) => {
+                let collect = |order: &RestingOrder| references.push(Reverse(order.reference));
+                book.scan_orders(cursor, ORDERS_PER_STEP, collect)
+                    .map_or(Stage::Number, Stage::Scan)
+            }
+            Stage::Number => {
+                let lowest = std::iter::from_fn(|| Some(references.pop()?.0)).take(ORDERS_PER_STEP);
+                itch.identifiers.add_carried_references(index, lowest);
+                if references.is_empty() { Stage::Emit(None) } else { Stage::Number }
+            }
+            Stage::Emit(start) => {
+                let (symbol, mut orders) =
+                    (book.get_instrument().symbol, book.iterate_orders_from(start));
+                itch.emit_orders(index, symbol, orders.by_ref().take(ORDERS_PER_STEP), timestamp);
+                if let Some(next_order) = orders.next() {
+                    Stage::Emit(Some(next_order))
+                } else {
+                    self.instrument_index += 1;
+                    Stage::Scan(0)
+                }
+            }
+        };
+        STEP_COST
+    }
+}

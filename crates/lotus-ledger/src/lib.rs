@@ -1,0 +1,381 @@
+//! The replicated state machine of one partition.
+//!
+//! A [`Ledger`] and its books are a pure function of the committed log. The same code runs on the
+//! scheduler, where each book belongs to an instrument process, and in background jobs and offline
+//! tools, where the books are a plain vector.
+
+mod checkpoints;
+mod command;
+mod continuation;
+pub mod encoding;
+mod entries;
+mod epoch_bugs;
+mod firm_sessions;
+mod itch;
+mod labels;
+mod look_ahead;
+mod market;
+mod output;
+pub mod packing;
+mod protection;
+mod session_map;
+mod sessions;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod trading_day;
+
+pub use checkpoints::{
+    CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint, UsedPartitions,
+};
+pub use command::{
+    Attach, Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
+};
+pub use itch::{ItchChannel, ItchLease};
+pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
+pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
+pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
+pub use snapshot::{PlainBooks, Replay};
+pub use trading_day::{InstrumentStep, TradingDay};
+
+use checkpoints::CheckpointTable;
+use continuation::Continuation;
+use lotus_book::{Book, Event};
+use lotus_types::{
+    Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
+    RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sessions::SessionTable;
+
+/// The books of one partition, by [`InstrumentIndex`].
+pub trait Books {
+    /// Adds an empty book with the next index.
+    fn add_book(&mut self, instrument: Instrument);
+
+    /// Starts loading a book's own fields into the CPU cache.
+    fn prefetch_book(&self, index: InstrumentIndex);
+
+    /// Runs [`lotus_book::prefetch_actions`] for `requests`.
+    fn prefetch_orders(&self, requests: &[&RequestCommand]);
+
+    /// Runs `operation` on a book. Returns `None` if it panicked or the book's owner is down.
+    fn access_book<R>(
+        &mut self,
+        index: InstrumentIndex,
+        operation: impl FnOnce(&mut Book) -> R,
+    ) -> Option<R>;
+}
+
+/// Why an entry was not applied completely. The ledger and its books must be discarded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    /// The book panicked. None of that command's output was released.
+    #[error("the book failed on command {} of entry {}", .0.offset, .0.index)]
+    BookFailed(CommandPosition),
+    /// The log skips a command that this ledger has applied.
+    #[error("command {} of entry {} was applied, but the log skips it", .0.offset, .0.index)]
+    SkipMissed(CommandPosition),
+    /// The entry is not in this version's format.
+    #[error("entry {0} cannot be decoded")]
+    Malformed(u64),
+}
+
+/// Everything in a partition's state except the books.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Index of the last completely applied entry.
+    pub applied_index: u64,
+    /// Total length of the applied entries, which determines when snapshots are taken.
+    pub applied_bytes: u64,
+    /// The highest entry timestamp so far. Output carries it, so log time never decreases when a
+    /// wall clock steps back or the next leader's clock is behind.
+    log_time: Timestamp,
+    /// Number of the last feed message.
+    pub feed_number: u64,
+    /// The position and recent messages of the ITCH channel.
+    pub itch: itch::ItchState,
+    /// Attached sessions, gateway epochs and report numbers.
+    pub sessions: SessionTable,
+    /// The sessions' registers.
+    pub checkpoints: CheckpointTable,
+    /// Risk limits, kill switches and the results of operator commands.
+    pub protection: protection::ProtectionState,
+    /// Rules, phases and closed days.
+    pub trading_day: TradingDay,
+    #[serde(skip)]
+    continuation: Option<Box<Continuation>>,
+    #[serde(skip)]
+    entry_cursor: Option<entries::EntryCursor>,
+    instruments: Vec<Instrument>,
+    #[serde(skip)]
+    instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
+    /// Commands that were skipped.
+    skipped: Vec<CommandPosition>,
+    /// Commands that later entries skip, found by looking ahead.
+    #[serde(skip)]
+    pending_skips: Vec<CommandPosition>,
+    #[serde(skip)]
+    events: Vec<Event>,
+    #[serde(skip)]
+    decoded_commands: Vec<Command>,
+}
+
+impl Ledger {
+    /// Rebuilds the lookup indexes after decoding.
+    pub(crate) fn rebuild_indexes(&mut self) {
+        self.instrument_indexes =
+            self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
+        self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
+    }
+
+    /// Returns the listed instruments, by [`InstrumentIndex`].
+    #[inline]
+    pub fn get_instruments(&self) -> &[Instrument] {
+        &self.instruments
+    }
+
+    /// Returns the index of `symbol` if it is listed.
+    #[inline]
+    pub fn find_instrument(&self, symbol: Symbol) -> Option<InstrumentIndex> {
+        self.instrument_indexes.get(&symbol).copied()
+    }
+
+    /// Returns the highest entry timestamp so far.
+    #[inline]
+    pub fn get_log_time(&self) -> Timestamp {
+        self.log_time
+    }
+
+    /// Returns the commands that were skipped.
+    pub fn get_skipped(&self) -> &[CommandPosition] {
+        &self.skipped
+    }
+
+    /// Declares the commands that the log skips. Fails if one of them has already been applied.
+    pub fn set_skips(&mut self, skips: &[CommandPosition]) -> Result<(), ApplyError> {
+        let (past, future): (Vec<_>, _) =
+            skips.iter().partition(|skip| skip.index <= self.applied_index);
+        self.pending_skips = future;
+        past.into_iter().try_for_each(|skip| self.check_skipped(skip))
+    }
+
+    fn check_skipped(&self, position: CommandPosition) -> Result<(), ApplyError> {
+        self.skipped.contains(&position).then_some(()).ok_or(ApplyError::SkipMissed(position))
+    }
+
+    #[inline]
+    fn apply_command(
+        &mut self,
+        command: &Command,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        match *command {
+            Command::Request(ref request) => return self.apply_request(request, step),
+            Command::Attach(attach) => {
+                self.sessions.apply_attach(attach, step.timestamp, step.sink)
+            }
+            Command::Protection(ref command) => {
+                self.apply_protection_command(command.clone(), step)?
+            }
+            Command::Fence { gateway, nonce } => {
+                let state = self.sessions.apply_fence(gateway);
+                step.sink.handle_fence(gateway, nonce, state);
+            }
+            Command::SetClusterId(cluster_id) => self.checkpoints.set_cluster_id(cluster_id),
+            Command::Checkpoint(gateway, ref request) => {
+                self.checkpoints.apply_request(gateway, request.clone(), step.sink);
+            }
+            Command::Market(command) => self.apply_market_command(command, step)?,
+            Command::List(listing) => self.apply_listing(listing, step)?,
+            Command::Poison(index) => {
+                if !self.skip_if_declared(index, step)? {
+                    step.access_book(index, |_| panic!("fault injection: poisoned command"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_listing(
+        &mut self,
+        Listing { instrument, partition_count }: Listing,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if partition_count == 0 {
+            return Err(ApplyError::Malformed(step.position.index));
+        }
+        // The earlier checks miss concurrent listings, and symbols that have left the configuration.
+        if self.find_instrument(instrument.symbol).is_none()
+            && let Err(cause) = instrument.check_locate(self.instruments.len(), partition_count)
+        {
+            tracing::error!(cause, "ignoring a listing");
+            return Ok(());
+        }
+        let next_index = self.instruments.len() as InstrumentIndex;
+        let index = *self.instrument_indexes.entry(instrument.symbol).or_insert(next_index);
+        if index == next_index {
+            self.instruments.push(instrument);
+            step.books.add_book(instrument);
+        } else {
+            self.instruments[index as usize] = instrument;
+            step.access_book(index, |book| book.set_instrument(instrument))?;
+        }
+        step.sink.handle_listing(instrument);
+        self.announce_listing(index, index == next_index, step)?;
+        if index == next_index {
+            self.start_instrument_day(index, step)?;
+        }
+        Ok(())
+    }
+
+    fn apply_request(
+        &mut self,
+        command: &RequestCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
+            return Ok(());
+        };
+        if let Action::Protection(action) = command.action {
+            return self.apply_protection_request(command, firm, action, step);
+        }
+        let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
+        let symbol = self.get_symbol(instrument, step.position)?;
+        self.follow_market_phase(instrument, step)?;
+        let origin = Origin { session, firm, timestamp: step.timestamp };
+        let is_skipped = self.pending_skips.contains(&step.position);
+        let restated_terms = command.label.as_ref().and_then(|label| match label.kind {
+            RequestKind::Replace(terms) => Some(terms),
+            _ => None,
+        });
+        self.events.clear();
+        let result = if is_skipped {
+            Err(RejectReason::InternalError)
+        } else {
+            step.access_book(instrument, |book| {
+                if let Action::Cancel { order_id, .. } = &mut action
+                    && !command.previous_order_ids.is_empty()
+                {
+                    let mut candidates = std::iter::once(*order_id)
+                        .chain(command.previous_order_ids.iter().copied());
+                    *order_id = candidates
+                        .find(|&candidate| book.contains_order(session, candidate))
+                        .unwrap_or(*order_id);
+                }
+                if self.protection.risk.has_rules() {
+                    self.protection.risk.check_order(firm, open_order_count, &action, book)?;
+                }
+                if let Some(terms) = restated_terms
+                    && let Some(order) = book.get_order(session, action.get_order_id())
+                    && terms.changes_order(order.time_in_force, order.options)
+                {
+                    return Err(RejectReason::InvalidOptions);
+                }
+                book.start_action(origin, &action, &mut self.events)
+            })?
+        };
+        step.sink.handle_request(&AppliedRequest {
+            timestamp: step.timestamp,
+            session,
+            firm,
+            request: Request { request_id, symbol, action },
+            restated_terms,
+            outcome: result.map(|()| self.events[0].sequence),
+        });
+        if let Err(reason) = result {
+            let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
+            let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
+            step.sink.handle_report(&report);
+        }
+        self.publish_events(symbol, request_id, step);
+        if self.events.len() > Book::MATCH_STEP_LENGTH {
+            self.set_continuation(Continuation::Match(instrument, request_id));
+        }
+        self.detect_volatility_halt(instrument, step.timestamp);
+        if is_skipped {
+            self.skip_if_declared(instrument, step)?;
+        }
+        Ok(())
+    }
+
+    /// Halts the instrument and returns true if the log skips the current command.
+    fn skip_if_declared(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let symbol = self.get_symbol(instrument, step.position)?;
+        if !self.pending_skips.contains(&step.position) {
+            return Ok(false);
+        }
+        self.skipped.push(step.position);
+        step.sink.handle_skip(symbol);
+        self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
+        Ok(true)
+    }
+
+    #[inline]
+    fn get_symbol(
+        &self,
+        instrument: InstrumentIndex,
+        position: CommandPosition,
+    ) -> Result<Symbol, ApplyError> {
+        let instrument = self.instruments.get(instrument as usize);
+        Ok(instrument.ok_or(ApplyError::Malformed(position.index))?.symbol)
+    }
+
+    fn publish_events(
+        &mut self,
+        symbol: Symbol,
+        request_id: RequestId,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let timestamp = step.timestamp;
+        for event in &self.events {
+            event.for_each_report(request_id, |session, kind| {
+                if let ReportKind::Executed { price, quantity, .. } = kind
+                    && self.protection.risk.has_rules()
+                {
+                    self.protection.risk.record_trade(
+                        self.sessions.get_firm(session),
+                        price,
+                        quantity,
+                    );
+                }
+                let report = self.sessions.number_report(session, timestamp, symbol, kind);
+                step.sink.handle_report(&report);
+            });
+            self.feed_number += 1;
+            let message = FeedMessage {
+                number: self.feed_number,
+                timestamp,
+                symbol,
+                sequence: event.sequence,
+                event: event.get_feed_event(),
+            };
+            self.itch.handle_feed_message(&message, &self.instrument_indexes);
+            step.sink.handle_feed_message(&message);
+        }
+    }
+}
+
+/// The context in which one command is applied.
+struct Step<'a, B, S> {
+    position: CommandPosition,
+    timestamp: Timestamp,
+    books: &'a mut B,
+    sink: &'a mut S,
+}
+
+impl<B: Books, S> Step<'_, B, S> {
+    #[inline]
+    fn access_book<R>(
+        &mut self,
+        index: InstrumentIndex,
+        operation: impl FnOnce(&mut Book) -> R,
+    ) -> Result<R, ApplyError> {
+        self.books.access_book(index, operation).ok_or(ApplyError::BookFailed(self.position))
+    }
+}

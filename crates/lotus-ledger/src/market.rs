@@ -1,0 +1,407 @@
+//! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
+
+use super::itch::Restatement;
+use super::trading_day::{DayEnding, InstrumentStep};
+use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::{ExpiryCursor, PhaseChange};
+use lotus_types::{
+    BookControl, DayBoundary, FeedEvent, RequestId, Timestamp, TradingPhase, TradingRules,
+};
+use serde::{Deserialize, Serialize};
+
+/// The most day orders that one command expires. It is part of the journal format.
+pub const EXPIRIES_PER_COMMAND: usize = 128;
+/// The most trades in one step of an uncross. It is part of the journal format.
+const TRADES_PER_STEP: usize = 64;
+
+/// A change of phase that may include an uncross. Each step after the first takes its own
+/// [`CommandPosition`](super::CommandPosition), so skipping one keeps the trades before it.
+pub(super) struct Uncross {
+    instrument: InstrumentIndex,
+    phase: TradingPhase,
+    /// `None` before the first step.
+    change: Option<PhaseChange>,
+}
+
+/// The order of fields and variants is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MarketCommand {
+    /// Replaces the trading rules.
+    SetRules(TradingRules),
+    /// `scheduled_time` is `None` if an operator sent it.
+    SetPhase {
+        /// The new market phase.
+        phase: TradingPhase,
+        /// The calendar's time for it, or `None` for an operator's request.
+        scheduled_time: Option<Timestamp>,
+    },
+    /// Closes the market and starts to end the day, unless that day has ended.
+    EndDay {
+        /// The day that ends.
+        day_number: u32,
+        /// The calendar's time for it, or `None` for an operator's request.
+        scheduled_time: Option<Timestamp>,
+    },
+    /// Marks the day boundary, once the day has ended for every instrument.
+    FinishDay,
+    /// Takes the instrument's next [`InstrumentStep`], if it has one. An uncross is one of these.
+    Advance(InstrumentIndex),
+    /// Publishes the indicative price of the instrument's auction.
+    PublishImbalance(InstrumentIndex),
+    /// Halts the instrument.
+    Halt(InstrumentIndex),
+    /// Ends a halt. `auction_ms` overrides the rules, and also shortens an auction in progress.
+    Resume {
+        /// The halted instrument.
+        instrument: InstrumentIndex,
+        /// The length of its reopening auction, if it has one.
+        auction_ms: Option<u32>,
+    },
+}
+
+fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
+    Timestamp(timestamp.0.saturating_add(u64::from(milliseconds) * 1_000_000))
+}
+
+impl Ledger {
+    #[inline(never)]
+    pub(super) fn apply_market_command(
+        &mut self,
+        command: MarketCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if let MarketCommand::Advance(instrument)
+        | MarketCommand::PublishImbalance(instrument)
+        | MarketCommand::Halt(instrument)
+        | MarketCommand::Resume { instrument, .. } = command
+            && self.skip_market_command(instrument, step)?
+        {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
+            return Ok(());
+        }
+        let previous_phase = self.trading_day.get_market_phase();
+        match command {
+            MarketCommand::SetRules(rules) => {
+                let rules = self.restrict_rules(rules);
+                self.trading_day.rules = rules;
+                if rules.has_extended_range {
+                    self.itch.stop_recording();
+                }
+                for instrument in 0..self.instruments.len() as InstrumentIndex {
+                    self.apply_control(instrument, BookControl::SetRules(rules), step)?;
+                }
+            }
+            MarketCommand::SetPhase { phase, scheduled_time } => {
+                if phase.is_market_phase() && self.advance_schedule(scheduled_time) {
+                    self.trading_day.requested_phase = phase;
+                    self.trading_day.is_awaiting_open &= phase == TradingPhase::Closed;
+                }
+            }
+            MarketCommand::EndDay { day_number, scheduled_time } => {
+                self.start_day_ending(day_number, scheduled_time);
+            }
+            MarketCommand::FinishDay => {
+                if self.trading_day.can_finish_day() {
+                    let restatement = self.itch.start_next_session(step.timestamp);
+                    self.set_continuation(Continuation::Restatement(restatement));
+                }
+            }
+            MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
+            MarketCommand::PublishImbalance(instrument) => {
+                self.apply_control(instrument, BookControl::PublishImbalance, step)?;
+            }
+            MarketCommand::Halt(instrument) => {
+                self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
+            }
+            MarketCommand::Resume { instrument, auction_ms } => {
+                self.resume_instrument(instrument, auction_ms, step)?;
+            }
+        }
+        if self.continuation.is_none() {
+            self.finish_market_command(previous_phase, step);
+        }
+        Ok(())
+    }
+
+    fn finish_market_command(
+        &mut self,
+        previous_phase: TradingPhase,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        self.trading_day.command_count += 1;
+        self.trading_day.revision += 1;
+        let phase = self.trading_day.get_market_phase();
+        if phase != previous_phase {
+            self.itch.handle_market_phase(step.timestamp, phase);
+            step.sink.handle_market_phase(step.timestamp, phase);
+        }
+    }
+
+    /// Returns what setting `rules` would put into effect. The first rules fix the range, because
+    /// resting orders may exceed a lower one, and a higher one would end the ITCH feed.
+    pub fn restrict_rules(&self, rules: TradingRules) -> TradingRules {
+        let current @ TradingRules { has_extended_range, .. } = self.trading_day.rules;
+        let is_first = current == TradingRules::default() && self.feed_number == 0;
+        if is_first { rules } else { TradingRules { has_extended_range, ..rules } }
+    }
+
+    /// Gives a newly listed instrument the rules. It follows the market phase like any other.
+    pub(super) fn start_instrument_day(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        self.trading_day.add_instrument(self.get_symbol(instrument, step.position)?);
+        self.apply_control(instrument, BookControl::SetRules(self.trading_day.rules), step)
+    }
+
+    /// Moves an instrument to the market phase ahead of its turn, unless that takes an uncross.
+    /// Every request calls this first, so no order trades after continuous trading has ended.
+    #[inline]
+    pub(super) fn follow_market_phase(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let day = &self.trading_day;
+        let target = day.get_market_phase();
+        let is_due = target != TradingPhase::Continuous
+            && day.find_step(instrument, step.timestamp)
+                == Some(InstrumentStep::EnterPhase(target))
+            && (target != TradingPhase::Closed
+                || day.instruments[instrument as usize].phase.get_auction().is_none());
+        if is_due { self.set_instrument_phase(instrument, target, step) } else { Ok(()) }
+    }
+
+    /// Starts the auction's timer if the current request's events include a volatility halt.
+    #[inline]
+    pub(super) fn detect_volatility_halt(&mut self, instrument: InstrumentIndex, now: Timestamp) {
+        // A halt comes directly before the event of the remainder.
+        let phase = TradingPhase::VolatilityAuction;
+        if let [.., event, _] = &self.events[..]
+            && event.get_feed_event() == (FeedEvent::PhaseChanged { phase })
+        {
+            self.record_phase(instrument, phase, now);
+        }
+    }
+
+    pub(super) fn set_instrument_phase(
+        &mut self,
+        instrument: InstrumentIndex,
+        phase: TradingPhase,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        self.apply_control(instrument, BookControl::SetPhase(phase), step)?;
+        self.record_phase(instrument, phase, step.timestamp);
+        Ok(())
+    }
+
+    fn record_phase(&mut self, instrument: InstrumentIndex, phase: TradingPhase, now: Timestamp) {
+        let day = &mut self.trading_day;
+        let is_timed =
+            matches!(phase, TradingPhase::ReopeningAuction | TradingPhase::VolatilityAuction);
+        let state = &mut day.instruments[instrument as usize];
+        state.phase = phase;
+        state.auction_end = is_timed.then(|| add_milliseconds(now, day.rules.reopening_auction_ms));
+        day.revision += 1;
+    }
+
+    #[inline(never)]
+    fn apply_control(
+        &mut self,
+        instrument: InstrumentIndex,
+        control: BookControl,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let symbol = self.get_symbol(instrument, step.position)?;
+        self.events.clear();
+        step.access_book(instrument, |book| book.apply_control(control, &mut self.events))?;
+        step.sink.handle_control(step.timestamp, symbol, control);
+        self.publish_events(symbol, RequestId(0), step);
+        Ok(())
+    }
+
+    /// Returns whether the log skips the current command, which halts the instrument.
+    fn skip_market_command(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        self.get_symbol(instrument, step.position)?;
+        let next_step = self.trading_day.find_step(instrument, step.timestamp);
+        let is_skipped = self.skip_if_declared(instrument, step)?;
+        // A halt does not stop the expiry, which would fail again and keep the market closed.
+        if is_skipped && next_step == Some(InstrumentStep::ExpireOrders) {
+            self.set_expiry_position(instrument + 1, ExpiryCursor::default());
+        }
+        Ok(is_skipped)
+    }
+
+    /// Returns false for a transition of the schedule that is not later than the last one.
+    fn advance_schedule(&mut self, scheduled_time: Option<Timestamp>) -> bool {
+        let last_time = self.trading_day.last_scheduled_time;
+        self.trading_day.last_scheduled_time = last_time.max(scheduled_time);
+        scheduled_time.is_none() || scheduled_time > last_time
+    }
+
+    fn start_day_ending(&mut self, day_number: u32, scheduled_time: Option<Timestamp>) {
+        let is_new = self.advance_schedule(scheduled_time);
+        let day = &mut self.trading_day;
+        if is_new && !day.is_ending() && day_number >= day.get_day_number() {
+            let phase = std::mem::replace(&mut day.requested_phase, TradingPhase::Closed);
+            day.is_awaiting_open = true;
+            day.ending = Some(DayEnding {
+                day_number,
+                abandons_auctions: scheduled_time.is_some() && phase != TradingPhase::Closed,
+                next_instrument: 0,
+                cursor: ExpiryCursor::default(),
+            });
+        }
+    }
+
+    /// Takes one step of `restatement`. After the last it marks the day boundary and returns true.
+    pub(super) fn continue_day_end(
+        &mut self,
+        restatement: &mut Restatement,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        cost: &mut u32,
+    ) -> Result<bool, ApplyError> {
+        if let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
+            let timestamp = step.timestamp;
+            *cost += step.access_book(instrument, |book| {
+                restatement.apply_step(&mut self.itch, book, timestamp)
+            })?;
+            return Ok(false);
+        }
+        let ending = self.trading_day.ending.take().expect("only a day's end has a restatement");
+        let boundary = DayBoundary {
+            day_number: ending.day_number,
+            index: step.position.index,
+            timestamp: step.timestamp,
+            feed_number: self.feed_number,
+            report_count: self.sessions.get_report_count(),
+        };
+        self.trading_day.boundaries.push(boundary);
+        self.protection.risk.reset_traded_notionals();
+        self.sessions.end_day();
+        step.sink.handle_day_end(&boundary);
+        self.finish_market_command(TradingPhase::Closed, step);
+        Ok(true)
+    }
+
+    fn advance_instrument(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let day = &self.trading_day;
+        match day.find_step(instrument, step.timestamp) {
+            Some(InstrumentStep::EnterPhase(phase)) => {
+                if day.ending.is_some_and(|ending| ending.abandons_auctions)
+                    && day.instruments[instrument as usize].phase.get_auction().is_some()
+                {
+                    self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
+                }
+                let mut uncross = Uncross { instrument, phase, change: None };
+                if !self.apply_uncross_step(&mut uncross, step)? {
+                    self.set_continuation(Continuation::Uncross(uncross));
+                }
+                Ok(())
+            }
+            Some(InstrumentStep::ExpireOrders) => self.expire_orders(instrument, step),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes the next step, and returns whether the command is complete.
+    pub(super) fn continue_uncross(
+        &mut self,
+        uncross: &mut Uncross,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        cost: &mut u32,
+    ) -> Result<bool, ApplyError> {
+        let is_complete = self.skip_if_declared(uncross.instrument, step)?
+            || self.apply_uncross_step(uncross, step)?;
+        step.position.offset += 1;
+        *cost += self.events.len() as u32;
+        if is_complete {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
+        }
+        Ok(is_complete)
+    }
+
+    fn apply_uncross_step(
+        &mut self,
+        &mut Uncross { instrument, phase, ref mut change }: &mut Uncross,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let (symbol, is_first) = (self.get_symbol(instrument, step.position)?, change.is_none());
+        self.events.clear();
+        let is_complete = step.access_book(instrument, |book| {
+            let change = change.get_or_insert_with(|| book.start_phase_change(phase));
+            book.continue_phase_change(change, TRADES_PER_STEP, &mut self.events)
+        })?;
+        if is_first {
+            step.sink.handle_control(step.timestamp, symbol, BookControl::SetPhase(phase));
+        }
+        self.publish_events(symbol, RequestId(0), step);
+        if is_complete {
+            self.record_phase(instrument, phase, step.timestamp);
+        }
+        Ok(is_complete)
+    }
+
+    fn expire_orders(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let symbol = self.get_symbol(instrument, step.position)?;
+        if let Some(DayEnding { cursor, .. }) = self.trading_day.ending
+            && !symbol.is_reserved()
+        {
+            self.events.clear();
+            let next_cursor = step.access_book(instrument, |book| {
+                book.expire_orders(cursor, EXPIRIES_PER_COMMAND, &mut self.events)
+            })?;
+            self.publish_events(symbol, RequestId(0), step);
+            if let Some(cursor) = next_cursor {
+                self.set_expiry_position(instrument, cursor);
+                return Ok(());
+            }
+            self.apply_control(instrument, BookControl::EndDay, step)?;
+        }
+        self.set_expiry_position(instrument + 1, ExpiryCursor::default());
+        Ok(())
+    }
+
+    fn set_expiry_position(&mut self, next_instrument: InstrumentIndex, cursor: ExpiryCursor) {
+        if let Some(ending) = &mut self.trading_day.ending {
+            *ending = DayEnding { next_instrument, cursor, ..*ending };
+        }
+    }
+
+    fn resume_instrument(
+        &mut self,
+        instrument: InstrumentIndex,
+        auction_ms: Option<u32>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let index = instrument as usize;
+        if self.trading_day.instruments[index].phase == TradingPhase::Halted {
+            let phase = match self.trading_day.get_market_phase() {
+                TradingPhase::Continuous => TradingPhase::ReopeningAuction,
+                phase => phase,
+            };
+            self.set_instrument_phase(instrument, phase, step)?;
+            if let Some(end) = &mut self.trading_day.instruments[index].auction_end {
+                *end = auction_ms.map_or(*end, |length| add_milliseconds(step.timestamp, length));
+            }
+        } else if let Some(end) = &mut self.trading_day.instruments[index].auction_end
+            && let Some(length) = auction_ms
+        {
+            *end = add_milliseconds(step.timestamp, length).min(*end);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! What applying a command produces.
+
+use super::{CheckpointReply, Login};
+use lotus_cluster::NodeId;
+use lotus_types::{
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport,
+    ProtectionEvent, Report, ReportLabels, RequestId, SessionId, Symbol, Timestamp, TradingPhase,
+};
+use serde::{Deserialize, Serialize};
+
+/// Receives the output of a [`Ledger`](super::Ledger), in log order.
+pub trait OutputSink {
+    /// An instrument was listed or changed.
+    fn handle_listing(&mut self, _instrument: Instrument) {}
+    /// A member request was applied or rejected.
+    fn handle_request(&mut self, _request: &AppliedRequest) {}
+    /// The venue applied a control to a book.
+    fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
+    /// The market phase changed.
+    fn handle_market_phase(&mut self, _timestamp: Timestamp, _phase: TradingPhase) {}
+    /// A trading day ended.
+    fn handle_day_end(&mut self, _boundary: &DayBoundary) {}
+    /// A command for this instrument was skipped.
+    fn handle_skip(&mut self, _symbol: Symbol) {}
+    /// A protection command took effect.
+    fn handle_protection(&mut self, _timestamp: Timestamp, _event: ProtectionEvent) {}
+    /// A report is due to a session.
+    fn handle_report(&mut self, _report: &RoutedReport) {}
+    /// The feed has a new message.
+    fn handle_feed_message(&mut self, _message: &FeedMessage) {}
+    /// A login through this gateway was attached.
+    fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}
+    /// Any connection of `session` at `gateway` that `winner` outranks must close.
+    fn handle_supersede(&mut self, _gateway: NodeId, _session: SessionId, _winner: Login) {}
+    /// A register was read or written for this gateway.
+    fn handle_checkpoint(&mut self, _gateway: NodeId, _reply: CheckpointReply) {}
+    /// A gateway's fence started a new epoch.
+    fn handle_fence(&mut self, _gateway: NodeId, _nonce: u64, _state: GatewayState) {}
+}
+
+/// Discards all output.
+impl OutputSink for () {}
+
+/// A report with its destination and its positions.
+#[derive(Clone, Debug)]
+pub struct RoutedReport {
+    /// The recipient.
+    pub session: SessionId,
+    /// The gateway through which the session was attached.
+    pub gateway: NodeId,
+    /// Position among the partition's reports for `gateway`, starting at 1.
+    pub stream_number: u64,
+    /// Position among all of the partition's reports, starting at 1.
+    pub position: u64,
+    /// `position` of the session's previous report, or 0.
+    pub previous_position: u64,
+    /// What it receives.
+    pub report: Report,
+    /// The identifiers that a FIX session needs.
+    pub labels: Option<Box<ReportLabels>>,
+}
+
+impl RoutedReport {
+    /// Returns the report and its labels, without the routing.
+    #[inline(always)]
+    pub fn to_labeled_report(&self) -> LabeledReport {
+        LabeledReport { report: self.report, labels: self.labels.clone() }
+    }
+}
+
+/// The result of a successful attach.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attached {
+    /// The attached session.
+    pub session: SessionId,
+    /// The token of its login.
+    pub token: u64,
+    /// The epoch that its requests must carry.
+    pub session_epoch: u64,
+    /// The number of its latest report in the partition.
+    pub last_report_number: u64,
+    /// The highest id among its requests that the partition has applied.
+    pub highest_request_id: RequestId,
+    /// Whether requests with the login's provisional epoch take effect.
+    pub is_first_use: bool,
+}
+
+/// What a partition knows about one gateway.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayState {
+    /// Number of fences applied.
+    pub epoch: u32,
+    /// Number of reports routed to the gateway.
+    pub stream_number: u64,
+}

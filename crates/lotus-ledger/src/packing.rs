@@ -1,0 +1,190 @@
+//! A fast encoding for the three items that every ordinary request causes: the forwarded request,
+//! its command in the log, and its report. `journal/request-path.md` compares it with `postcard`.
+//!
+//! A packed item starts with `PACKED_TAG`, then has one 4-bit length for each integer field, low
+//! nibble first, and then the significant bytes of each field, little-endian. No branch depends on
+//! a length. This module packs commands, and `lotus-frames` the other two.
+
+use crate::encoding::Item;
+use crate::{Command, RequestCommand};
+use lotus_types::{
+    Action, OrderId, OrderOptions, Price, Quantity, RequestId, SessionId, Side, TimeInForce,
+};
+
+/// No `postcard` encoding of an enumeration with fewer than 128 variants starts with this byte.
+pub(crate) const PACKED_TAG: u8 = 0xff;
+/// The tag and this many lengths fill one `u64`.
+const MAX_FIELD_COUNT: usize = 14;
+const WINDOW_LENGTH: usize = 8 * (1 + MAX_FIELD_COUNT);
+
+/// Appends the tag, the lengths and the significant bytes of `fields` to `output`.
+#[inline(always)]
+pub fn append_fields<const N: usize>(output: &mut Vec<u8>, fields: [u64; N]) {
+    const { assert!(N <= MAX_FIELD_COUNT) };
+    let start = output.len();
+    output.extend_from_slice(&[0; WINDOW_LENGTH][..8 * (1 + N)]);
+    let window = &mut output[start..][..8 * (1 + N)];
+    let header_length = 1 + N.div_ceil(2);
+    let (mut header, mut offset) = (u64::from(PACKED_TAG), header_length);
+    for (index, field) in fields.iter().enumerate() {
+        let length = (u64::BITS - field.leading_zeros()).div_ceil(8);
+        header |= u64::from(length) << (8 + 4 * index);
+        window[offset..][..8].copy_from_slice(&field.to_le_bytes());
+        offset += length as usize;
+    }
+    window[..header_length].copy_from_slice(&header.to_le_bytes()[..header_length]);
+    output.truncate(start + offset);
+}
+
+/// Decodes what [`append_fields`] wrote at the start of `input`, and advances `input`.
+#[inline(always)]
+pub fn take_fields<const N: usize>(input: &mut &[u8]) -> Option<[u64; N]> {
+    /// Indexed by a field's length.
+    const MASKS: [u64; 9] = {
+        let (mut masks, mut length) = ([u64::MAX; 9], 0);
+        while length < 8 {
+            masks[length] = (1 << (8 * length)) - 1;
+            length += 1;
+        }
+        masks
+    };
+    let mut padded;
+    let window: &[u8; WINDOW_LENGTH] = match input.first_chunk() {
+        Some(window) => window,
+        None => {
+            padded = [0; WINDOW_LENGTH];
+            padded[..input.len()].copy_from_slice(input);
+            &padded
+        }
+    };
+    let read_word = |offset: usize| Some(u64::from_le_bytes(*window.get(offset..)?.first_chunk()?));
+    let (header, mut offset, mut fields) = (read_word(0)?, 1 + N.div_ceil(2), [0; N]);
+    for (index, field) in fields.iter_mut().enumerate() {
+        let length = (header >> (8 + 4 * index)) as usize & 15;
+        *field = read_word(offset)? & MASKS.get(length)?;
+        offset += length;
+    }
+    *input = input.get(offset..)?;
+    Some(fields)
+}
+
+/// An action's code is twice its kind, plus one for a sell. The kinds of a new limit order are the
+/// indexes in this array. They are part of the journal format.
+const NEW_KINDS: [TimeInForce; 4] = [
+    TimeInForce::Day,
+    TimeInForce::ImmediateOrCancel,
+    TimeInForce::FillOrKill,
+    TimeInForce::GoodTillCancel,
+];
+const CANCEL_KIND: u64 = 4;
+const REPLACE_KIND: u64 = 5;
+
+/// Returns the code, order id, new order id, price and quantity, if those describe `action`.
+#[inline(always)]
+fn pack_action(action: &Action) -> Option<[u64; 5]> {
+    let create_code = |kind: u64, side| kind * 2 + u64::from(side == Side::Sell);
+    Some(match *action {
+        Action::New {
+            order_id,
+            side,
+            price: Some(price),
+            quantity,
+            time_in_force,
+            options: OrderOptions::NONE,
+        } => {
+            let kind = NEW_KINDS.iter().position(|&other| other == time_in_force)?;
+            [create_code(kind as u64, side), order_id.0, 0, price.0, quantity.0]
+        }
+        Action::Cancel { order_id, side } => [create_code(CANCEL_KIND, side), order_id.0, 0, 0, 0],
+        Action::Replace { order_id, new_order_id, side, price, quantity } => {
+            [create_code(REPLACE_KIND, side), order_id.0, new_order_id.0, price.0, quantity.0]
+        }
+        Action::New { .. } | Action::Protection(_) => return None,
+    })
+}
+
+#[inline(always)]
+fn unpack_action([code, order_id, new_order_id, price, quantity]: [u64; 5]) -> Option<Action> {
+    let (order_id, new_order_id) = (OrderId(order_id), OrderId(new_order_id));
+    let (price, quantity) = (Price(price), Quantity(quantity));
+    let side = if code % 2 == 0 { Side::Buy } else { Side::Sell };
+    Some(match code / 2 {
+        CANCEL_KIND => Action::Cancel { order_id, side },
+        REPLACE_KIND => Action::Replace { order_id, new_order_id, side, price, quantity },
+        kind => {
+            let (time_in_force, options) = (*NEW_KINDS.get(kind as usize)?, OrderOptions::NONE);
+            Action::New { order_id, side, price: Some(price), quantity, time_in_force, options }
+        }
+    })
+}
+
+impl Item for Command {
+    #[inline(always)]
+    fn append_packed(&self, output: &mut Vec<u8>) -> bool {
+        let Self::Request(request @ RequestCommand { label: None, .. }) = self else {
+            return false;
+        };
+        let action = pack_action(&request.action).filter(|_| request.previous_order_ids.is_empty());
+        let Some([code, order_id, new_order_id, price, quantity]) = action else { return false };
+        let fields = [
+            request.session.0.into(),
+            request.session_epoch,
+            request.gateway_epoch.into(),
+            request.request_id.0,
+            request.instrument.into(),
+            code,
+            order_id,
+            new_order_id,
+            price,
+            quantity,
+        ];
+        append_fields(output, fields);
+        true
+    }
+
+    #[inline(always)]
+    fn take_packed(input: &mut &[u8]) -> Option<Self> {
+        let [session, session_epoch, gateway_epoch, request_id, instrument, action @ ..] =
+            take_fields::<10>(input)?;
+        Some(Self::Request(RequestCommand {
+            session: SessionId(session.try_into().ok()?),
+            session_epoch,
+            gateway_epoch: gateway_epoch.try_into().ok()?,
+            request_id: RequestId(request_id),
+            instrument: instrument.try_into().ok()?,
+            action: unpack_action(action)?,
+            previous_order_ids: Box::default(),
+            label: None,
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_fields_of_every_length_and_refuses_truncated_input() {
+        for bit_count in 0..=64 {
+            let expected = [u64::MAX.unbounded_shr(bit_count), 0, u64::MAX];
+            let mut bytes = Vec::new();
+            append_fields(&mut bytes, expected);
+            assert_eq!(take_fields::<3>(&mut &bytes[..bytes.len() - 1]), None);
+            for suffix_length in [0, WINDOW_LENGTH] {
+                let bytes = [bytes.clone(), vec![0xaa; suffix_length]].concat();
+                let mut input = bytes.as_slice();
+                assert_eq!((take_fields(&mut input), input.len()), (Some(expected), suffix_length));
+            }
+        }
+    }
+
+    #[test]
+    fn restores_every_action_that_it_packs() {
+        for code in 0..2 * (REPLACE_KIND + 1) {
+            let action = unpack_action([code, 1, 2, 3, 4]).unwrap();
+            let fields = pack_action(&action).unwrap();
+            assert_eq!((fields[0], unpack_action(fields)), (code, Some(action)));
+        }
+        assert_eq!(unpack_action([2 * (REPLACE_KIND + 1), 1, 2, 3, 4]), None);
+    }
+}

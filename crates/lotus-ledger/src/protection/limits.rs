@@ -1,0 +1,124 @@
+//! Kill switches and risk limits: what decides whether a firm's order reaches the book.
+
+use lotus_book::Book;
+use lotus_types::{Action, FirmId, Price, Quantity, RejectReason, RiskLimits, Side};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a partition holds about one firm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirmRisk {
+    /// Whether the firm has engaged its own kill switch.
+    pub is_killed_by_firm: bool,
+    /// Whether the operator has engaged the firm's kill switch.
+    pub is_killed_by_operator: bool,
+    /// The limits that replace the default ones.
+    pub limits: Option<RiskLimits>,
+    /// Price units times quantity, over today's trades while `max_traded_notional` was set.
+    pub traded_notional: u128,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RiskTable {
+    pub default_limits: RiskLimits,
+    /// Holds no default value, so a venue that uses none of this pays for no lookup.
+    firms: BTreeMap<FirmId, FirmRisk>,
+}
+
+impl RiskTable {
+    pub fn get_firms(&self) -> &BTreeMap<FirmId, FirmRisk> {
+        &self.firms
+    }
+
+    pub(crate) fn update_firm(&mut self, firm: FirmId, update: impl FnOnce(&mut FirmRisk)) {
+        let risk = self.firms.entry(firm).or_default();
+        update(risk);
+        if *risk == FirmRisk::default() {
+            self.firms.remove(&firm);
+        }
+    }
+
+    /// Returns whether any order can fail [`check_order`](Self::check_order).
+    #[inline]
+    pub(crate) fn has_rules(&self) -> bool {
+        !self.firms.is_empty() || self.default_limits != RiskLimits::default()
+    }
+
+    /// Checks an action of a session of `firm` that has `open_order_count` live orders.
+    pub(crate) fn check_order(
+        &self,
+        firm: FirmId,
+        open_order_count: u32,
+        action: &Action,
+        book: &Book,
+    ) -> Result<(), RejectReason> {
+        let (side, price, quantity, can_add_order) = match *action {
+            Action::New { side, price, quantity, time_in_force, .. } => {
+                (side, price, quantity, price.is_some() && time_in_force.can_rest())
+            }
+            Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
+            Action::Cancel { .. } | Action::Protection(_) => return Ok(()),
+        };
+        let mut limits = &self.default_limits;
+        if let Some(risk) = self.firms.get(&firm) {
+            limits = risk.limits.as_ref().unwrap_or(limits);
+            if risk.is_killed_by_firm || risk.is_killed_by_operator {
+                return Err(RejectReason::KillSwitch);
+            }
+            if limits.max_traded_notional != 0
+                && risk.traded_notional >= scale_notional(limits.max_traded_notional)
+            {
+                return Err(RejectReason::TradedNotionalLimit);
+            }
+        }
+        if limits.max_order_quantity != 0 && quantity.0 > limits.max_order_quantity {
+            return Err(RejectReason::QuantityLimit);
+        }
+        if limits.max_order_notional != 0
+            && compute_notional(estimate_price(book, side, price), quantity)
+                > scale_notional(limits.max_order_notional)
+        {
+            return Err(RejectReason::NotionalLimit);
+        }
+        if can_add_order && (1..=open_order_count.into()).contains(&limits.max_open_orders) {
+            return Err(RejectReason::OpenOrderLimit);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_trade(&mut self, firm: FirmId, price: Price, quantity: Quantity) {
+        let limits = self.firms.get(&firm).and_then(|risk| risk.limits);
+        if limits.unwrap_or(self.default_limits).max_traded_notional != 0 {
+            self.update_firm(firm, |risk| {
+                risk.traded_notional =
+                    risk.traded_notional.saturating_add(compute_notional(price, quantity));
+            });
+        }
+    }
+
+    /// Starts a new trading day. Kill switches stay as they are.
+    pub(crate) fn reset_traded_notionals(&mut self) {
+        self.firms.retain(|_, risk| {
+            risk.traded_notional = 0;
+            *risk != FirmRisk::default()
+        });
+    }
+}
+
+fn compute_notional(price: Price, quantity: Quantity) -> u128 {
+    u128::from(price.0) * u128::from(quantity.0)
+}
+
+fn scale_notional(currency_units: u64) -> u128 {
+    u128::from(currency_units) * u128::from(Price::SCALE)
+}
+
+/// Returns the price at which an order is valued. A sale trades at the best bid however low its
+/// limit is, so a low limit must not make it look small.
+fn estimate_price(book: &Book, side: Side, limit: Option<Price>) -> Price {
+    match side {
+        Side::Buy => limit.or_else(|| book.get_best_price(Side::Sell)),
+        Side::Sell => limit.max(book.get_best_price(Side::Buy)),
+    }
+    .unwrap_or_default()
+}

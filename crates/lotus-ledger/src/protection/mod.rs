@@ -1,0 +1,306 @@
+//! The logged side of protection: limits, kill switches, mass cancels and order status.
+
+mod limits;
+mod sweep;
+
+pub use limits::FirmRisk;
+pub(super) use sweep::Sweep;
+
+use super::{
+    ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, RequestCommand, Step,
+};
+use limits::RiskTable;
+use lotus_types::{
+    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId,
+    ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
+    SessionId, Symbol,
+};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use sweep::{OrderFilter, Requester};
+
+/// In a request for every instrument, the instrument index is this plus the partition number.
+const WILDCARD_INDEX_BASE: InstrumentIndex = InstrumentIndex::MAX - u16::MAX as InstrumentIndex;
+/// Operator commands whose results are kept. Overflow forgets the oldest.
+const OPERATOR_RESULT_CAPACITY: usize = 256;
+
+/// Returns the instrument index that stands for every instrument of `partition`.
+#[inline]
+pub fn create_wildcard_index(partition: PartitionId) -> InstrumentIndex {
+    WILDCARD_INDEX_BASE + InstrumentIndex::from(partition.0)
+}
+
+/// Returns the wildcard symbol that `index` stands for, unless it is one instrument's.
+#[inline]
+pub fn get_wildcard_symbol(index: InstrumentIndex) -> Option<Symbol> {
+    Some(Symbol::create_wildcard(PartitionId(index.checked_sub(WILDCARD_INDEX_BASE)? as u16)))
+}
+
+/// A change of limits, reference data or sessions that no member requested.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProtectionCommand {
+    /// Sets the limits of the firms that have none of their own.
+    SetDefaultLimits(RiskLimits),
+    /// Gives a firm its own limits, or with `None` the default ones.
+    SetFirmLimits(FirmId, Option<RiskLimits>),
+    /// The log reflects this cluster's reference data up to this version.
+    SetReferenceVersion([u8; 16], u64),
+    /// Has no effect if a recent command had the same `command_id`.
+    Operator {
+        /// Identifies the command, so that a repetition has no effect.
+        command_id: u64,
+        /// What to do.
+        action: OperatorAction,
+    },
+    /// Cancels the day orders of each session whose epoch is still the given one.
+    Disconnect(Box<[(SessionId, u32)]>),
+    /// Cancels all orders of the sessions, and voids their connections' later requests.
+    Revoke(Box<[SessionId]>),
+    /// Lists or changes an instrument, which the configuration files no longer describe afterwards.
+    List(Listing),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ProtectionState {
+    pub risk: RiskTable,
+    reference_version: ([u8; 16], u64),
+    pub overridden_symbols: BTreeSet<Symbol>,
+    /// The command id and the number of canceled orders, oldest first.
+    operator_results: VecDeque<(u64, u64)>,
+}
+
+impl ProtectionState {
+    pub fn get_reference_version(&self, cluster_id: [u8; 16]) -> u64 {
+        if self.reference_version.0 == cluster_id { self.reference_version.1 } else { 0 }
+    }
+
+    /// Returns the number of orders that an operator's command canceled, once it is complete.
+    pub fn find_operator_result(&self, command_id: u64) -> Option<u64> {
+        self.operator_results.iter().find(|(id, _)| *id == command_id).map(|&(_, count)| count)
+    }
+
+    fn record_operator_result(&mut self, command_id: u64, canceled_count: u64) {
+        if self.operator_results.len() == OPERATOR_RESULT_CAPACITY {
+            self.operator_results.pop_front();
+        }
+        self.operator_results.push_back((command_id, canceled_count));
+    }
+}
+
+impl Ledger {
+    #[cold]
+    pub(super) fn apply_protection_command(
+        &mut self,
+        command: ProtectionCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        match command {
+            ProtectionCommand::SetDefaultLimits(limits) => {
+                self.protection.risk.default_limits = limits;
+                step.sink.handle_protection(step.timestamp, ProtectionEvent::DefaultLimits(limits));
+            }
+            ProtectionCommand::SetFirmLimits(firm, limits) => {
+                self.protection.risk.update_firm(firm, |risk| risk.limits = limits);
+                let event = ProtectionEvent::FirmLimits(firm, limits);
+                step.sink.handle_protection(step.timestamp, event);
+            }
+            ProtectionCommand::SetReferenceVersion(cluster_id, version) => {
+                self.protection.reference_version = (cluster_id, version);
+            }
+            ProtectionCommand::Operator { command_id, action } => {
+                if self.protection.find_operator_result(command_id).is_none() {
+                    step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
+                    self.apply_operator_action(action, Requester::Operator { command_id }, step);
+                }
+            }
+            ProtectionCommand::Disconnect(connections) => {
+                let ended = connections
+                    .into_iter()
+                    .filter(|&(session, epoch)| self.sessions.end_connection(session, epoch));
+                let ended = ended.map(|(session, _)| session).collect();
+                self.end_sessions(ended, false, step);
+            }
+            ProtectionCommand::Revoke(sessions) => {
+                let ended = sessions
+                    .into_iter()
+                    .filter(|&session| self.sessions.fence_session(session))
+                    .collect();
+                self.end_sessions(ended, true, step);
+            }
+            ProtectionCommand::List(listing) => {
+                self.protection.overridden_symbols.insert(listing.instrument.symbol);
+                self.apply_listing(listing, step)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_operator_action(
+        &mut self,
+        action: OperatorAction,
+        requester: Requester,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        match action {
+            OperatorAction::KillSwitch { firm, is_engaged } => {
+                let risk = &mut self.protection.risk;
+                risk.update_firm(firm, |risk| risk.is_killed_by_operator = is_engaged);
+                self.finish_kill_switch(firm, is_engaged, requester, step);
+            }
+            OperatorAction::MassCancel { firm, session, symbol } => {
+                let mut sessions = firm.map(|firm| self.collect_firm_sessions(firm));
+                if let Some(session) = session {
+                    let is_in_firm = sessions.is_none_or(|sessions| sessions.contains(&session));
+                    sessions = Some(is_in_firm.then_some(session).into_iter().collect());
+                }
+                let instruments = match symbol.map(|symbol| self.find_instrument(symbol)) {
+                    None => self.get_instrument_range(),
+                    Some(index) => index.map_or(0..0, |index| index..index + 1),
+                };
+                let reason = CancelReason::Operator;
+                self.start_sweep(
+                    OrderFilter { sessions, instruments, side: None, reason },
+                    requester,
+                );
+            }
+        }
+    }
+
+    fn end_sessions(
+        &mut self,
+        ended: Vec<SessionId>,
+        is_revoked: bool,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        for (index, &session) in ended.iter().enumerate() {
+            let is_last = index + 1 == ended.len();
+            let event = ProtectionEvent::SessionEnded { session, is_revoked, is_last };
+            step.sink.handle_protection(step.timestamp, event);
+        }
+        let filter = OrderFilter {
+            sessions: Some(ended.into_iter().collect()),
+            instruments: self.get_instrument_range(),
+            side: None,
+            reason: if is_revoked { CancelReason::Operator } else { CancelReason::Disconnected },
+        };
+        self.start_sweep(filter, Requester::Venue);
+    }
+
+    /// Applies a request of `firm` that the session table has admitted.
+    #[cold]
+    pub(super) fn apply_protection_request(
+        &mut self,
+        command: &RequestCommand,
+        firm: FirmId,
+        protection: ProtectionAction,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let RequestCommand { session, request_id, instrument, action, .. } = *command;
+        let (symbol, instruments) = match get_wildcard_symbol(instrument) {
+            Some(symbol) => (symbol, self.get_instrument_range()),
+            None => (self.get_symbol(instrument, step.position)?, instrument..instrument + 1),
+        };
+        let applied = AppliedRequest {
+            restated_terms: None,
+            timestamp: step.timestamp,
+            session,
+            firm,
+            request: Request { request_id, symbol, action },
+            outcome: Ok(Sequence(0)),
+        };
+        let requester = Requester::Member { session, request_id, symbol };
+        match protection {
+            ProtectionAction::OrderStatus { order_id } => {
+                self.report_status(applied, instrument, order_id, step)?;
+            }
+            ProtectionAction::KillSwitch { is_engaged } => {
+                step.sink.handle_request(&applied);
+                self.protection.risk.update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged);
+                self.finish_kill_switch(firm, is_engaged, requester, step);
+            }
+            ProtectionAction::MassCancel { scope, side } => {
+                step.sink.handle_request(&applied);
+                let sessions = Some(match scope {
+                    CancelScope::Session => FxHashSet::from_iter([session]),
+                    CancelScope::Firm => self.collect_firm_sessions(firm),
+                });
+                let reason = CancelReason::MassCancel;
+                self.start_sweep(OrderFilter { sessions, instruments, side, reason }, requester);
+            }
+        }
+        Ok(())
+    }
+
+    fn report_status(
+        &mut self,
+        applied: AppliedRequest,
+        instrument: InstrumentIndex,
+        order_id: OrderId,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let (session, request_id) = (applied.session, applied.request.request_id);
+        let symbol = self.get_symbol(instrument, step.position)?;
+        let found = match self.pending_skips.contains(&step.position) {
+            true => Err(RejectReason::InternalError),
+            false => (step.access_book(instrument, |book| book.get_order(session, order_id))?)
+                .ok_or(RejectReason::UnknownOrder),
+        };
+        step.sink
+            .handle_request(&AppliedRequest { outcome: found.and(applied.outcome), ..applied });
+        let kind = match found {
+            Ok(order) => ReportKind::OrderStatus {
+                request_id,
+                order_id,
+                side: order.side,
+                price: order.price,
+                open_quantity: order.open_quantity,
+                executed_quantity: order.executed_quantity,
+                average_price: order.get_average_price(),
+                time_in_force: order.time_in_force,
+            },
+            Err(reason) => ReportKind::Rejected { request_id, order_id, reason },
+        };
+        self.send_report(session, symbol, kind, step);
+        self.skip_if_declared(instrument, step).map(drop)
+    }
+
+    fn finish_kill_switch(
+        &mut self,
+        firm: FirmId,
+        is_engaged: bool,
+        requester: Requester,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        if !is_engaged {
+            return self.complete_request(requester, 0, step);
+        }
+        let filter = OrderFilter {
+            sessions: Some(self.collect_firm_sessions(firm)),
+            instruments: self.get_instrument_range(),
+            side: None,
+            reason: CancelReason::KillSwitch,
+        };
+        self.start_sweep(filter, requester);
+    }
+
+    fn send_report(
+        &mut self,
+        session: SessionId,
+        symbol: Symbol,
+        kind: ReportKind,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
+        step.sink.handle_report(&report);
+    }
+
+    fn collect_firm_sessions(&self, firm: FirmId) -> FxHashSet<SessionId> {
+        self.sessions.firms.get_sessions(firm).iter().copied().collect()
+    }
+
+    fn get_instrument_range(&self) -> Range<InstrumentIndex> {
+        0..self.instruments.len() as InstrumentIndex
+    }
+}

@@ -1,0 +1,265 @@
+//! A partition's table of sessions and gateways: who may send, and where reports go.
+
+use super::firm_sessions::FirmSessions;
+use super::labels::LabelTable;
+use super::session_map::{SessionKey, SessionMap};
+use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
+use lotus_cluster::NodeId;
+use lotus_types::{
+    FirmId, ProtectionEvent, Quantity, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionRecord {
+    pub session: SessionId,
+    firm: FirmId,
+    gateway: NodeId,
+    /// Number of different connections that have attached.
+    pub epoch: u32,
+    login: Login,
+    highest_request_id: RequestId,
+    pub last_report_number: u64,
+    /// [`RoutedReport::position`] of the last report, or 0.
+    pub last_report_position: u64,
+    pub open_order_count: u32,
+    cancel_on_disconnect: bool,
+    /// Whether an order was accepted since the last cancel on disconnect.
+    has_new_orders: bool,
+    /// Whether the session had no request before `login` attached, and was not revoked since.
+    is_first_use: bool,
+}
+
+impl SessionRecord {
+    /// Returns whether the session may have orders that a disconnect must cancel.
+    #[inline]
+    pub fn is_protected(&self) -> bool {
+        self.cancel_on_disconnect && self.has_new_orders && self.open_order_count > 0
+    }
+
+    /// Returns whether `session_epoch` identifies the current connection.
+    #[inline]
+    fn has_epoch(&self, session_epoch: u64) -> bool {
+        u64::from(self.epoch) == session_epoch
+            || (self.is_first_use && self.login.get_provisional_epoch() == session_epoch)
+    }
+}
+
+const _: () = assert!(size_of::<Option<SessionRecord>>() <= 64, "one cache line per session");
+
+impl SessionKey for SessionRecord {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SessionTable {
+    records: SessionMap<SessionRecord>,
+    pub firms: FirmSessions,
+    gateways: Vec<GatewayState>,
+    report_count: u64,
+    labels: LabelTable,
+}
+
+impl SessionTable {
+    #[inline]
+    pub(crate) fn prefetch(&self, session: SessionId) {
+        self.records.prefetch(session);
+    }
+
+    #[inline]
+    pub fn get(&self, session: SessionId) -> Option<&SessionRecord> {
+        self.records.get(session)
+    }
+
+    #[inline]
+    pub fn get_last_report_number(&self, session: SessionId) -> u64 {
+        self.get(session).map_or(0, |record| record.last_report_number)
+    }
+
+    pub(crate) fn get_open_order_count(&self, session: SessionId) -> u32 {
+        self.get(session).map_or(0, |record| record.open_order_count)
+    }
+
+    /// Returns the firm of a session that has attached at some time.
+    #[inline]
+    pub fn get_firm(&self, session: SessionId) -> FirmId {
+        self.get(session).expect("the session has attached").firm
+    }
+
+    /// See [`SessionMap::scan_records`].
+    pub fn scan_records(
+        &self,
+        cursor: usize,
+        slot_count: usize,
+        visit: impl FnMut(&SessionRecord),
+    ) -> Option<usize> {
+        self.records.scan_records(cursor, slot_count, visit)
+    }
+
+    /// Records that the orders of the connection with `epoch` are being canceled. Returns false,
+    /// and changes nothing, if a later connection has attached.
+    pub(crate) fn end_connection(&mut self, session: SessionId, epoch: u32) -> bool {
+        let record = self.records.get_mut(session).filter(|record| record.epoch == epoch);
+        record.map(|record| record.has_new_orders = false).is_some()
+    }
+
+    /// Voids the later requests of the session's connection. Returns whether it has had one.
+    pub(crate) fn fence_session(&mut self, session: SessionId) -> bool {
+        self.records
+            .get_mut(session)
+            .map(|record| {
+                (record.epoch, record.is_first_use) = (record.epoch.wrapping_add(1), false)
+            })
+            .is_some()
+    }
+
+    /// Returns the number of the firm's last drop copy.
+    pub fn count_firm_reports(&self, firm: FirmId) -> u64 {
+        self.firms.count_reports(firm, |session| self.get_last_report_number(session))
+    }
+
+    pub(crate) fn end_day(&mut self) {
+        self.firms.end_day(|session| {
+            self.records.get(session).map_or(0, |record| record.last_report_number)
+        });
+    }
+
+    #[inline]
+    pub fn get_report_count(&self) -> u64 {
+        self.report_count
+    }
+
+    fn get_gateway_mut(gateways: &mut Vec<GatewayState>, gateway: NodeId) -> &mut GatewayState {
+        let index = usize::from(gateway.0);
+        if gateways.len() <= index {
+            gateways.resize(index + 1, GatewayState::default());
+        }
+        &mut gateways[index]
+    }
+
+    pub(crate) fn apply_fence(&mut self, gateway: NodeId) -> GatewayState {
+        let state = Self::get_gateway_mut(&mut self.gateways, gateway);
+        state.epoch = state.epoch.wrapping_add(1);
+        *state
+    }
+
+    /// Attaches a login with a higher epoch. Repeating the current attach changes nothing.
+    pub(crate) fn apply_attach(
+        &mut self,
+        attach: Attach,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
+        let Attach { session, firm, gateway, login, cancel_on_disconnect } = attach;
+        let event = ProtectionEvent::Attached { session, firm, cancel_on_disconnect };
+        if self.get(session).is_none() {
+            self.firms.insert(firm, session, 0);
+            sink.handle_protection(timestamp, event);
+        }
+        let record = self.records.get_or_insert(SessionRecord {
+            session,
+            firm,
+            gateway,
+            epoch: 1,
+            login,
+            highest_request_id: RequestId(0),
+            last_report_number: 0,
+            last_report_position: 0,
+            open_order_count: 0,
+            cancel_on_disconnect,
+            has_new_orders: false,
+            is_first_use: true,
+        });
+        if (record.gateway, record.login) != (gateway, login) {
+            if login.epoch <= record.login.epoch {
+                return sink.handle_supersede(gateway, session, record.login);
+            }
+            if record.gateway != gateway {
+                sink.handle_supersede(record.gateway, session, login);
+            }
+            if record.firm != firm {
+                self.firms.remove(record.firm, session, record.last_report_number);
+                self.firms.insert(firm, session, record.last_report_number);
+            }
+            sink.handle_protection(timestamp, event);
+            *record = SessionRecord {
+                cancel_on_disconnect,
+                firm,
+                gateway,
+                login,
+                epoch: record.epoch.wrapping_add(1),
+                is_first_use: record.highest_request_id == RequestId(0),
+                ..*record
+            };
+        }
+        let attached = Attached {
+            session,
+            token: login.token,
+            session_epoch: record.epoch.into(),
+            last_report_number: record.last_report_number,
+            highest_request_id: record.highest_request_id,
+            is_first_use: record.is_first_use,
+        };
+        sink.handle_attach(gateway, attached);
+    }
+
+    /// Returns the sender's firm and its number of live orders, if the command's session and
+    /// gateway epochs are both current.
+    #[inline(always)]
+    pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
+        let record = self.records.get_mut(command.session)?;
+        let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
+        let is_session_current = record.has_epoch(command.session_epoch);
+        let is_current = is_session_current && gateway.epoch == command.gateway_epoch;
+        if !is_current && !gateway.is_admitted_by_bug(command.gateway_epoch, is_session_current) {
+            return None;
+        }
+        record.highest_request_id = record.highest_request_id.max(command.request_id);
+        if let Some(label) = &command.label {
+            self.labels.start_request(command.session, command.request_id, label);
+        }
+        Some((record.firm, record.open_order_count))
+    }
+
+    /// Numbers a report for a session that has attached at some time.
+    #[inline(always)]
+    pub(crate) fn number_report(
+        &mut self,
+        session: SessionId,
+        timestamp: Timestamp,
+        symbol: Symbol,
+        kind: ReportKind,
+    ) -> RoutedReport {
+        let record = self.records.get_mut(session).expect("the session has attached");
+        let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
+        gateway.stream_number += 1;
+        record.last_report_number += 1;
+        match kind {
+            ReportKind::Accepted { .. } => {
+                record.open_order_count += 1;
+                record.has_new_orders = true;
+            }
+            ReportKind::Canceled { .. }
+            | ReportKind::Executed { open_quantity: Quantity(0), .. } => {
+                record.open_order_count -= 1;
+            }
+            _ => {}
+        }
+        self.report_count += 1;
+        let report = Report { number: record.last_report_number, timestamp, symbol, kind };
+        RoutedReport {
+            session,
+            gateway: record.gateway,
+            stream_number: gateway.stream_number,
+            position: self.report_count,
+            previous_position: std::mem::replace(
+                &mut record.last_report_position,
+                self.report_count,
+            ),
+            labels: self.labels.handle_report(session, &report),
+            report,
+        }
+    }
+}

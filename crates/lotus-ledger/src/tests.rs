@@ -1,0 +1,212 @@
+//! Long commands on a deep book, and the last check of a listing.
+
+use super::*;
+use crate::encoding::append_encoded;
+use lotus_cluster::NodeId;
+use lotus_itch::Body;
+use lotus_types::*;
+
+const ORDER_COUNT: u64 = 37_000;
+const SLICE_COST: u32 = 256;
+const SESSION: SessionId = SessionId(1);
+const CHANNEL: ItchChannel = ItchChannel { partition: PartitionId(0), partition_count: 1024 };
+
+#[derive(Default, PartialEq)]
+struct Output {
+    reports: Vec<Report>,
+    feed: Vec<FeedMessage>,
+}
+
+impl OutputSink for Output {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.reports.push(routed.report);
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.feed.push(*message);
+    }
+}
+
+fn create_entry(replay: &Replay, commands: impl IntoIterator<Item = Command>) -> (u64, Vec<u8>) {
+    let (index, mut data) = (replay.ledger.applied_index + 1, Vec::new());
+    append_encoded(&mut data, &EntryHeader::Commands { timestamp: Timestamp(index) });
+    commands.into_iter().for_each(|command| append_encoded(&mut data, &command));
+    (index, data)
+}
+
+fn apply_commands(replay: &mut Replay, commands: impl IntoIterator<Item = Command>) -> Output {
+    let ((index, data), mut output) = (create_entry(replay, commands), Output::default());
+    replay.ledger.apply_entry(index, &data, &mut replay.books, &mut output).unwrap();
+    output
+}
+
+/// Checks that each slice has little output, and that a replica that never pauses agrees.
+fn apply_in_slices(replay: &mut Replay, commands: &[Command]) -> Output {
+    let mut expected_replay = Replay::decode_snapshot(&replay.encode_snapshot(), 2).unwrap();
+    let expected = apply_commands(&mut expected_replay, commands.to_vec());
+    let ((index, data), mut output) = (create_entry(replay, commands.to_vec()), Output::default());
+    let Replay { ledger, books, .. } = replay;
+    while ledger.applied_index < index {
+        let position = ledger.itch.get_next_position();
+        ledger.apply_entry_slice(index, &data, books, &mut output, SLICE_COST).unwrap();
+        let message_count = ledger.itch.get_next_position() - position;
+        assert!(message_count <= 400, "one slice has {message_count} messages");
+    }
+    assert!(output == expected, "the output depends on the slices");
+    assert!(replay.encode_snapshot() == expected_replay.encode_snapshot(), "the states differ");
+    output
+}
+
+fn create_listing(index: usize, lot_size: u64) -> Command {
+    let symbol = format!("S{index}").parse().unwrap();
+    let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(lot_size) };
+    Command::List(Listing { instrument, partition_count: CHANNEL.partition_count })
+}
+
+fn create_order(id: u64, side: Side, price: u64, quantity: u64) -> Command {
+    Command::Request(RequestCommand {
+        session: SESSION,
+        session_epoch: 1,
+        gateway_epoch: 1,
+        request_id: RequestId(id),
+        instrument: 0,
+        action: Action::New {
+            order_id: OrderId(id),
+            side,
+            price: Some(Price(price)),
+            quantity: Quantity(quantity),
+            time_in_force: TimeInForce::GoodTillCancel,
+            options: OrderOptions::NONE,
+        },
+        previous_order_ids: Box::default(),
+        label: None,
+    })
+}
+
+fn create_phase_change(phase: TradingPhase) -> [Command; 2] {
+    [MarketCommand::SetPhase { phase, scheduled_time: None }, MarketCommand::Advance(0)]
+        .map(Command::Market)
+}
+
+/// Returns an opening auction with one order of one share at each price.
+fn create_deep_book(is_crossed: bool) -> Replay {
+    let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
+    let attach =
+        Attach { session: SESSION, firm: FirmId(0), gateway, login, cancel_on_disconnect: false };
+    let setup =
+        [create_listing(0, 1), Command::Fence { gateway, nonce: 1 }, Command::Attach(attach)];
+    apply_commands(&mut replay, setup);
+    apply_commands(&mut replay, create_phase_change(TradingPhase::OpeningAuction));
+    let orders = (1..=ORDER_COUNT).map(|id| {
+        let price = 1 + id * 7919 % ORDER_COUNT;
+        let side = if (price > ORDER_COUNT / 2) == is_crossed { Side::Buy } else { Side::Sell };
+        create_order(id, side, price, 1)
+    });
+    apply_commands(&mut replay, orders);
+    replay
+}
+
+#[test]
+fn uncrosses_in_slices_and_before_the_next_command() {
+    let mut replay = create_deep_book(true);
+    let mut commands = create_phase_change(TradingPhase::Continuous).to_vec();
+    commands.push(create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, 1));
+
+    let output = apply_in_slices(&mut replay, &commands);
+
+    let last_events = output.feed.last_chunk().unwrap().map(|message| message.event);
+    let [FeedEvent::Uncrossed { quantity, .. }, _, FeedEvent::Added { .. }] = last_events else {
+        panic!("the feed ends with {last_events:?}");
+    };
+    assert_eq!((quantity.0, output.reports.len() as u64), (ORDER_COUNT / 2, ORDER_COUNT + 1));
+}
+
+#[test]
+fn keeps_the_released_trades_and_halts_when_a_step_of_an_uncross_is_skipped() {
+    let mut replay = create_deep_book(true);
+    let index = replay.ledger.applied_index + 1;
+    replay.ledger.set_skips(&[CommandPosition { index, offset: 3 }]).unwrap();
+
+    let output = apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+
+    assert_eq!(output.reports.len(), 256);
+    assert_eq!(replay.books.books[0].get_phase(), TradingPhase::Halted);
+}
+
+#[test]
+fn matches_one_large_order_in_slices() {
+    let mut replay = create_deep_book(false);
+    apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+    let order = create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, ORDER_COUNT);
+
+    let output = apply_in_slices(&mut replay, &[order]);
+
+    assert_eq!(output.reports.len() as u64, ORDER_COUNT + 1);
+}
+
+#[test]
+fn cancels_the_remainder_and_halts_when_a_step_of_a_match_is_skipped() {
+    let mut replay = create_deep_book(false);
+    apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+    let index = replay.ledger.applied_index + 1;
+    replay.ledger.set_skips(&[CommandPosition { index, offset: 1 }]).unwrap();
+
+    let output =
+        apply_commands(&mut replay, [create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, 200)]);
+
+    let last_kind = output.reports.last().unwrap().kind;
+    assert!(
+        matches!(last_kind, ReportKind::Canceled { canceled_quantity: Quantity(72), .. }),
+        "{last_kind:?}"
+    );
+    assert_eq!(replay.books.books[0].get_phase(), TradingPhase::Halted);
+}
+
+#[test]
+fn times_a_volatility_auction_that_starts_at_a_step_of_a_match() {
+    // From the best offer, 18,501, the band allows 128 trades at 69 basis points.
+    for volatility_band_bps in 68..=70 {
+        let mut replay = create_deep_book(false);
+        apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+        let rules = TradingRules { volatility_band_bps, ..TradingRules::default() };
+        let order = create_order(ORDER_COUNT + 1, Side::Buy, ORDER_COUNT, 200);
+
+        apply_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules)), order]);
+
+        assert!(replay.ledger.trading_day.instruments[0].auction_end.is_some());
+    }
+}
+
+#[test]
+fn restates_the_resting_orders_in_slices_and_in_priority_order() {
+    let mut replay = create_deep_book(false);
+    let end_day = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
+    apply_commands(&mut replay, [Command::Market(end_day)]);
+    while !replay.ledger.trading_day.can_finish_day() {
+        apply_commands(&mut replay, [Command::Market(MarketCommand::Advance(0))]);
+    }
+    let positions = replay.ledger.itch.get_next_position()..u64::MAX;
+    let _lease = replay.ledger.itch.record_messages(CHANNEL, positions, 1 << 16);
+
+    apply_in_slices(&mut replay, &[Command::Market(MarketCommand::FinishDay)]);
+
+    assert_eq!(replay.ledger.trading_day.get_day_number(), 2);
+    let actual = replay.ledger.itch.into_messages().filter_map(|message| match message.body {
+        Body::Added { reference, price, .. } => Some((reference, Price(price.into()))),
+        _ => None,
+    });
+    // The first order has sequence number 2.
+    let orders = replay.books.books[0].iterate_orders();
+    assert!(actual.eq(orders.map(|order| ((order.reference.0 - 2) * 1024 + 1, order.price))));
+}
+
+#[test]
+fn ignores_a_listing_without_a_locate_code_and_still_changes_the_others() {
+    let mut replay = Replay::new(1);
+
+    apply_commands(&mut replay, (0..64).map(|index| create_listing(index, 1)));
+    apply_commands(&mut replay, [create_listing(62, 5)]);
+
+    let instruments = replay.ledger.get_instruments();
+    assert_eq!((instruments.len(), instruments[62].lot_size), (63, Quantity(5)));
+}

@@ -1,0 +1,116 @@
+//! The replicated state of a partition's trading day.
+//!
+//! The partition has one market phase, and each instrument follows it with commands of its own, so
+//! that no command touches more than one book's orders. What an instrument does next is a function
+//! of this state and the log time, and not of the command. A repeated command therefore has no
+//! effect, and a new leader continues where the log ends without knowing what was in flight.
+
+use super::InstrumentIndex;
+use lotus_book::ExpiryCursor;
+use lotus_types::{DayBoundary, Symbol, Timestamp, TradingPhase, TradingRules};
+use serde::{Deserialize, Serialize};
+
+/// The logged rules, the phases and the boundaries of closed days.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TradingDay {
+    /// The rules in force.
+    pub rules: TradingRules,
+    /// The last phase that the schedule or an operator has set. It waits while a day is ending.
+    pub(super) requested_phase: TradingPhase,
+    /// Whether the market has stayed closed since the last day began to end.
+    pub is_awaiting_open: bool,
+    /// Time of the last transition of the schedule that has been applied.
+    pub last_scheduled_time: Option<Timestamp>,
+    pub(super) ending: Option<DayEnding>,
+    /// The end of every closed day, oldest first.
+    pub boundaries: Vec<DayBoundary>,
+    /// By [`InstrumentIndex`].
+    pub instruments: Vec<InstrumentDay>,
+    /// Counts market commands, so that the leader knows when those that it proposed are applied.
+    #[serde(skip)]
+    pub command_count: u64,
+    /// Changes whenever an instrument may have a new step.
+    #[serde(skip)]
+    pub revision: u64,
+}
+
+/// An end of day that has begun.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct DayEnding {
+    pub day_number: u32,
+    /// The partition was down from the close until the end of the day. An uncross would now trade
+    /// orders long after their owners expect it.
+    pub abandons_auctions: bool,
+    /// The day has ended for the instruments before this one.
+    pub next_instrument: InstrumentIndex,
+    pub cursor: ExpiryCursor,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct InstrumentDay {
+    /// A copy of the book's phase, which saves the leader a call to each owner.
+    pub phase: TradingPhase,
+    /// Set during a reopening or volatility auction.
+    pub auction_end: Option<Timestamp>,
+    /// Probe instruments ignore the trading day, so that they measure availability at any hour.
+    pub(crate) is_probe: bool,
+}
+
+/// What an instrument has to do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InstrumentStep {
+    /// Changes its phase.
+    EnterPhase(TradingPhase),
+    /// Expires the next of its orders that end with the day.
+    ExpireOrders,
+}
+
+impl TradingDay {
+    pub(super) fn add_instrument(&mut self, symbol: Symbol) {
+        self.instruments
+            .push(InstrumentDay { is_probe: symbol.is_reserved(), ..Default::default() });
+        self.revision += 1;
+    }
+
+    /// Returns the requested phase, or `Closed` while a day is ending.
+    #[inline]
+    pub fn get_market_phase(&self) -> TradingPhase {
+        if self.is_ending() { TradingPhase::Closed } else { self.requested_phase }
+    }
+
+    /// Returns the number of the current trading day, starting at 1.
+    #[inline]
+    pub fn get_day_number(&self) -> u32 {
+        self.get_last_boundary().map_or(1, |boundary| boundary.day_number.saturating_add(1))
+    }
+
+    /// Returns the end of the last closed day.
+    pub fn get_last_boundary(&self) -> Option<DayBoundary> {
+        self.boundaries.last().copied()
+    }
+
+    /// Returns whether the day has started to end but has no boundary yet.
+    #[inline]
+    pub fn is_ending(&self) -> bool {
+        self.ending.is_some()
+    }
+
+    /// Returns whether the day is ending and has ended for every instrument.
+    pub fn can_finish_day(&self) -> bool {
+        self.ending.is_some_and(|ending| ending.next_instrument as usize >= self.instruments.len())
+    }
+
+    /// Returns the step that is due for instrument `index` at log time `now`.
+    #[inline]
+    pub fn find_step(&self, index: InstrumentIndex, now: Timestamp) -> Option<InstrumentStep> {
+        let InstrumentDay { phase, auction_end, is_probe } = self.instruments[index as usize];
+        let target = if is_probe { TradingPhase::Continuous } else { self.get_market_phase() };
+        let is_reopening =
+            target == TradingPhase::Continuous && auction_end.is_some_and(|end| now < end);
+        if phase != target && phase != TradingPhase::Halted && !is_reopening {
+            return Some(InstrumentStep::EnterPhase(target));
+        }
+        let is_next = self.ending.as_ref().is_some_and(|ending| ending.next_instrument == index);
+        is_next.then_some(InstrumentStep::ExpireOrders)
+    }
+}

@@ -1,0 +1,92 @@
+//! Passes the frames that arrive from other nodes to the gateway and the partitions.
+
+use crate::presence::Presence;
+use lotus_access::Logins;
+use lotus_cluster::{NodeId, PeerHandler};
+use lotus_frames::{FrameHeader, Upstream};
+use lotus_gateway::Gateway;
+use lotus_ledger::encoding::Items;
+use lotus_partition::Partitions;
+use lotus_runtime::Address;
+use std::rc::Rc;
+
+/// A process that is down misses its frames. It has closed its streams, so none is still valid.
+pub(crate) struct Dispatcher {
+    pub partitions: Partitions,
+    pub gateway: Option<Rc<Gateway>>,
+    pub presence: Address<Presence>,
+    pub logins: Rc<Logins>,
+}
+
+impl Dispatcher {
+    /// Returns false for the attach of a revoked session, from a gateway whose records are older.
+    #[inline]
+    fn admit_item(&self, item: &Upstream) -> bool {
+        let &Upstream::Attach { session, cancel_on_disconnect, .. } = item else { return true };
+        if cancel_on_disconnect {
+            let _ = (self.presence)
+                .call(|presence, context| presence.handle_attach(session, context.get_time()));
+        }
+        !self.logins.is_revoked(session)
+    }
+
+    fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
+        let (header, mut body) = match postcard::take_from_bytes(frame) {
+            Ok(parts) => parts,
+            Err(error) => return Some(Err(error)),
+        };
+        match header {
+            FrameHeader::Upstream(stream) => {
+                (self.partitions.find_partition(stream.partition)?.applier).call(|applier, _| {
+                    Items::new(body).visit_all(
+                        #[inline(always)]
+                        |item| {
+                            if self.admit_item(&item) {
+                                applier.handle_upstream(from, stream.nonce, item);
+                            }
+                        },
+                    )
+                })
+            }
+            FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
+                Items::new(body).visit_all(
+                    #[inline(always)]
+                    |item| router.handle_downstream(from, stream, item),
+                )
+            }),
+            FrameHeader::Presence => self.presence.call(|presence, context| {
+                let now = context.get_time();
+                while !body.is_empty() {
+                    let ((session, is_connected), remaining) = postcard::take_from_bytes(body)?;
+                    presence.handle_announcement(session, is_connected, now);
+                    body = remaining;
+                }
+                Ok(())
+            }),
+            FrameHeader::SkipVote(partition, position) => {
+                (self.partitions.find_partition(partition)?.applier)
+                    .call(|applier, _| applier.handle_skip_vote(from, position))
+                    .map(Ok)
+            }
+        }
+        .ok()
+    }
+}
+
+impl PeerHandler for Dispatcher {
+    fn handle_frame(&self, from: NodeId, frame: &[u8]) {
+        if let Some(Err(error)) = self.dispatch_frame(from, frame) {
+            // The exit of the link's process resets the link, which ends every stream on it.
+            panic!("node {from} sent a malformed frame: {error}");
+        }
+    }
+
+    fn handle_link_change(&self, node: NodeId) {
+        for partition in self.partitions.list_partitions() {
+            let _ = partition.applier.call(|applier, _| applier.handle_link_change(node));
+        }
+        if let Some(gateway) = &self.gateway {
+            let _ = gateway.router.call(|router, _| router.handle_link_change(node));
+        }
+    }
+}

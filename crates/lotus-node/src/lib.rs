@@ -1,0 +1,24 @@
+//! A node of Lotus Exchange, free of I/O and clocks.
+//!
+//! [`Node::start`] builds its supervision tree. An order takes this path through it:
+//!
+//! 1. `lotus-gateway`: a session process gives it a deadline and forwards it to the leader.
+//! 2. `lotus-partition`: it is sequenced into a log entry, after any wait in a mailbox.
+//! 3. `lotus-ledger`: once that entry is committed, every replica applies it to the owner's book.
+//! 4. `lotus-gateway` and `lotus-feed`: reports reach the sessions, and events the subscribers.
+//!
+//! `docs/architecture.md` explains the design.
+
+mod dispatch;
+mod inspection;
+mod node;
+mod operator;
+mod options;
+mod presence;
+mod reference;
+mod status;
+
+pub use node::Node;
+pub use operator::OperatorCommand;
+pub use options::NodeOptions;
+pub use status::{GatewayStatus, NodeStatus};

@@ -1,0 +1,229 @@
+//! The supervision tree of a node.
+
+use crate::dispatch::Dispatcher;
+use crate::options::NodeOptions;
+use crate::presence::{Presence, PresenceOptions};
+use crate::reference::Follower;
+use crate::status::{GatewayStatus, NodeStatus};
+use lotus_access::Reference;
+use lotus_cluster::replica::Replicas;
+use lotus_cluster::{Cluster, Control, Peers, Service};
+use lotus_feed::FeedServer;
+use lotus_gateway::Gateway;
+use lotus_journal::{Journal, Store};
+use lotus_partition::journal_copy::Backup;
+use lotus_partition::{
+    MarketError, MarketRequest, MarketStatus, Partition, PartitionHost, PartitionOptions,
+    Partitions,
+};
+use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
+use lotus_types::{PartitionId, Symbol};
+use std::rc::Rc;
+
+/// A running node. The real driver and the simulator both run it.
+pub struct Node {
+    root: Supervisor,
+    peers: Peers,
+    journal: Journal,
+    replicas: Replicas,
+    control: Control,
+    dispatcher: Rc<Dispatcher>,
+    pub(crate) reference: Rc<Reference>,
+    pub(crate) follower: Address<Follower>,
+}
+
+impl Node {
+    /// Starts every process of the node under `root`. The caller completes the writes of the
+    /// store's log device, and then drops `store`.
+    pub fn start(root: &Supervisor, options: NodeOptions, store: &mut Store) -> Self {
+        let NodeOptions {
+            cluster,
+            control,
+            replica,
+            venue,
+            market,
+            retention,
+            order_address,
+            fix_address,
+            feed_addresses,
+            itch_address,
+            mold,
+            instruments,
+            firms,
+            logins,
+        } = options;
+        let system = root.get_system();
+        let cluster_id = cluster.cluster_id.0;
+        let journal = Journal::start(system, root, store);
+        let peers = Cluster::start(
+            system,
+            &root.start_supervisor("cluster", SupervisorOptions::default()),
+            cluster,
+        );
+        let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
+        let control_supervisor =
+            root.start_supervisor("control-group", SupervisorOptions::default());
+        let control = Control::start(&control_supervisor, &peers, store, control);
+
+        let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
+        let partition_count = peers.get_placement().get_group_count() as u16;
+        let options =
+            PartitionOptions { peers: peers.clone(), venue, market, retention, cluster_id };
+        let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
+        let all_instruments = instruments.clone();
+        let start_partition = move |supervisor: &Supervisor, id| {
+            let mut instruments = all_instruments.clone();
+            instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
+            Partition::start(supervisor, &shared_replicas, id, instruments, options.clone())
+        };
+        let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
+        control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
+
+        let reference = Reference::load(
+            control.clone(),
+            cluster_id,
+            partition_count,
+            &instruments,
+            firms,
+            logins,
+        );
+        let logins = reference.logins.clone();
+        let gateway = order_address.map(|address| {
+            Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())
+        });
+        let addresses = feed_addresses;
+        FeedServer {
+            peers: peers.clone(),
+            control: control.clone(),
+            options: venue,
+            logins: logins.clone(),
+            addresses,
+            partitions: partitions.clone(),
+        }
+        .start(root, itch_address, mold);
+        let presence = Presence::start(
+            root,
+            PresenceOptions {
+                peers: peers.clone(),
+                venue,
+                gateway: gateway.clone(),
+                partitions: partitions.clone(),
+            },
+        );
+        let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence, logins });
+        let follower =
+            Follower::start(root, reference.clone(), dispatcher.clone(), partition_count);
+        peers.register(Service::Application, dispatcher.clone());
+        Self {
+            root: root.clone(),
+            peers,
+            journal,
+            replicas,
+            control,
+            dispatcher,
+            reference,
+            follower,
+        }
+    }
+
+    /// Tells the sessions to move and then hands over every leadership. Call it after each turn
+    /// until it returns true: a stop then causes no failover and strands no held request.
+    pub fn prepare_to_stop(&self) -> bool {
+        self.peers.prepare_to_stop();
+        if self.dispatcher.gateway.iter().any(|gateway| gateway.get_session_count() > 0) {
+            return false;
+        }
+        self.replicas.prepare_to_stop();
+        !self.replicas.is_handing_over()
+    }
+
+    /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
+    /// has shut down.
+    pub fn close(self) -> lotus_journal::Result<()> {
+        self.journal.close()
+    }
+
+    pub(crate) fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
+        self.dispatcher.partitions.find_partition(id)
+    }
+
+    pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
+        self.dispatcher.partitions.list_partitions()
+    }
+
+    /// Returns the node's replicas, including that of the control group.
+    pub fn get_replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    /// Returns the node's copy of the control state.
+    pub fn get_control(&self) -> &Control {
+        &self.control
+    }
+
+    /// Returns the state of the node, for operators.
+    pub fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            node: self.peers.get_local_node(),
+            membership: self.peers.get_status(),
+            control: self.control.get_status(),
+            disk: self.journal.get_disk_status(),
+            partitions: self
+                .list_partitions()
+                .iter()
+                .map(|partition| partition.get_status())
+                .collect(),
+            gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
+                session_count: gateway.get_session_count(),
+                open_partition_count: gateway.get_open_route_count(),
+            }),
+        }
+    }
+
+    /// Returns the trading day of each partition that this node leads.
+    pub fn get_market_status(&self) -> Vec<MarketStatus> {
+        let partitions = self.list_partitions().into_iter();
+        partitions.filter_map(|partition| partition.get_market_status()).collect()
+    }
+
+    /// Sequences `request` in each partition that it applies to and that this node leads. A change
+    /// of leader can drop it, so repeat it until [`MarketRequest::is_complete`].
+    pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
+        let partition_count = self.peers.get_placement().get_group_count() as u16;
+        let target = request.get_symbol().map(|symbol| symbol.get_partition(partition_count));
+        (self.list_partitions().into_iter())
+            .filter(|partition| target.is_none_or(|id| id == partition.id))
+            .try_for_each(|partition| partition.submit_market_request(request))
+    }
+
+    /// Captures the committed history of this node's replica of `partition`, if it has one.
+    pub fn capture_backup(&self, partition: PartitionId) -> Option<Backup> {
+        self.find_partition(partition).map(|hosted| Backup::capture(&hosted))
+    }
+
+    /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
+    /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
+    /// replica.
+    pub fn force_recovery(&self, partition: PartitionId) -> bool {
+        self.find_partition(partition).is_some_and(|partition| partition.group.force_recovery())
+    }
+
+    /// Fault injection: ends the process registered as `name` as a panic would. The owner of an
+    /// instrument is named `instrument-<symbol>`. Returns whether such a process was running.
+    pub fn crash_process(&self, name: &str) -> bool {
+        let process =
+            self.root.get_system().find_process(name).filter(|process| process.is_running());
+        process
+            .map(|process| process.exit(ExitReason::Panic("fault injection".to_owned())))
+            .is_some()
+    }
+
+    /// Fault injection: sequences a command that panics in the instrument's owner on every
+    /// replica. Returns false unless this node is trading the instrument.
+    pub fn poison_instrument(&self, symbol: Symbol) -> bool {
+        let id = symbol.get_partition(self.peers.get_placement().get_group_count() as u16);
+        self.find_partition(id).is_some_and(|partition| {
+            partition.applier.call(|applier, _| applier.poison_instrument(symbol)) == Ok(true)
+        })
+    }
+}

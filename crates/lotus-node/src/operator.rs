@@ -1,0 +1,73 @@
+//! The operator's kill switch, mass cancel and trade queries.
+//!
+//! They go to the partitions directly, so they work while the control group does not.
+
+use crate::node::Node;
+use lotus_ledger::{Command, FirmRisk, ProtectionCommand};
+use lotus_partition::{History, HistoryError, Partition, TradePage, TradeQuery};
+use lotus_runtime::{JobQueue, Waker};
+use lotus_types::{FirmId, OperatorAction, PartitionId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// An operator's action, which can be repeated without taking effect twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorCommand {
+    /// A random number that identifies the command.
+    pub command_id: u64,
+    /// What to do.
+    pub action: OperatorAction,
+}
+
+impl Node {
+    /// Proposes `command` in the partitions that this node leads. Returns those that have already
+    /// completed it, each with the number of canceled orders. Repeat it on every node until all
+    /// partitions have.
+    pub fn poll_operator_command(&self, command: OperatorCommand) -> BTreeMap<PartitionId, u64> {
+        let (OperatorCommand { command_id, action }, mut counts) = (command, BTreeMap::new());
+        for partition in self.list_partitions() {
+            partition.propose_commands(|_, ledger| {
+                let count = ledger.protection.find_operator_result(command_id);
+                counts.extend(count.map(|count| (partition.id, count)));
+                let command = ProtectionCommand::Operator { command_id, action };
+                count.is_none().then_some(Command::Protection(command))
+            });
+        }
+        counts
+    }
+
+    fn capture_history(&self, id: PartitionId) -> Option<(Rc<Partition>, History)> {
+        let partition = self.find_partition(id).filter(|partition| partition.is_current())?;
+        partition.capture_history().map(|history| (partition, history))
+    }
+
+    /// Returns how far this node's replica has applied the log, if it follows a live leader.
+    pub fn get_applied_index(&self, partition: PartitionId) -> Option<u64> {
+        Some(self.capture_history(partition)?.1.get_last_index())
+    }
+
+    /// Calls `reply` from a background job, or drops it if this node has no current replica.
+    pub fn query_trades(
+        &self,
+        partition: PartitionId,
+        query: TradeQuery,
+        reply: impl FnOnce(Result<TradePage, HistoryError>) + Send + 'static,
+    ) {
+        if let Some((partition, history)) = self.capture_history(partition) {
+            let find = move || reply(history.find_trades(query));
+            drop(partition.system.spawn_job(JobQueue::Bulk, Waker::noop(), find));
+        }
+    }
+
+    /// Returns, for each partition that this node leads, the firms whose state is not the default.
+    pub fn list_firm_risks(&self) -> BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>> {
+        let risks = self.list_partitions().into_iter().filter_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                (partition.id, ledger.protection.risk.get_firms().clone())
+            })
+        });
+        risks.collect()
+    }
+}

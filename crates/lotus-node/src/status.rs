@@ -1,0 +1,72 @@
+//! What a node reports to its operators.
+
+use lotus_cluster::replica::GroupStatus;
+use lotus_cluster::{ControlStatus, MembershipStatus, NodeId, NodeState};
+use lotus_journal::DiskStatus;
+use lotus_partition::{PartitionPhase, PartitionStatus};
+use serde::{Deserialize, Serialize};
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's id.
+    pub node: NodeId,
+    /// Its links to the other nodes.
+    pub membership: MembershipStatus,
+    /// Its view of the control group.
+    pub control: ControlStatus,
+    /// The space on its disk.
+    pub disk: DiskStatus,
+    /// Its replicas.
+    pub partitions: Vec<PartitionStatus>,
+    /// Its gateway, if it has that role.
+    pub gateway: Option<GatewayStatus>,
+}
+
+impl NodeStatus {
+    /// Returns why the node should get no new members, and no other node should be restarted or
+    /// lose its disk yet.
+    pub fn check_readiness(&self) -> Result<(), &'static str> {
+        let can_serve = |PartitionStatus { phase, replica, .. }: &PartitionStatus| {
+            replica.is_learner || matches!(phase, PartitionPhase::Standby | PartitionPhase::Trading)
+        };
+        if self.control.state != NodeState::Active {
+            return Err("the node is draining");
+        } else if self.membership.is_isolated {
+            return Err("the node is isolated");
+        }
+        self.check_restoration()?;
+        if !self.partitions.iter().all(can_serve) {
+            Err("a replica is rebuilding its books")
+        } else if self.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
+            // The outage of one partition must not take every gateway out of service.
+            Err("the gateway reaches no leader")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails until the node has regained everything that its disk may have lost before its start.
+    pub fn check_restoration(&self) -> Result<(), &'static str> {
+        // No group depends on a learner yet, so healing takes no gateway out of service.
+        let is_restored = |replica: &GroupStatus| replica.is_learner || replica.is_restored();
+        if !self.control.has_synchronized_layout {
+            Err("the node is fetching the layout")
+        } else if !self.control.replica.iter().all(is_restored) {
+            Err("the control replica is recovering")
+        } else if !self.partitions.iter().all(|partition| is_restored(&partition.replica)) {
+            Err("a replica is recovering")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The state of a gateway.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The sessions that are logged in.
+    pub session_count: usize,
+    /// The partitions to whose leader it has an open stream.
+    pub open_partition_count: usize,
+}

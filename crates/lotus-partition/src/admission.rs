@@ -1,0 +1,240 @@
+//! The bookkeeping behind a leader's admission decisions. It sends nothing and reads no clock.
+
+use foldhash::fast::FixedState;
+use lotus_cluster::NodeId;
+use lotus_ledger::{InstrumentIndex, RequestCommand};
+use lotus_runtime::{Histogram, Time};
+use lotus_types::{FirmId, OrderId, RequestId, SessionId};
+use rustc_hash::FxHashMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+/// A request on its way from a gateway into the log.
+pub(crate) struct Submission {
+    pub command: RequestCommand,
+    pub firm: FirmId,
+    /// The gateway and the nonce of its stream, to which a refusal goes.
+    pub origin: (NodeId, u64),
+    /// The last moment at which the request may be sequenced.
+    pub deadline: Time,
+    /// When it reached the leader.
+    pub enqueue_time: Time,
+}
+
+impl Submission {
+    fn get_order_key(&self, order_id: OrderId) -> OrderKey {
+        (self.command.session, self.command.gateway_epoch, self.command.instrument, order_id)
+    }
+}
+
+/// After a fence a gateway resends requests whose void copies may still be queued. Keys include the
+/// gateway epoch, so that a void copy does not release the cancels that wait for the new one.
+type OrderKey = (SessionId, u32, InstrumentIndex, OrderId);
+
+/// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
+pub(super) struct QueuedOrders {
+    /// The latest queued request that creates each order id.
+    creators: HashMap<OrderKey, RequestId, FixedState>,
+    waiting_cancels: BTreeMap<(SessionId, u32, RequestId), Vec<Submission>>,
+    waiting_cancel_count: usize,
+    counts_by_firm: FxHashMap<FirmId, usize>,
+    order_count: usize,
+}
+
+impl QueuedOrders {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            creators: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            waiting_cancels: BTreeMap::new(),
+            waiting_cancel_count: 0,
+            counts_by_firm: FxHashMap::default(),
+            order_count: 0,
+        }
+    }
+
+    /// Returns whether `firm` may queue another order. Once half of `capacity` is in use, a firm
+    /// gets an equal share of that half, which leaves the other half to those below their share.
+    pub fn has_share(&self, firm: FirmId, capacity: usize) -> bool {
+        let threshold = capacity / 2;
+        self.order_count < threshold
+            || self
+                .counts_by_firm
+                .get(&firm)
+                .is_none_or(|count| count * self.counts_by_firm.len() < threshold)
+    }
+
+    pub fn insert_order(&mut self, order: &Submission, order_id: OrderId) {
+        self.creators.insert(order.get_order_key(order_id), order.command.request_id);
+        *self.counts_by_firm.entry(order.firm).or_default() += 1;
+        self.order_count += 1;
+    }
+
+    /// Forgets an order, and returns the cancels that must directly follow it.
+    pub fn remove_order(&mut self, order: &Submission, order_id: OrderId) -> Vec<Submission> {
+        let RequestCommand { session, gateway_epoch, request_id, .. } = order.command;
+        if let Entry::Occupied(creator) = self.creators.entry(order.get_order_key(order_id))
+            && *creator.get() == request_id
+        {
+            creator.remove();
+        }
+        if let Entry::Occupied(mut count) = self.counts_by_firm.entry(order.firm) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        self.order_count -= 1;
+        let cancels =
+            self.waiting_cancels.remove(&(session, gateway_epoch, request_id)).unwrap_or_default();
+        self.waiting_cancel_count -= cancels.len();
+        cancels
+    }
+
+    /// Returns the last queued request that creates one of the ids that `cancel` names.
+    pub fn find_target(&self, cancel: &Submission) -> Option<RequestId> {
+        let order_ids = cancel.command.previous_order_ids.iter().copied();
+        (order_ids.chain([cancel.command.action.get_order_id()]))
+            .filter_map(|order_id| self.creators.get(&cancel.get_order_key(order_id)).copied())
+            .max()
+    }
+
+    pub fn get_waiting_cancel_count(&self) -> usize {
+        self.waiting_cancel_count
+    }
+
+    pub fn insert_cancel(&mut self, cancel: Submission, target: RequestId) {
+        let key = (cancel.command.session, cancel.command.gateway_epoch, target);
+        self.waiting_cancels.entry(key).or_default().push(cancel);
+        self.waiting_cancel_count += 1;
+    }
+}
+
+struct Proposal {
+    index: u64,
+    time: Time,
+    command_count: u32,
+}
+
+/// The entries that are proposed but not committed, and how long a commit takes.
+#[derive(Default)]
+pub(super) struct CommitWindow {
+    proposals: VecDeque<Proposal>,
+    command_count: u32,
+    typical_latency: Duration,
+}
+
+impl CommitWindow {
+    pub fn handle_proposal(&mut self, index: u64, time: Time, command_count: u32) {
+        self.proposals.push_back(Proposal { index, time, command_count });
+        self.command_count += command_count;
+    }
+
+    /// Samples are capped at `max_latency`, so the estimate never refuses every order and recovers
+    /// after a stall.
+    pub fn handle_commit(
+        &mut self,
+        commit_index: u64,
+        now: Time,
+        max_latency: Duration,
+        latencies: &Histogram,
+    ) {
+        while let Some(proposal) = self.proposals.pop_front_if(|front| front.index <= commit_index)
+        {
+            self.command_count -= proposal.command_count;
+            latencies.record_interval(proposal.time, now);
+            let sample = (now - proposal.time).min(max_latency);
+            self.typical_latency = (self.typical_latency * 15 + sample) / 16;
+        }
+    }
+
+    pub fn get_typical_latency(&self) -> Duration {
+        self.typical_latency
+    }
+
+    pub fn get_command_count(&self) -> u32 {
+        self.command_count
+    }
+
+    pub fn get_oldest_age(&self, now: Time) -> Duration {
+        self.proposals.front().map_or(Duration::ZERO, |proposal| now - proposal.time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{Action, Side};
+
+    fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
+        let command = RequestCommand {
+            label: None,
+            session: SessionId(firm),
+            session_epoch: 1,
+            gateway_epoch: 1,
+            request_id: RequestId(request_id),
+            instrument: 0,
+            action: Action::Cancel { order_id: OrderId(order_id), side: Side::Buy },
+            previous_order_ids: Box::default(),
+        };
+        Submission {
+            command,
+            firm: FirmId(firm),
+            origin: (NodeId(0), 0),
+            deadline: Time::MAX,
+            enqueue_time: Time::ZERO,
+        }
+    }
+
+    #[test]
+    fn denies_a_share_only_to_the_firm_that_fills_the_queue() {
+        let mut queued = QueuedOrders::new(1);
+        for id in 0..50 {
+            queued.insert_order(&create_submission(1, id, id), OrderId(id));
+        }
+        queued.insert_order(&create_submission(2, 1, 1), OrderId(1));
+
+        let shares = [1, 2, 3].map(|firm| queued.has_share(FirmId(firm), 100));
+        assert_eq!(shares, [false, true, true]);
+    }
+
+    #[test]
+    fn releases_a_cancel_behind_the_last_request_of_its_chain() {
+        let mut queued = QueuedOrders::new(1);
+        let (order, replace) = (create_submission(1, 1, 10), create_submission(1, 2, 11));
+        queued.insert_order(&order, OrderId(10));
+        queued.insert_order(&replace, OrderId(11));
+        let mut cancel = create_submission(1, 3, 11);
+        cancel.command.previous_order_ids = [OrderId(10)].into();
+        let target = queued.find_target(&cancel).unwrap();
+        queued.insert_cancel(cancel, target);
+
+        assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 0);
+        assert_eq!(queued.remove_order(&replace, OrderId(11)).len(), 1);
+    }
+
+    #[test]
+    fn keeps_a_cancel_waiting_when_the_void_copy_of_its_order_leaves_the_queue() {
+        let mut queued = QueuedOrders::new(1);
+        let void_order = create_submission(1, 1, 10);
+        let [mut order, mut cancel] = [1, 2].map(|request_id| create_submission(1, request_id, 10));
+        (order.command.gateway_epoch, cancel.command.gateway_epoch) = (2, 2);
+        queued.insert_order(&void_order, OrderId(10));
+        queued.insert_order(&order, OrderId(10));
+        let target = queued.find_target(&cancel).unwrap();
+        queued.insert_cancel(cancel, target);
+
+        assert_eq!(queued.remove_order(&void_order, OrderId(10)).len(), 0);
+        assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 1);
+    }
+
+    #[test]
+    fn caps_the_latency_estimate_during_a_stall() {
+        let (mut window, cap) = (CommitWindow::default(), Duration::from_millis(2));
+        (1..=1000).for_each(|index| window.handle_proposal(index, Time::ZERO, 1));
+        window.handle_commit(1000, Time::ZERO + Duration::from_secs(3), cap, &Histogram::default());
+
+        assert!((cap / 2..=cap).contains(&window.get_typical_latency()));
+        assert_eq!(window.get_command_count(), 0);
+    }
+}

@@ -1,0 +1,97 @@
+//! The leader's handling of what gateways send.
+
+use super::Applier;
+use crate::admission::Submission;
+use crate::replays::ReplayQuery;
+use lotus_cluster::NodeId;
+use lotus_frames::{
+    DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
+};
+use lotus_ledger::{Attach, Command, RequestCommand, create_wildcard_index};
+use lotus_runtime::Time;
+use lotus_types::{Action, ProtectionAction, RejectReason};
+
+impl Applier {
+    /// Handles one item of the stream that `gateway` names with `nonce`.
+    #[inline(always)]
+    pub fn handle_upstream(&mut self, gateway: NodeId, nonce: u64, item: Upstream) {
+        match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
+            (Upstream::Fence { received }, _) => {
+                self.streams.handle_request(gateway, nonce, received);
+                self.propose_fences();
+            }
+            (_, None) => self.send_at_once(gateway, nonce, &Downstream::Closed),
+            (Upstream::Request(request), Some(gateway_epoch)) => {
+                self.submit_request(request, (gateway, nonce), gateway_epoch);
+            }
+            (Upstream::Attach { session, firm, login, cancel_on_disconnect }, Some(_)) => {
+                let command =
+                    Command::Attach(Attach { session, firm, gateway, login, cancel_on_disconnect });
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
+            (Upstream::Checkpoint(request), Some(_)) => {
+                let command = Command::Checkpoint(gateway, request);
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
+            (Upstream::Replay { session, after_number }, Some(_)) => {
+                self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn submit_request(
+        &self,
+        forwarded: ForwardedRequest,
+        origin: (NodeId, u64),
+        gateway_epoch: u32,
+    ) {
+        let ForwardedRequest {
+            session,
+            session_epoch,
+            firm,
+            deadline,
+            request,
+            previous_order_ids,
+            label,
+        } = forwarded;
+        let (request_id, action) = (request.request_id, request.action);
+        let instrument =
+            self.get_state().and_then(|state| state.ledger.find_instrument(request.symbol));
+        let instrument = instrument.or_else(|| {
+            use ProtectionAction::{KillSwitch, MassCancel};
+            let accepts_wildcard =
+                matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }));
+            let id = request.symbol.get_wildcard_partition()?;
+            (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
+        });
+        let Some(instrument) = instrument else {
+            let reason = DeclineReason::Invalid(RejectReason::UnknownSymbol);
+            let declined = Downstream::Declined { session, session_epoch, request_id, reason };
+            return self.send_at_once(origin.0, origin.1, &declined);
+        };
+        let command = RequestCommand {
+            session,
+            session_epoch,
+            gateway_epoch,
+            request_id,
+            instrument,
+            action,
+            previous_order_ids,
+            label,
+        };
+        let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
+        let now = self.partition.system.get_time();
+        self.call_sequencer(|sequencer| {
+            sequencer.admit_request(
+                Submission { command, firm, origin, deadline, enqueue_time: now },
+                now,
+            );
+        });
+    }
+
+    fn send_at_once(&self, gateway: NodeId, nonce: u64, item: &Downstream) {
+        let stream = StreamId { partition: self.partition.id, nonce };
+        send_downstream(&self.partition.peers, gateway, stream, item);
+    }
+}

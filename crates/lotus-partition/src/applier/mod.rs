@@ -1,0 +1,368 @@
+//! The process that follows a partition's committed log and, on the leader, serves the gateways.
+
+mod intake;
+
+use super::Partition;
+use super::market::MarketController;
+use super::replays::{ReplayQuery, Replays};
+use super::sequencer::Sequencer;
+use super::skip::{SkipVotes, SkipWait};
+use super::state::{PartitionState, Progress};
+use super::streams::Streams;
+use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
+use crate::status::PartitionPhase;
+use lotus_cluster::NodeId;
+use lotus_frames::{Downstream, REPLAY_TIME_PER_REPORT};
+use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger, Listing, ProtectionCommand};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
+use lotus_types::Symbol;
+use std::rc::Rc;
+use std::time::Duration;
+
+const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
+
+enum Phase {
+    /// Before the start, and between a book's failure and the restart that follows it.
+    Stopped,
+    /// The index is the end of the log that the job replays.
+    Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
+    /// The rebuild found a gap in the history, and is repeated at this time.
+    AwaitingHistory(Time),
+    AwaitingSkip(SkipWait),
+    Running(Box<PartitionState>),
+}
+
+/// The process that applies committed entries and, on the leader, serves the gateways.
+pub struct Applier {
+    partition: Rc<Partition>,
+    phase: Phase,
+    /// Whether the state has reached the commit index since it was rebuilt.
+    has_caught_up: bool,
+    /// The term in which this replica serves the gateways.
+    serving_term: Option<u64>,
+    streams: Streams,
+    replays: Replays,
+    /// Until then, replay queries wait in the mailbox.
+    next_replay_time: Time,
+    skip_votes: SkipVotes,
+    market: MarketController,
+}
+
+impl Applier {
+    pub(super) fn new(partition: Rc<Partition>) -> Self {
+        Self {
+            phase: Phase::Stopped,
+            has_caught_up: false,
+            serving_term: None,
+            streams: Streams::new(partition.id, partition.peers.clone()),
+            replays: Replays::default(),
+            next_replay_time: Time::ZERO,
+            skip_votes: SkipVotes::default(),
+            market: MarketController::default(),
+            partition,
+        }
+    }
+
+    fn get_state(&self) -> Option<&PartitionState> {
+        match &self.phase {
+            Phase::Running(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_state_mut(&mut self) -> Option<&mut PartitionState> {
+        match &mut self.phase {
+            Phase::Running(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_phase(&self) -> PartitionPhase {
+        match &self.phase {
+            Phase::Running(_) if self.serving_term.is_some() => PartitionPhase::Trading,
+            Phase::Running(_) if self.has_caught_up => PartitionPhase::Standby,
+            Phase::AwaitingSkip(_) => PartitionPhase::AwaitingSkip,
+            _ => PartitionPhase::Rebuilding,
+        }
+    }
+
+    /// Returns the number of instruments and the number of the last feed message.
+    pub(crate) fn get_counts(&self) -> (usize, u64) {
+        let ledger = self.get_state().map(|state| &state.ledger);
+        ledger.map_or((0, 0), |ledger| (ledger.get_instruments().len(), ledger.feed_number))
+    }
+
+    pub(super) fn get_ledger_mut(&mut self) -> Option<&mut Ledger> {
+        Some(&mut self.get_state_mut()?.ledger)
+    }
+
+    pub(crate) fn capture_history(&self) -> Option<History> {
+        Some(self.get_state()?.capture_history(&self.partition))
+    }
+
+    pub(super) fn propose_commands<I: IntoIterator<Item = Command>>(
+        &self,
+        decide: impl FnOnce(u64, &Ledger) -> I,
+    ) {
+        if let (Some(term), Some(state)) = (self.serving_term, self.get_state()) {
+            for command in decide(term, &state.ledger) {
+                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            }
+        }
+    }
+
+    /// Fault injection: sequences a command that panics on every replica, if this one serves.
+    pub fn poison_instrument(&mut self, symbol: Symbol) -> bool {
+        let instrument = self.get_state().and_then(|state| state.ledger.find_instrument(symbol));
+        let command = instrument.filter(|_| self.serving_term.is_some()).map(Command::Poison);
+        command
+            .map(|command| self.call_sequencer(|sequencer| sequencer.append_command(&command)))
+            .is_some()
+    }
+
+    /// Returns the end of every closed day, or nothing during a rebuild.
+    pub(super) fn get_day_boundaries(&self) -> &[lotus_types::DayBoundary] {
+        self.get_state().map_or(&[], |state| &state.ledger.trading_day.boundaries)
+    }
+
+    /// Closes the stream from `node`, whose link went up or down.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        self.streams.handle_link_change(node);
+    }
+
+    /// Records that `voter` has failed twice on the command at `position`.
+    pub fn handle_skip_vote(&mut self, voter: NodeId, position: CommandPosition) {
+        self.skip_votes.handle_vote(voter, position, &self.partition);
+    }
+
+    fn queue_replay(&mut self, query: ReplayQuery) {
+        if self.partition.applier.send(Lane::Normal, query).is_err() {
+            self.streams.close(query.gateway);
+        }
+    }
+
+    /// If the sequencer is down, this process is about to be restarted with it.
+    #[inline]
+    fn call_sequencer<R>(&self, function: impl FnOnce(&mut Sequencer) -> R) -> Option<R> {
+        self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
+    }
+
+    fn propose_fences(&mut self) {
+        if self.serving_term.is_some() {
+            let sequencer = &self.partition.sequencer;
+            self.streams.propose_fences(|fence| {
+                let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
+            });
+        }
+    }
+
+    fn stop_serving(&mut self) {
+        if self.serving_term.take().is_some() {
+            self.call_sequencer(|sequencer| sequencer.set_term(None));
+            self.streams.close_all();
+        }
+    }
+
+    /// Follows the replica's leadership. Serving starts only with everything committed applied.
+    fn update_serving(&mut self, progress: Progress, now: Time) {
+        let (term, commit_index) =
+            (self.partition.group.get_serving_term(), self.partition.group.get_commit_index());
+        if self.serving_term.is_some() {
+            let sequencer_term = self.call_sequencer(|sequencer| {
+                sequencer.handle_commit(commit_index, now);
+                sequencer.get_term()
+            });
+            if term != self.serving_term || sequencer_term != Some(term) {
+                self.stop_serving();
+            }
+        }
+        if let (None, Some(_), Progress::CaughtUp) = (self.serving_term, term, progress)
+            && let Some(PartitionState { ledger, .. }) = self.get_state()
+        {
+            self.call_sequencer(|sequencer| {
+                sequencer.set_term(term);
+                if ledger.checkpoints.get_cluster_id() != Some(self.partition.cluster_id) {
+                    sequencer.append_command(&Command::SetClusterId(self.partition.cluster_id));
+                }
+                let limits = self.partition.options.risk_limits;
+                if ledger.protection.risk.default_limits != limits {
+                    sequencer.append_command(&Command::Protection(
+                        ProtectionCommand::SetDefaultLimits(limits),
+                    ));
+                }
+                let partition_count = self.partition.peers.get_placement().get_group_count() as u16;
+                for instrument in &self.partition.instruments {
+                    let index = ledger.find_instrument(instrument.symbol);
+                    if index
+                        .is_none_or(|index| ledger.get_instruments()[index as usize] != *instrument)
+                        && !ledger.protection.overridden_symbols.contains(&instrument.symbol)
+                    {
+                        let listing = Listing { instrument: *instrument, partition_count };
+                        sequencer.append_command(&Command::List(listing));
+                    }
+                }
+            });
+            self.serving_term = term;
+            // No order is sequenced before the rules and a phase that is overdue.
+            self.market = MarketController::default();
+            self.poll_market(now);
+            self.propose_fences();
+        }
+    }
+
+    #[inline]
+    fn poll_market(&mut self, now: Time) -> Option<Time> {
+        let (Phase::Running(state), Some(_)) = (&self.phase, self.serving_term) else {
+            return None;
+        };
+        self.market.poll(&state.ledger, &self.partition, now)
+    }
+
+    fn start_rebuild(&mut self) {
+        self.stop_serving();
+        self.has_caught_up = false;
+        self.replays = Replays::default();
+        let Partition { group, system, applier, publisher, options, hash_seed, .. } =
+            &*self.partition;
+        group.set_eligible(false);
+        let _ = publisher.call(|publisher, _| publisher.set_ring(None));
+        let log = LogView::capture(group, group.get_commit_index());
+        let (last_index, options, hash_seed) = (log.get_last_index(), *options, *hash_seed);
+        let discarded = match std::mem::replace(&mut self.phase, Phase::Stopped) {
+            Phase::Running(state) => Some((state.ledger, state.reports)),
+            _ => None,
+        };
+        let job = system.spawn_job(
+            JobQueue::Rebuild(self.partition.id.0),
+            applier.get_waker(),
+            move || {
+                drop(discarded);
+                rebuild_partition(&log, &options, hash_seed)
+            },
+        );
+        self.phase = Phase::Rebuilding(job, last_index);
+    }
+
+    fn poll_rebuild(&mut self, context: &mut Context<Self>) -> Outcome {
+        let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
+        let Some(result) = job.try_take() else { return Ok(()) };
+        let partition = &self.partition;
+        match result.map_err(ExitReason::from_error)? {
+            Ok(rebuilt) => {
+                partition.last_failure.set(None);
+                self.phase = Phase::Running(Box::new(PartitionState::install(rebuilt, partition)));
+            }
+            Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
+                if partition.last_failure.replace(Some(position)) == Some(position) {
+                    tracing::error!(partition = %partition.id, ?position, "failed twice on a command; voting to skip it");
+                    self.phase =
+                        Phase::AwaitingSkip(SkipWait { position, scanned_index: *last_index });
+                    context.set_timer(context.get_time());
+                } else {
+                    self.start_rebuild();
+                }
+            }
+            Err(error) if error.is_temporary() => {
+                let retry_time = context.get_time() + RETRY_DELAY;
+                self.phase = Phase::AwaitingHistory(retry_time);
+                context.set_timer(retry_time);
+            }
+            Err(error) => return Err(partition.stop_node(&error)),
+        }
+        Ok(())
+    }
+
+    fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
+        let Phase::Running(state) = &mut self.phase else { return Ok(()) };
+        let partition = &self.partition;
+        match state.apply_slice(partition, &mut self.streams) {
+            Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_)) => self.start_rebuild(),
+            Ok(progress) => {
+                state.snapshotter.poll(&state.ledger, partition)?;
+                let queries = self.replays.poll_job(state, partition)?;
+                self.replays.retry_time.inspect(|time| context.set_timer(*time));
+                if progress == Progress::Behind {
+                    // A timer in the past fires in the next turn, after the sockets were served.
+                    context.set_timer(context.get_time());
+                } else if !std::mem::replace(&mut self.has_caught_up, true) {
+                    partition.group.set_eligible(true);
+                }
+                queries.into_iter().for_each(|query| self.queue_replay(query));
+                self.update_serving(progress, context.get_time());
+                if let Some(deadline) = self.poll_market(context.get_time()) {
+                    context.set_timer(deadline);
+                }
+            }
+            Err(ApplyError::BookFailed(position)) => {
+                // The owner has exited, and the supervisor restarts this process with it.
+                partition.last_failure.set(Some(position));
+                self.stop_serving();
+                self.phase = Phase::Stopped;
+            }
+            Err(error @ ApplyError::Malformed(_)) => return Err(partition.stop_node(&error.into())),
+        }
+        Ok(())
+    }
+}
+
+impl Process for Applier {
+    type Message = ReplayQuery;
+
+    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
+        self.start_rebuild();
+        Ok(())
+    }
+
+    fn handle_message(&mut self, query: ReplayQuery, context: &mut Context<Self>) -> Outcome {
+        if self.streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
+            return Ok(());
+        }
+        if let Some(expiry) = self.replays.find_expiry(query) {
+            self.streams.send(query.gateway, &expiry);
+            self.streams.flush();
+        } else if let Phase::Running(state) = &self.phase
+            && let Some(reports) = self.replays.find_chunk(query, state, &self.partition)
+        {
+            let now = context.get_time();
+            self.next_replay_time =
+                self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * reports.len() as u32;
+            self.streams
+                .send(query.gateway, &Downstream::Replayed { session: query.session, reports });
+            self.streams.flush();
+            if self.next_replay_time - now > Duration::from_micros(500) {
+                context.set_lane_open(Lane::Normal, false);
+                context.set_timer(self.next_replay_time);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.poll_rebuild(context)?;
+        self.apply_committed(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        context.set_lane_open(Lane::Normal, now >= self.next_replay_time);
+        if now < self.next_replay_time {
+            context.set_timer(self.next_replay_time);
+        }
+        match self.phase {
+            Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
+            Phase::AwaitingHistory(_) => self.start_rebuild(),
+            _ => {}
+        }
+        if let Phase::AwaitingSkip(wait) = &mut self.phase {
+            match wait.poll(&self.partition) {
+                true => self.start_rebuild(),
+                false => context.set_timer(now + SKIP_VOTE_INTERVAL),
+            }
+        }
+        self.apply_committed(context)
+    }
+
+    fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
+        self.streams.abort_all();
+    }
+}

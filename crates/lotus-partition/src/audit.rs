@@ -1,0 +1,310 @@
+//! Offline reading of a cluster's journals.
+//!
+//! A stopped cluster's files need not show its commit index. The history of a partition is
+//! therefore its most up-to-date log, in full: that log holds every acknowledged request, and it is
+//! the one that Recovery commits when the cluster restarts. What a replica has not backfilled yet
+//! is read from the archives of the others.
+
+use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
+use lotus_book::Book;
+use lotus_journal::{GroupId, LogPosition, StoreContents};
+use lotus_ledger::{OutputSink, Replay, RoutedReport};
+use lotus_types::{
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
+    PartitionId, ProtectionEvent, SessionId, Symbol, Timestamp, TradingPhase,
+};
+use std::collections::{BTreeMap, HashMap};
+
+/// Offline replays are not exposed to members' choice of order ids for long enough to matter.
+const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Why a partition's journals are not sound.
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    /// No store has any file of the partition.
+    #[error("partition {0} has no replica in the given data directories")]
+    NoReplica(PartitionId),
+    /// A replica cannot be replayed.
+    #[error("partition {partition} on node {node}: {source}")]
+    Replay {
+        /// The partition.
+        partition: PartitionId,
+        /// The node whose files were read.
+        node: u16,
+        /// The cause.
+        source: HistoryError,
+    },
+    /// A replica's state differs from the state that the partition's history gives.
+    #[error(
+        "partition {partition}: the {subject} of node {node} at index {index} differs from the log of node {reference_node}"
+    )]
+    Divergence {
+        /// The partition.
+        partition: PartitionId,
+        /// `state` or `snapshot`.
+        subject: &'static str,
+        /// The node that differs.
+        node: u16,
+        /// The log index at which they were compared.
+        index: u64,
+        /// The node with the most up-to-date log.
+        reference_node: u16,
+    },
+}
+
+/// What [`ClusterJournals::verify_partition`] compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VerifySummary {
+    /// The replicas that were replayed.
+    pub replica_count: usize,
+    /// The highest index that is committed on all of them.
+    pub common_index: u64,
+    /// The last index of the most up-to-date log.
+    pub last_index: u64,
+    /// The snapshots that were compared with the replayed state.
+    pub snapshot_count: usize,
+    /// The resting orders at `last_index`.
+    pub order_count: usize,
+}
+
+struct ReplicaLog {
+    node: u16,
+    last_position: LogPosition,
+    commit_index: u64,
+    log: LogView,
+}
+
+/// The logs of all replicas of a stopped cluster. Partitions can be read in parallel.
+pub struct ClusterJournals {
+    /// The most up-to-date log comes first.
+    partitions: BTreeMap<PartitionId, Vec<ReplicaLog>>,
+}
+
+impl ClusterJournals {
+    /// Takes each node's id and its store, as [`lotus_journal::read_store`] returns it.
+    pub fn new(stores: impl IntoIterator<Item = (u16, StoreContents)>) -> Self {
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        let stores = Vec::from_iter(stores);
+        let layout = lotus_cluster::Layout::read_newest(stores.iter().map(|(_, store)| store));
+        for (node, store) in stores {
+            // A replica that has moved away leaves a tombstone.
+            let is_hosted = |group| {
+                layout
+                    .as_ref()
+                    .is_none_or(|layout| layout.iterate_hosts(group).any(|id| id.0 == node))
+            };
+            let groups = store.list_groups().into_iter();
+            for group @ GroupId(partition) in
+                groups.filter(|&group| group != lotus_cluster::CONTROL_GROUP && is_hosted(group))
+            {
+                let (stored, archive) = (store.get_group(group), store.get_archive(group));
+                let last_position = stored.get_last_position();
+                let commit_index =
+                    stored.hard_state.commit.clamp(stored.base.index, last_position.index);
+                let log = LogView::new(archive, stored.base.index, stored.entries);
+                let replica = ReplicaLog { node, last_position, commit_index, log };
+                partitions.entry(PartitionId(partition)).or_default().push(replica);
+            }
+        }
+        for replicas in partitions.values_mut() {
+            replicas.sort_by_key(|replica| std::cmp::Reverse(replica.last_position));
+            let archives: Vec<_> =
+                replicas.iter().map(|replica| replica.log.archive.clone()).collect();
+            replicas.iter_mut().for_each(|replica| replica.log.other_archives = archives.clone());
+        }
+        Self { partitions }
+    }
+
+    fn get_replicas(&self, partition: PartitionId) -> Result<&[ReplicaLog], AuditError> {
+        self.partitions.get(&partition).map(Vec::as_slice).ok_or(AuditError::NoReplica(partition))
+    }
+
+    /// Passes the partition's retained history to `visit`, in log order.
+    pub fn replay_partition(
+        &self,
+        partition: PartitionId,
+        visit: impl FnMut(JournalRecord),
+    ) -> Result<(), AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        replay_replica(partition, &replicas[0], replicas, &mut RecordSink(visit), |_| true)
+            .map(drop)
+    }
+
+    /// Returns the index of the snapshot with which the partition's retained history starts, or 0.
+    pub fn get_start_index(&self, partition: PartitionId) -> u64 {
+        self.get_replicas(partition).map_or(0, find_start_index)
+    }
+
+    /// Returns the book of `symbol` at the start of the retained history, if it was listed by then.
+    pub fn load_initial_book(
+        &self,
+        partition: PartitionId,
+        symbol: Symbol,
+    ) -> Result<Option<Book>, AuditError> {
+        let books = self.load_start(partition)?.books.books;
+        Ok(books.into_iter().find(|book| book.get_instrument().symbol == symbol))
+    }
+
+    /// Returns the firm of each session that attached before the start of the history.
+    pub fn load_initial_firms(
+        &self,
+        partition: PartitionId,
+    ) -> Result<HashMap<SessionId, FirmId>, AuditError> {
+        let (sessions, mut firms) = (self.load_start(partition)?.ledger.sessions, HashMap::new());
+        sessions.scan_records(0, usize::MAX, |record| {
+            firms.insert(record.session, sessions.get_firm(record.session));
+        });
+        Ok(firms)
+    }
+
+    fn load_start(&self, partition: PartitionId) -> Result<Replay, AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        load_initial_state(replicas).map_err(|source| AuditError::Replay {
+            partition,
+            node: replicas[0].node,
+            source,
+        })
+    }
+
+    /// Replays every replica's retained history. Each one's books, sessions and counters must
+    /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
+    pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        let (reference, start_index) = (&replicas[0], find_start_index(replicas));
+        let describe = |replica: &ReplicaLog, source: lotus_journal::Error| AuditError::Replay {
+            partition,
+            node: replica.node,
+            source: source.into(),
+        };
+        // What each replica claims about an index: its replayed state, or a snapshot on its disk.
+        let mut claims = BTreeMap::<u64, Vec<(&ReplicaLog, Option<Vec<u8>>)>>::new();
+        let mut summary = VerifySummary {
+            replica_count: replicas.len(),
+            common_index: replicas.iter().map(|replica| replica.commit_index).min().unwrap_or(0),
+            last_index: reference.last_position.index,
+            ..VerifySummary::default()
+        };
+        for replica in replicas {
+            let snapshots = replica.log.archive.list_snapshots().into_iter();
+            for index in snapshots.filter(|index| *index >= start_index) {
+                claims.entry(index).or_default().push((replica, None));
+                summary.snapshot_count += 1;
+            }
+            if replica.node != reference.node && replica.commit_index > start_index {
+                let is_before_commit =
+                    |replay: &Replay| replay.ledger.applied_index < replica.commit_index;
+                let replay =
+                    replay_replica(partition, replica, replicas, &mut (), is_before_commit)?;
+                claims
+                    .entry(replica.commit_index)
+                    .or_default()
+                    .push((replica, Some(replay.encode_snapshot())));
+            }
+        }
+        let create_divergence = |replica: &ReplicaLog, subject, index| AuditError::Divergence {
+            partition,
+            subject,
+            node: replica.node,
+            index,
+            reference_node: reference.node,
+        };
+        let mut result = Ok(());
+        let replay = replay_replica(partition, reference, replicas, &mut (), |replay| {
+            let index = replay.ledger.applied_index;
+            if let Some(claims) = claims.remove(&index) {
+                let expected = replay.encode_snapshot();
+                result = claims.into_iter().try_for_each(|(replica, state)| {
+                    let subject = if state.is_some() { "state" } else { "snapshot" };
+                    let actual = state.map_or_else(|| replica.log.archive.read_snapshot(index), Ok);
+                    let is_equal = actual.map_err(|error| describe(replica, error))? == expected;
+                    is_equal.then_some(()).ok_or_else(|| create_divergence(replica, subject, index))
+                });
+            }
+            result.is_ok()
+        })?;
+        result?;
+        if let Some((&index, claims)) = claims.first_key_value() {
+            return Err(create_divergence(claims[0].0, "state", index));
+        }
+        summary.order_count = replay.books.books.iter().map(|book| book.get_order_count()).sum();
+        Ok(summary)
+    }
+}
+
+/// Returns the index of the snapshot with which the retained history starts, or 0.
+fn find_start_index(replicas: &[ReplicaLog]) -> u64 {
+    let first_indexes =
+        replicas.iter().map(|replica| replica.log.archive.get_coverage().first_index);
+    first_indexes.max().filter(|index| *index > 1).unwrap_or(0)
+}
+
+fn load_initial_state(replicas: &[ReplicaLog]) -> Result<Replay, HistoryError> {
+    let index = find_start_index(replicas);
+    let load = |replica: &ReplicaLog| load_snapshot(&replica.log.archive, index, HASH_SEED);
+    match index {
+        0 => Ok(Replay::new(HASH_SEED)),
+        _ => replicas.iter().find_map(load).ok_or(HistoryError::MissingEntry(index)),
+    }
+}
+
+/// Replays the retained history of `replica`, with the skips that the first of `replicas` has
+/// committed. `should_continue` also sees the state at the start.
+fn replay_replica(
+    partition: PartitionId,
+    replica: &ReplicaLog,
+    replicas: &[ReplicaLog],
+    sink: &mut impl OutputSink,
+    mut should_continue: impl FnMut(&Replay) -> bool,
+) -> Result<Replay, AuditError> {
+    let mut run = || {
+        let index = find_start_index(replicas);
+        let mut replay = load_initial_state(replicas)?;
+        replay.ledger.set_skips(&replicas[0].log.find_skips(index + 1)?)?;
+        replay.ledger.get_instruments().iter().for_each(|listed| sink.handle_listing(*listed));
+        if should_continue(&replay) {
+            apply_log(&mut replay, &replica.log, sink, |replay, _| Ok(should_continue(replay)))?;
+        }
+        Ok(replay)
+    };
+    run().map_err(|source| AuditError::Replay { partition, node: replica.node, source })
+}
+
+struct RecordSink<F>(F);
+
+impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
+    fn handle_listing(&mut self, instrument: Instrument) {
+        self.0(JournalRecord::Listed(instrument));
+    }
+
+    fn handle_request(&mut self, request: &AppliedRequest) {
+        self.0(JournalRecord::Request(*request));
+    }
+
+    fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
+        self.0(JournalRecord::Control { timestamp, symbol, control });
+    }
+
+    fn handle_protection(&mut self, timestamp: Timestamp, event: ProtectionEvent) {
+        self.0(JournalRecord::Protection(timestamp, event));
+    }
+
+    fn handle_market_phase(&mut self, timestamp: Timestamp, phase: TradingPhase) {
+        self.0(JournalRecord::MarketPhase(timestamp, phase));
+    }
+
+    fn handle_day_end(&mut self, boundary: &DayBoundary) {
+        self.0(JournalRecord::DayEnded(*boundary));
+    }
+
+    fn handle_skip(&mut self, symbol: Symbol) {
+        self.0(JournalRecord::Skipped(symbol));
+    }
+
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.0(JournalRecord::Report(routed.session, routed.report));
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.0(JournalRecord::Feed(*message));
+    }
+}

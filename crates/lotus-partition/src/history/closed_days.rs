@@ -1,0 +1,130 @@
+//! What follows the end of a trading day: a snapshot at its boundary, a copy of its journal in the
+//! archive directory, and the removal of the days that are no longer retained.
+//!
+//! Every step can be repeated, and progress is read from the disk, so a restart loses nothing.
+
+use super::{History, HistoryError, LogView, write_due_snapshots};
+use crate::journal_copy::CopyName;
+use lotus_journal::ArchiveCopy;
+use lotus_options::VenueOptions;
+use lotus_runtime::JobQueue;
+use lotus_types::DayBoundary;
+use std::path::PathBuf;
+
+/// What happens to the journal of closed trading days. The default keeps it in the data directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RetentionOptions {
+    /// Each replica copies each closed day into a subdirectory of this one. No other cluster may
+    /// use it.
+    pub archive_directory: Option<PathBuf>,
+    /// The closed days that stay in the data directory, or `None` for all. With an
+    /// `archive_directory`, a day is removed only after it has been copied.
+    pub retained_day_count: Option<u32>,
+}
+
+/// The work for a partition's closed days, oldest first. It blocks, so it runs in jobs.
+pub(crate) struct ClosedDays {
+    history: History,
+    boundaries: Vec<DayBoundary>,
+    name: CopyName,
+    options: RetentionOptions,
+    venue_options: VenueOptions,
+    /// The number of `boundaries` for which nothing remains to be done.
+    pub finished_count: usize,
+    copy: Option<ArchiveCopy>,
+    /// The index of a snapshot that the next step computes.
+    missing_snapshot: Option<u64>,
+}
+
+impl ClosedDays {
+    /// The archive of `history` must reach the last of `boundaries`.
+    pub fn new(
+        history: History,
+        boundaries: Vec<DayBoundary>,
+        name: CopyName,
+        options: RetentionOptions,
+        venue_options: VenueOptions,
+    ) -> Self {
+        let (copy, missing_snapshot) = (None, None);
+        Self {
+            history,
+            boundaries,
+            name,
+            options,
+            venue_options,
+            finished_count: 0,
+            copy,
+            missing_snapshot,
+        }
+    }
+
+    /// Returns the queue in which to run the next step, unless every day is finished.
+    pub fn get_next_queue(&self) -> Option<JobQueue> {
+        let queue =
+            if self.missing_snapshot.is_some() { JobQueue::Compute } else { JobQueue::Export };
+        (self.finished_count < self.boundaries.len()).then_some(queue)
+    }
+
+    /// Returns whether `error`, from a step, is a failure of the node's own disk.
+    pub fn is_fatal(&self, error: &HistoryError) -> bool {
+        let HistoryError::Storage(error @ lotus_journal::Error::Io { path, .. }) = error else {
+            return false;
+        };
+        let archive_directory = self.options.archive_directory.as_ref();
+        let concerns_copy = archive_directory
+            .is_some_and(|directory| path.starts_with(directory) || directory.starts_with(path));
+        !concerns_copy && !error.is_disk_full()
+    }
+
+    pub fn run_step(&mut self) -> Result<(), HistoryError> {
+        let archive = self.history.log.archive.clone();
+        if let Some(index) = self.missing_snapshot.take() {
+            let History { skips, hash_seed, .. } = &self.history;
+            let log = LogView::new(archive.clone(), index, Vec::new());
+            write_due_snapshots(&log, skips, &self.venue_options, *hash_seed)?;
+            // This fails if the disk had no space for it.
+            archive.verify_snapshot(index)?;
+            return Ok(());
+        }
+        if let Some(mut copy) = self.copy.take() {
+            match copy.copy_part()? {
+                true => self.copy = Some(copy),
+                false => copy.finish()?,
+            }
+            return Ok(());
+        }
+
+        let first_retained_index = archive.get_coverage().first_index;
+        let removed_count =
+            self.boundaries.partition_point(|day| day.index <= first_retained_index);
+        self.finished_count = self.finished_count.max(removed_count);
+        let (earlier_days, remaining_days) = self.boundaries.split_at(self.finished_count);
+        let Some((day, later_days)) = remaining_days.split_first() else { return Ok(()) };
+        let previous_index = earlier_days.last().map(|day| day.index);
+        let is_expired =
+            self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
+
+        if let Some(directory) = &self.options.archive_directory {
+            let path = directory.join(format!("day-{:06}/{}", day.day_number, self.name));
+            if !archive.has_copy(&path, day.index)? {
+                self.missing_snapshot =
+                    previous_index.filter(|index| archive.verify_snapshot(*index).is_err());
+                if self.missing_snapshot.is_none() {
+                    let indexes = previous_index.unwrap_or(1)..=day.index;
+                    self.copy = Some(archive.start_copy(&path, indexes, Vec::new())?);
+                }
+                return Ok(());
+            }
+        }
+        if (is_expired || later_days.is_empty()) && archive.verify_snapshot(day.index).is_err() {
+            self.missing_snapshot = Some(day.index);
+            return Ok(());
+        }
+        if is_expired {
+            tracing::info!(replica = %self.name, day = day.day_number, "removing a closed day");
+            archive.set_first_index(day.index)?;
+        }
+        self.finished_count += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! A firm's old drop copies, and a day's trades. These block, so they run as background jobs.
+
+use super::queries::MAX_RESULT_COUNT;
+use super::{History, HistoryError, apply_log};
+use lotus_ledger::{Ledger, OutputSink, RoutedReport};
+use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, SessionId};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A query returns what it has found after this much log, so that other jobs get their turn.
+const MAX_LOG_BYTES: u64 = 32 << 20;
+
+/// Asks for one page of a partition's trades.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TradeQuery {
+    /// The trading day, starting at 1.
+    pub day_number: u32,
+    /// Only this firm's sides.
+    pub firm: Option<FirmId>,
+    /// 0, or the previous page's `next_index`.
+    pub after_index: u64,
+}
+
+/// One side of a trade.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TradeSide {
+    /// The firm that bought or sold.
+    pub firm: FirmId,
+    /// Its session.
+    pub session: SessionId,
+    /// The `Executed` report that the session received.
+    pub execution: LabeledReport,
+}
+
+/// The answer to a [`TradeQuery`]. Every replica gives the same sequence of trades.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TradePage {
+    /// In log order.
+    pub sides: Vec<TradeSide>,
+    /// The log index after which the next page starts, unless this page is the last.
+    pub next_index: Option<u64>,
+    /// Whether the page reaches the end of the day.
+    pub has_day_ended: bool,
+}
+
+impl History {
+    /// Recomputes a prefix of the drop copies of `firm` that are numbered in `numbers`.
+    pub fn find_drop_copies(
+        &self,
+        firm: FirmId,
+        numbers: Range<u64>,
+    ) -> Result<Vec<DropCopy>, HistoryError> {
+        struct Collector(Vec<(SessionId, Report)>);
+        impl OutputSink for Collector {
+            fn handle_report(&mut self, routed: &RoutedReport) {
+                self.0.push((routed.session, routed.report));
+            }
+        }
+        let count_reports = |ledger: &Ledger| ledger.sessions.count_firm_reports(firm);
+        let mut replay = self.start_replay(|ledger| count_reports(ledger) < numbers.start)?;
+        let (mut number, mut copies) = (count_reports(&replay.ledger), Vec::new());
+        if number >= numbers.start {
+            return Err(self.explain_late_start(&replay));
+        }
+        let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
+        let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
+        apply_log(
+            &mut replay,
+            &self.log,
+            &mut Collector(Vec::new()),
+            |replay, Collector(reports)| {
+                for (session, report) in reports.drain(..) {
+                    if replay.ledger.sessions.get_firm(session) == firm {
+                        number += 1;
+                        copies.extend(numbers.contains(&number).then_some(DropCopy {
+                            number,
+                            session,
+                            report,
+                        }));
+                    }
+                }
+                Ok(number + 1 < end
+                    && (copies.is_empty() || replay.ledger.applied_bytes < end_bytes))
+            },
+        )?;
+        Ok(copies)
+    }
+
+    /// Replays the log for one page of the trades that `query` selects.
+    pub fn find_trades(&self, query: TradeQuery) -> Result<TradePage, HistoryError> {
+        struct Collector {
+            day_number: u32,
+            executions: Vec<(u32, SessionId, LabeledReport)>,
+        }
+        impl OutputSink for Collector {
+            fn handle_report(&mut self, routed: &RoutedReport) {
+                if matches!(routed.report.kind, ReportKind::Executed { .. })
+                    && !routed.report.symbol.is_reserved()
+                {
+                    self.executions.push((
+                        self.day_number,
+                        routed.session,
+                        routed.to_labeled_report(),
+                    ));
+                }
+            }
+
+            fn handle_day_end(&mut self, boundary: &DayBoundary) {
+                self.day_number = boundary.day_number + 1;
+            }
+        }
+        let is_early_enough = |Ledger { trading_day, applied_index, sessions, .. }: &Ledger| {
+            let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
+            let position = (trading_day.get_day_number(), sessions.get_report_count());
+            *applied_index <= query.after_index || position <= (query.day_number, day_start)
+        };
+        let mut replay = self.start_replay(is_early_enough)?;
+        if !is_early_enough(&replay.ledger) {
+            return Err(self.explain_late_start(&replay));
+        }
+        let day_number = replay.ledger.trading_day.get_day_number();
+        let mut collector = Collector { day_number, executions: Vec::new() };
+        let (mut sides, mut start_bytes) = (Vec::new(), replay.ledger.applied_bytes);
+        apply_log(&mut replay, &self.log, &mut collector, |replay, collector| {
+            let Ledger { applied_index, applied_bytes, ref sessions, .. } = replay.ledger;
+            if applied_index <= query.after_index {
+                collector.executions.clear();
+                start_bytes = applied_bytes;
+            }
+            for (day_number, session, execution) in collector.executions.drain(..) {
+                let firm = sessions.get_firm(session);
+                if day_number == query.day_number && query.firm.is_none_or(|only| only == firm) {
+                    sides.push(TradeSide { firm, session, execution });
+                }
+            }
+            Ok(collector.day_number <= query.day_number
+                && sides.len() < MAX_RESULT_COUNT
+                && applied_bytes - start_bytes < MAX_LOG_BYTES)
+        })?;
+        let (index, has_day_ended) =
+            (replay.ledger.applied_index, collector.day_number > query.day_number);
+        let next_index = (!has_day_ended && index < self.log.get_last_index()).then_some(index);
+        Ok(TradePage { sides, next_index, has_day_ended })
+    }
+}

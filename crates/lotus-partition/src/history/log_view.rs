@@ -1,0 +1,90 @@
+//! A committed log prefix that a background job can read.
+
+use super::HistoryError;
+use lotus_cluster::Group;
+use lotus_journal::{Archive, Entry};
+use lotus_ledger::encoding::decode_sequence;
+use lotus_ledger::{CommandPosition, EntryHeader};
+use std::ops::ControlFlow;
+
+/// The entries up to `last_index`: those in the archive, which can have gaps, then `tail`.
+#[derive(Clone)]
+pub(crate) struct LogView {
+    pub archive: Archive,
+    /// Offline, the archives of the other replicas, which supply what `archive` lacks.
+    pub other_archives: Vec<Archive>,
+    pub archived_index: u64,
+    pub tail: Vec<Entry>,
+}
+
+impl LogView {
+    /// `tail` continues from `archived_index`.
+    pub fn new(archive: Archive, archived_index: u64, tail: Vec<Entry>) -> Self {
+        Self { archive, other_archives: Vec::new(), archived_index, tail }
+    }
+
+    /// Captures the committed entries of `group` up to `last_index`.
+    pub fn capture(group: &Group, last_index: u64) -> Self {
+        let archived_index = group.get_archived_index().min(last_index);
+        let tail = (archived_index + 1..=last_index)
+            .map_while(|index| group.get_committed_entry(index))
+            .collect();
+        Self::new(group.get_archive(), archived_index, tail)
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.archived_index + self.tail.len() as u64
+    }
+
+    /// Visits the entries from `next_index` on, until `visit` breaks.
+    pub fn visit_entries(
+        &self,
+        mut next_index: u64,
+        mut visit: impl FnMut(&Entry) -> Result<ControlFlow<()>, HistoryError>,
+    ) -> Result<(), HistoryError> {
+        while next_index <= self.archived_index {
+            let first_index = next_index;
+            let mut archives = std::iter::once(&self.archive).chain(&self.other_archives);
+            let archive = (archives.find(|archive| archive.contains_entry(first_index)))
+                .ok_or(HistoryError::MissingEntry(first_index))?;
+            let mut outcome = Ok(ControlFlow::Continue(()));
+            let result = archive.visit_entries(first_index, |entry| {
+                (outcome, next_index) = (visit(&entry), next_index + 1);
+                match outcome {
+                    Ok(flow) if next_index <= self.archived_index => flow,
+                    _ => ControlFlow::Break(()),
+                }
+            });
+            if outcome?.is_break() {
+                return Ok(());
+            }
+            if !matches!(result, Err(lotus_journal::Error::Missing { .. })) {
+                result?;
+            }
+        }
+        for entry in self.tail.iter().skip_while(|entry| entry.index < next_index) {
+            if visit(entry)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks ahead for the commands that the entries from `next_index` on skip.
+    pub fn find_skips(&self, next_index: u64) -> Result<Vec<CommandPosition>, HistoryError> {
+        let mut skips = Vec::new();
+        self.visit_entries(next_index, |entry| {
+            skips.extend(get_skipped_position(entry));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(skips)
+    }
+}
+
+/// Returns the position that `entry` skips, if it is a skip record.
+pub(crate) fn get_skipped_position(entry: &Entry) -> Option<CommandPosition> {
+    match decode_sequence::<_, ()>(&entry.data) {
+        Ok((EntryHeader::Skip(position), _)) => Some(position),
+        _ => None,
+    }
+}

@@ -1,0 +1,56 @@
+//! A partition's past: recomputed from snapshots and the committed log, off the scheduler thread.
+//!
+//! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
+//! pure function of the log, so rebuilds, snapshots, old replays and audits are all one `Replay`.
+
+mod closed_days;
+mod firm_queries;
+mod log_view;
+mod queries;
+mod rebuild;
+mod replay;
+mod ring;
+
+pub(crate) use closed_days::ClosedDays;
+pub use closed_days::RetentionOptions;
+pub use firm_queries::{TradePage, TradeQuery, TradeSide};
+pub(crate) use log_view::{LogView, get_skipped_position};
+pub use queries::History;
+pub(crate) use queries::{FoundReports, ReplayRequest};
+pub(crate) use rebuild::{Rebuilt, SnapshotSchedule, rebuild_partition, write_due_snapshots};
+pub(crate) use replay::{apply_log, load_latest_state, load_snapshot};
+pub use ring::Ring;
+
+use lotus_ledger::ApplyError;
+use std::time::Duration;
+
+/// The delay before repeating a job that failed with a [temporary](HistoryError::is_temporary) error.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Why a partition's history cannot be recomputed.
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    /// A file could not be read or written.
+    #[error(transparent)]
+    Storage(#[from] lotus_journal::Error),
+    /// An entry could not be applied.
+    #[error(transparent)]
+    Apply(#[from] ApplyError),
+    /// Neither the archive nor memory holds this entry, and no snapshot replaces it.
+    #[error("entry {0} is missing from the archive")]
+    MissingEntry(u64),
+    /// The requested output precedes the retained history.
+    #[error("the history before entry {0} is no longer retained")]
+    Expired(u64),
+}
+
+impl HistoryError {
+    /// Returns whether the cause is a gap or damage, which the replica repairs from its peers.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Self::Storage(error) => error.is_unavailable(),
+            Self::Apply(_) | Self::Expired(_) => false,
+            Self::MissingEntry(_) => true,
+        }
+    }
+}

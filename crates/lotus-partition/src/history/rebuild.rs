@@ -1,0 +1,104 @@
+//! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
+
+use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
+use lotus_ledger::{CommandPosition, OutputSink, Replay, RoutedReport};
+use lotus_options::VenueOptions;
+use lotus_types::FeedMessage;
+
+/// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
+/// the share of the disk that snapshots take and the replay that follows one.
+const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
+
+/// When the next snapshot is due. It depends on the log alone, so all replicas agree.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SnapshotSchedule {
+    /// The snapshot follows the entry that brings the ledger's `applied_bytes` to this value.
+    pub due_bytes: u64,
+}
+
+impl SnapshotSchedule {
+    fn compute(applied_bytes: u64, snapshot_length: usize, options: &VenueOptions) -> Self {
+        let interval = snapshot_length as u64 * LOG_BYTES_PER_SNAPSHOT_BYTE;
+        Self { due_bytes: applied_bytes + interval.max(options.snapshot_interval_bytes) }
+    }
+}
+
+/// A partition's state, ready to be handed to its processes.
+pub(crate) struct Rebuilt {
+    pub replay: Replay,
+    pub reports: Ring<RoutedReport>,
+    pub feed: Ring<FeedMessage>,
+    pub schedule: SnapshotSchedule,
+}
+
+struct OutputRings {
+    reports: Ring<RoutedReport>,
+    feed: Ring<FeedMessage>,
+}
+
+impl OutputSink for OutputRings {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.reports.push(routed.position, routed.clone());
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.feed.push(message.number, *message);
+    }
+}
+
+/// Computes the state at the end of `log`.
+pub(crate) fn rebuild_partition(
+    log: &LogView,
+    options: &VenueOptions,
+    hash_seed: u64,
+) -> Result<Rebuilt, HistoryError> {
+    let mut replay = load_latest_state(log, hash_seed, |_| true)?;
+    let skips = log.find_skips(replay.ledger.applied_index + 1)?;
+    while replay.ledger.set_skips(&skips).is_err() {
+        // The snapshot contains the effect of a command that was skipped afterwards.
+        log.archive.remove_snapshot(replay.ledger.applied_index)?;
+        replay = load_latest_state(log, hash_seed, |_| true)?;
+    }
+    let mut rings = OutputRings {
+        reports: Ring::new(options.ring_capacity),
+        feed: Ring::new(options.ring_capacity),
+    };
+    rings.reports.reset(replay.ledger.sessions.get_report_count() + 1);
+    rings.feed.reset(replay.ledger.feed_number + 1);
+    let schedule =
+        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    apply_log(&mut replay, log, &mut rings, |_, _| Ok(true))?;
+    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
+}
+
+/// Writes the snapshots that are due within `log`, from a copy of the state that is recomputed
+/// here. The live state is never copied or locked.
+pub(crate) fn write_due_snapshots(
+    log: &LogView,
+    skips: &[CommandPosition],
+    options: &VenueOptions,
+    hash_seed: u64,
+) -> Result<SnapshotSchedule, HistoryError> {
+    let mut replay = load_latest_state(log, hash_seed, |_| true)?;
+    replay.ledger.set_skips(skips)?;
+    let mut schedule =
+        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    apply_log(&mut replay, log, &mut (), |replay, _| {
+        let ledger = &replay.ledger;
+        let boundary = ledger.trading_day.get_last_boundary();
+        let is_due = ledger.applied_bytes >= schedule.due_bytes
+            || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index);
+        // A snapshot beyond the archive could outlive the entries that it needs to be verified.
+        if is_due && ledger.applied_index <= log.archived_index {
+            let snapshot = replay.encode_snapshot();
+            match log.archive.write_snapshot(ledger.applied_index, &snapshot) {
+                // The next job starts from an earlier snapshot, and so writes this one again.
+                Err(error) if error.is_disk_full() => tracing::warn!(%error, "omitting a snapshot"),
+                result => result?,
+            }
+            schedule = SnapshotSchedule::compute(ledger.applied_bytes, snapshot.len(), options);
+        }
+        Ok(true)
+    })?;
+    Ok(schedule)
+}

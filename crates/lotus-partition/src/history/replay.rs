@@ -1,0 +1,62 @@
+//! Loads a [`Replay`] from the archive and advances it through the log.
+
+use super::{HistoryError, LogView};
+use lotus_journal::Archive;
+use lotus_ledger::{Ledger, OutputSink, Replay};
+use std::ops::ControlFlow;
+
+/// Loads the latest state that `is_early_enough`, which must be monotonic, among those from which
+/// `log` has no gap. If none is early enough, the result is the earliest of them.
+pub(crate) fn load_latest_state(
+    log: &LogView,
+    hash_seed: u64,
+    is_early_enough: impl Fn(&Ledger) -> bool,
+) -> Result<Replay, HistoryError> {
+    let earliest_index = log.archive.find_consecutive_start(log.archived_index) - 1;
+    let mut candidates = log.archive.list_snapshots();
+    candidates.retain(|index| (earliest_index..=log.get_last_index()).contains(index));
+    let (mut best, mut earliest) = ((earliest_index == 0).then(|| Replay::new(hash_seed)), None);
+    // A binary search that tries the newest snapshot first, because that usually is the answer.
+    let mut probe = candidates.len().saturating_sub(1);
+    while let Some(&index) = candidates.get(probe) {
+        match load_snapshot(&log.archive, index, hash_seed) {
+            Some(replay) if is_early_enough(&replay.ledger) => {
+                best = Some(replay);
+                candidates.drain(..=probe);
+            }
+            Some(replay) => {
+                earliest = best.is_none().then_some(replay);
+                candidates.truncate(probe);
+            }
+            None => _ = candidates.remove(probe),
+        }
+        probe = candidates.len() / 2;
+    }
+    best.or(earliest).ok_or(HistoryError::MissingEntry(earliest_index))
+}
+
+/// Returns `None`, and logs why, if the snapshot cannot be read.
+pub(crate) fn load_snapshot(archive: &Archive, index: u64, hash_seed: u64) -> Option<Replay> {
+    let bytes = archive.read_snapshot(index).map_err(|error| error.to_string());
+    (bytes.and_then(|bytes| Replay::decode_snapshot(&bytes, hash_seed)))
+        .inspect_err(|error| {
+            tracing::error!(index, error, "ignoring a snapshot that cannot be read")
+        })
+        .ok()
+}
+
+/// Applies the entries of `log` that follow `replay`, while `should_continue` after each.
+pub(crate) fn apply_log<S: OutputSink>(
+    replay: &mut Replay,
+    log: &LogView,
+    sink: &mut S,
+    mut should_continue: impl FnMut(&Replay, &mut S) -> Result<bool, HistoryError>,
+) -> Result<(), HistoryError> {
+    log.visit_entries(replay.ledger.applied_index + 1, |entry| {
+        replay.ledger.apply_entry(entry.index, &entry.data, &mut replay.books, sink)?;
+        Ok(match should_continue(replay, sink)? {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        })
+    })
+}

@@ -1,0 +1,67 @@
+//! The most recent items of a numbered stream.
+
+/// Keeps the last `capacity` items. Overflow drops the oldest, which can be recomputed from the log.
+pub struct Ring<T> {
+    /// The item numbered `n` is at index `n % slots.len()`, which is a power of two.
+    slots: Box<[Option<T>]>,
+    first_number: u64,
+    next_number: u64,
+}
+
+impl<T: Clone> Ring<T> {
+    /// Allocates and touches all slots, so that pushing causes no page fault.
+    pub(crate) fn new(capacity: usize) -> Self {
+        let slots = vec![None; capacity.next_power_of_two()].into();
+        Self { slots, first_number: 1, next_number: 1 }
+    }
+
+    fn get_slot_index(&self, number: u64) -> usize {
+        number as usize & (self.slots.len() - 1)
+    }
+
+    /// Empties the ring, and sets the number of the next item.
+    pub(crate) fn reset(&mut self, next_number: u64) {
+        (self.first_number, self.next_number) = (next_number, next_number);
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, number: u64, item: T) {
+        assert_eq!(number, self.next_number, "items must be numbered without gaps");
+        self.slots[self.get_slot_index(number)] = Some(item);
+        self.next_number += 1;
+        if self.next_number - self.first_number > self.slots.len() as u64 {
+            self.first_number += 1;
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, number: u64) -> Option<&T> {
+        let is_present = (self.first_number..self.next_number).contains(&number);
+        self.slots[self.get_slot_index(number)].as_ref().filter(|_| is_present)
+    }
+
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    pub(crate) fn iterate_newest_first(&self) -> impl Iterator<Item = &T> {
+        (self.first_number..self.next_number).rev().filter_map(|number| self.get(number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_only_the_newest_items() {
+        let mut ring = Ring::new(4);
+        ring.reset(10);
+        (10..16).for_each(|number| ring.push(number, number * 2));
+
+        assert_eq!(ring.get(11), None);
+        assert_eq!(ring.get(12), Some(&24));
+        assert_eq!(ring.get(16), None);
+        assert_eq!(ring.iterate_newest_first().copied().collect::<Vec<_>>(), [30, 28, 26, 24]);
+    }
+}

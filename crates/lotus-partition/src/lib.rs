@@ -1,0 +1,265 @@
+//! The processes of one replica of a partition.
+//!
+//! ```text
+//! partition        rest_for_one
+//! ├─ replica       the replicated log
+//! └─ state         one_for_all: everything that is a function of the log
+//!    ├─ sequencer      admits requests and proposes batches (leader only)
+//!    ├─ publisher      holds the recent feed messages
+//!    ├─ applier        applies committed entries and delivers reports
+//!    ├─ retention      archives and removes closed days
+//!    └─ instrument × n owns one book and the mailbox in which its requests queue
+//! ```
+//!
+//! Reports and feed messages are numbered across instruments, so a crash of any `state` process
+//! restarts them all. Nobody waits for that: the restarted applier declares the replica
+//! ineligible, which hands leadership to a standby, and rebuilds in a background job.
+//!
+//! [`History`] recomputes past states and output from the log, and [`audit`] does so offline.
+
+mod admission;
+mod applier;
+pub mod audit;
+mod barriers;
+mod drop_copy;
+mod history;
+mod hosted;
+mod inspection;
+mod instrument;
+pub mod journal_copy;
+mod market;
+mod market_control;
+mod publisher;
+mod replays;
+mod retention;
+mod sequencer;
+mod skip;
+mod snapshots;
+mod state;
+mod status;
+mod streams;
+
+pub use applier::Applier;
+pub use drop_copy::ReadResult;
+pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
+pub use hosted::{PartitionHost, Partitions};
+pub use inspection::{Depth, RecentTrade};
+pub use market_control::{Interruption, MarketError, MarketOptions, MarketRequest, MarketStatus};
+pub use publisher::Publisher;
+pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
+
+use instrument::Owners;
+use lotus_cluster::replica::{Group, Replicas};
+use lotus_cluster::{GroupId, Peers};
+use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
+use lotus_options::VenueOptions;
+use lotus_runtime::{
+    Address, Class, ExitReason, JobPanic, ProcessHandle, ProcessOptions, Restart, Strategy,
+    Supervisor, SupervisorOptions, System,
+};
+use lotus_types::{Instrument, PartitionId};
+use retention::Retention;
+use sequencer::Sequencer;
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// What all partitions of a node have in common.
+#[derive(Clone)]
+pub struct PartitionOptions {
+    /// The links to the other nodes.
+    pub peers: Peers,
+    /// Deadlines and limits of trading.
+    pub venue: VenueOptions,
+    /// The trading rules and the schedule.
+    pub market: MarketOptions,
+    /// What happens to the journal of closed days.
+    pub retention: RetentionOptions,
+    /// The id of the cluster that writes the log.
+    pub cluster_id: [u8; 16],
+}
+
+/// What the processes of one replica share, and what survives their restarts.
+pub struct Partition {
+    /// The partition that this replica belongs to.
+    pub id: PartitionId,
+    /// The replicated log.
+    pub group: Group,
+    /// Applies the log and receives the gateways' frames.
+    pub applier: Address<Applier>,
+    /// Holds the recent feed messages.
+    pub publisher: Address<Publisher>,
+    owners: Owners,
+    sequencer: Address<Sequencer>,
+    supervisor: ProcessHandle,
+    /// The node's runtime.
+    pub system: System,
+    /// The links to the other nodes.
+    pub peers: Peers,
+    /// Deadlines and limits of trading.
+    pub options: VenueOptions,
+    market: MarketOptions,
+    retention: Address<Retention>,
+    retention_options: RetentionOptions,
+    cluster_id: [u8; 16],
+    hash_seed: u64,
+    /// The configured instruments of this partition.
+    instruments: Vec<Instrument>,
+    /// The command on which a book failed last, until a rebuild gets past it.
+    last_failure: Cell<Option<CommandPosition>>,
+}
+
+impl Partition {
+    /// Starts a replica of partition `id` and its processes under `parent`.
+    pub fn start(
+        parent: &Supervisor,
+        replicas: &Replicas,
+        id: PartitionId,
+        instruments: Vec<Instrument>,
+        options: PartitionOptions,
+    ) -> Rc<Self> {
+        let system = parent.get_system();
+        let start_supervisor = |parent: &Supervisor, name: &str, strategy| {
+            parent.start_supervisor(
+                format!("{name}-{id}"),
+                SupervisorOptions::with_strategy(strategy),
+            )
+        };
+        let supervisor = start_supervisor(parent, "partition", Strategy::RestForOne);
+        let supervisor_handle = supervisor.get_handle();
+        let group = replicas.start_group(&supervisor, GroupId(id.0));
+        let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
+        let applier_options = ProcessOptions {
+            // Replay requests. A gateway has at most one for each of its sessions.
+            normal_capacity: 1 << 18,
+            normal_class: Class::Background,
+            ..ProcessOptions::with_class(Class::Urgent)
+        };
+        let flush_options = ProcessOptions::with_class(Class::Flush);
+        let partition = Rc::new(Self {
+            id,
+            group,
+            applier: system.create_address(format!("applier-{id}"), applier_options),
+            publisher: system.create_address(format!("publisher-{id}"), flush_options),
+            sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
+            supervisor: supervisor_handle,
+            owners: Owners::new(supervisor.clone()),
+            system: system.clone(),
+            peers: options.peers,
+            options: options.venue,
+            market: options.market,
+            retention: system.create_address(
+                format!("retention-{id}"),
+                ProcessOptions::with_class(Class::Background),
+            ),
+            retention_options: options.retention,
+            cluster_id: options.cluster_id,
+            hash_seed: system.generate_random(),
+            instruments,
+            last_failure: Cell::new(None),
+        });
+        partition.group.subscribe(partition.applier.get_waker());
+        let shared = partition.clone();
+        supervisor.start_child(&partition.sequencer, Restart::Permanent, move || {
+            Sequencer::new(shared.clone())
+        });
+        supervisor.start_child(&partition.publisher, Restart::Permanent, Publisher::default);
+        let shared = partition.clone();
+        supervisor.start_child(&partition.applier, Restart::Permanent, move || {
+            Applier::new(shared.clone())
+        });
+        let shared = partition.clone();
+        supervisor.start_child(&partition.retention, Restart::Permanent, move || {
+            Retention::new(shared.clone())
+        });
+        partition
+    }
+
+    /// Returns the state of the replica, for operators.
+    pub fn get_status(&self) -> PartitionStatus {
+        let (instrument_count, feed_number) =
+            self.applier.call(|applier, _| applier.get_counts()).unwrap_or_default();
+        let replica = self.group.get_status();
+        PartitionStatus {
+            partition: self.id,
+            phase: self.get_phase(),
+            instrument_count,
+            feed_number,
+            replica,
+            retention: self.retention.call(|process, _| process.status.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// Returns the partition's ITCH channel.
+    pub fn get_itch_channel(&self) -> ItchChannel {
+        let partition_count = self.peers.get_placement().get_group_count() as u16;
+        ItchChannel { partition: self.id, partition_count }
+    }
+
+    fn get_phase(&self) -> PartitionPhase {
+        self.applier.call(|applier, _| applier.get_phase()).unwrap_or(PartitionPhase::Rebuilding)
+    }
+
+    /// Returns whether this replica follows a live leader and has applied what it committed.
+    pub fn is_current(&self) -> bool {
+        matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
+            && !self.group.is_recovering()
+            && self.group.get_leader().is_some_and(|leader| !self.peers.is_suspected(leader))
+    }
+
+    /// If this replica serves, sequences the commands that `decide` derives from its term and state.
+    /// A change of leader may drop them.
+    pub fn propose_commands<I: IntoIterator<Item = Command>>(
+        &self,
+        decide: impl FnOnce(u64, &Ledger) -> I,
+    ) {
+        let _ = self.applier.call(|applier, _| applier.propose_commands(decide));
+    }
+
+    /// Returns the result of `read` if this replica serves.
+    pub fn read_serving_ledger<R>(&self, read: impl FnOnce(&Ledger) -> R) -> Option<R> {
+        let mut result = None;
+        self.propose_commands(|_, ledger| {
+            result = Some(read(ledger));
+            None
+        });
+        result
+    }
+
+    /// Gives the feed access to the ledger, unless the replica is rebuilding. `access` must not
+    /// change replicated state.
+    pub fn access_ledger<R>(&self, access: impl FnOnce(&mut Ledger) -> R) -> Option<R> {
+        self.applier.call(|applier, _| applier.get_ledger_mut().map(access)).ok()?
+    }
+
+    /// Captures the applied log for a background query, unless the replica is rebuilding.
+    pub fn capture_history(&self) -> Option<History> {
+        self.applier.call(|applier, _| applier.capture_history()).ok()?
+    }
+
+    /// Like [`unwrap_job_result`](Self::unwrap_job_result), but returns `None` if the history has a
+    /// gap at present.
+    pub fn unwrap_history_result<T>(
+        &self,
+        result: Result<Result<T, HistoryError>, JobPanic>,
+    ) -> Result<Option<T>, ExitReason> {
+        match result {
+            Ok(Err(error)) if error.is_temporary() => Ok(None),
+            result => self.unwrap_job_result(result).map(Some),
+        }
+    }
+
+    /// Returns the value of a job that replayed entries which this replica has already applied.
+    /// Such a job fails only if the disk does, which stops the node.
+    pub fn unwrap_job_result<T>(
+        &self,
+        result: Result<Result<T, HistoryError>, JobPanic>,
+    ) -> Result<T, ExitReason> {
+        result.map_err(ExitReason::from_error)?.map_err(|error| self.stop_node(&error))
+    }
+
+    fn stop_node(&self, error: &HistoryError) -> ExitReason {
+        let reason = ExitReason::from_error(format_args!("partition {}: {error}", self.id));
+        self.system.stop_node(reason.clone());
+        reason
+    }
+}

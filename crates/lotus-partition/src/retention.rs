@@ -1,0 +1,109 @@
+//! The process that runs the work for a replica's closed days, in paced background jobs.
+
+use super::Partition;
+use crate::history::{ClosedDays, HistoryError};
+use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
+use crate::status::RetentionStatus;
+use lotus_runtime::{Context, ExitReason, Job, Outcome, Process};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay after a failure that an operator must correct.
+const ERROR_DELAY: Duration = Duration::from_secs(2);
+/// About this many replicas of a node copy their day at once.
+const CONCURRENT_COPY_COUNT: u32 = 12;
+
+pub(super) struct Retention {
+    partition: Rc<Partition>,
+    pub status: RetentionStatus,
+    /// The work between two of its steps.
+    days: Option<ClosedDays>,
+    job: Option<Job<(ClosedDays, Result<(), HistoryError>)>>,
+}
+
+impl Retention {
+    pub fn new(partition: Rc<Partition>) -> Self {
+        Self { partition, status: RetentionStatus::default(), days: None, job: None }
+    }
+
+    /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
+    fn find_work(&self) -> Option<ClosedDays> {
+        let partition = &self.partition;
+        let boundaries = partition.applier.call(|applier, _| {
+            let boundaries = applier.get_day_boundaries();
+            (boundaries.len() > self.status.finished_day_count).then(|| boundaries.to_vec())
+        });
+        let boundaries = boundaries.ok()??;
+        if partition.group.get_archived_index() < boundaries.last()?.index {
+            partition.group.request_archiving();
+            return None;
+        }
+        let (history, options) =
+            (partition.capture_history()?, partition.retention_options.clone());
+        Some(ClosedDays::new(
+            history,
+            boundaries,
+            partition.get_copy_name(),
+            options,
+            partition.options,
+        ))
+    }
+}
+
+impl Partition {
+    pub(crate) fn get_copy_name(&self) -> CopyName {
+        CopyName {
+            partition: self.id,
+            partition_count: self.peers.get_placement().get_group_count() as u16,
+            node: self.peers.get_local_node().0,
+        }
+    }
+}
+
+impl Process for Retention {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_timer(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        if let Some(mut days) = self.days.take().or_else(|| self.find_work())
+            && let Some(queue) = days.get_next_queue()
+        {
+            self.job =
+                Some(context.get_system().spawn_job(queue, context.get_waker(), move || {
+                    let result = days.run_step();
+                    (days, result)
+                }));
+        } else {
+            context.set_timer(context.get_time() + POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let Some(result) = self.job.as_ref().and_then(Job::try_take) else { return Ok(()) };
+        let (days, result) = result.map_err(ExitReason::from_error)?;
+        if days.finished_count > self.status.finished_day_count {
+            self.status = RetentionStatus { finished_day_count: days.finished_count, error: None };
+        }
+        let delay = match result {
+            Ok(()) => {
+                self.days = Some(days);
+                COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT
+            }
+            Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
+            Err(error) => {
+                if self.status.error.replace(error.to_string()).is_none() {
+                    tracing::warn!(partition = %self.partition.id, %error, "cannot archive a closed day; retrying");
+                }
+                ERROR_DELAY
+            }
+        };
+        context.set_timer(context.get_time() + delay);
+        Ok(())
+    }
+}

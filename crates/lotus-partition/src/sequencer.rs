@@ -1,0 +1,298 @@
+//! Admits requests and gathers the commands of one scheduler turn into one log entry.
+//!
+//! Priority and expiry apply only before the log. So when too much is uncommitted, the sequencer
+//! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
+//! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
+
+use super::Partition;
+use super::admission::{CommitWindow, QueuedOrders, Submission};
+use super::barriers::Barriers;
+use super::instrument::InstrumentOwner;
+use bytes::Bytes;
+use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
+use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::{Command, EntryHeader};
+use lotus_options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
+use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
+use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason};
+use rustc_hash::FxHashSet;
+use std::convert::Infallible;
+use std::rc::Rc;
+
+/// A batch of this size is proposed without waiting for the end of the turn.
+const MAX_BATCH_BYTES: usize = 32 << 10;
+/// Once a batch has this fraction of `mailbox_capacity`, the rest of the burst goes through the
+/// mailboxes, where cancels come first and firms get equal shares.
+const DIRECT_CAPACITY_DIVISOR: usize = 8;
+
+pub(super) struct Sequencer {
+    partition: Rc<Partition>,
+    /// The term in which commands are proposed. While `None` they are dropped, which the next
+    /// fence of each gateway resolves.
+    term: Option<u64>,
+    /// Whether only cancels are admitted, which leaves the disks' reserve to them.
+    is_low_on_space: bool,
+    batch: Vec<u8>,
+    batch_command_count: u32,
+    window: CommitWindow,
+    queued: QueuedOrders,
+    /// The requests in all of the partition's mailboxes.
+    mailbox_request_count: usize,
+    barriers: Barriers,
+    /// The owners whose order lane is closed, and their serial numbers.
+    blocked_owners: Vec<Address<InstrumentOwner>>,
+    blocked_serials: FxHashSet<u64>,
+    /// From a request's arrival at the leader until it is in a batch.
+    queue_latency: Histogram,
+    /// From the proposal of an entry until the applier learns of its commit.
+    commit_latency: Histogram,
+}
+
+impl Sequencer {
+    pub fn new(partition: Rc<Partition>) -> Self {
+        Self {
+            term: None,
+            is_low_on_space: false,
+            batch: Vec::new(),
+            batch_command_count: 0,
+            window: CommitWindow::default(),
+            queued: QueuedOrders::new(partition.hash_seed),
+            mailbox_request_count: 0,
+            barriers: Barriers::default(),
+            blocked_owners: Vec::new(),
+            blocked_serials: FxHashSet::default(),
+            queue_latency: partition.system.get_metrics().register_stage("queue"),
+            commit_latency: partition.system.get_metrics().register_stage("commit"),
+            partition,
+        }
+    }
+
+    pub fn get_term(&self) -> Option<u64> {
+        self.term
+    }
+
+    pub fn set_term(&mut self, term: Option<u64>) {
+        self.term = term;
+        self.is_low_on_space = self.partition.group.is_low_on_space();
+        self.batch.clear();
+        self.batch_command_count = 0;
+        self.window = CommitWindow::default();
+        self.unblock_owners();
+    }
+
+    pub fn handle_commit(&mut self, commit_index: u64, now: Time) {
+        self.is_low_on_space = self.partition.group.is_low_on_space();
+        let max_latency = self.partition.options.order_deadline / 4;
+        self.window.handle_commit(commit_index, now, max_latency, &self.commit_latency);
+        if !self.is_window_full(now) {
+            self.unblock_owners();
+        }
+    }
+
+    /// Sequences a request, puts it into its owner's mailbox, or refuses it.
+    #[inline(always)]
+    pub fn admit_request(&mut self, mut submission: Submission, now: Time) {
+        if self.partition.options.has_bug(PlantedBug::IgnoreDeadline) {
+            submission.deadline = Time::MAX;
+        }
+        let action = &submission.command.action;
+        if !action.is_cancel() {
+            if self.is_low_on_space {
+                return self.refuse(&submission, RefuseReason::Unavailable);
+            }
+            // An order is sequenced only while the time left covers a typical commit.
+            submission.deadline = submission.deadline - self.window.get_typical_latency();
+        }
+        let direct_capacity = self.partition.options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR;
+        let must_wait = self.mailbox_request_count > 0
+            || self.batch_command_count as usize >= direct_capacity
+            || self.is_window_full(now);
+        if !must_wait && !matches!(action, Action::Protection(_)) {
+            return self.sequence_request(submission, now);
+        }
+        match action.get_created_order_id() {
+            Some(order_id) => self.enqueue_order(submission, order_id, now),
+            None => self.enqueue_cancel(submission, now),
+        }
+    }
+
+    fn enqueue_order(&mut self, submission: Submission, order_id: OrderId, now: Time) {
+        let options = &self.partition.options;
+        let owner = self.partition.owners.get(submission.command.instrument).clone();
+        if !self.queued.has_share(submission.firm, options.mailbox_capacity)
+            || owner.get_depth(Lane::Normal) >= options.mailbox_capacity
+        {
+            return self.refuse(&submission, RefuseReason::Overloaded);
+        }
+        let deadline = submission.deadline;
+        self.mailbox_request_count += 1;
+        self.queued.insert_order(&submission, order_id);
+        self.block_if_full(&owner, now);
+        // This fails only if the owner is down, and then the sequencer restarts with it.
+        let _ = owner.send_with_deadline(Lane::Normal, submission, deadline);
+    }
+
+    fn enqueue_cancel(&mut self, cancel: Submission, now: Time) {
+        let options = &self.partition.options;
+        if let Action::Protection(
+            ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },
+        ) = cancel.command.action
+        {
+            // It may span instruments, so it passes through no owner's mailbox.
+            if !options.has_bug(PlantedBug::MassCancelMissesQueuedOrders) {
+                self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
+            }
+            return self.sequence_request(cancel, now);
+        }
+        if cancel.command.action.is_status_request() {
+            let queued_count = self.mailbox_request_count + self.queued.get_waiting_cancel_count();
+            if self.is_low_on_space {
+                return self.refuse(&cancel, RefuseReason::Unavailable);
+            } else if queued_count >= options.mailbox_capacity {
+                return self.refuse(&cancel, RefuseReason::Overloaded);
+            }
+        }
+        let target = self.queued.find_target(&cancel);
+        let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
+        {
+            None => {
+                let owner = self.partition.owners.get(cancel.command.instrument);
+                let result = owner.send(Lane::Urgent, cancel);
+                self.mailbox_request_count += usize::from(result.is_ok());
+                result.err().map(|error| error.into_message())
+            }
+            Some(target) => {
+                let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
+                if self.queued.get_waiting_cancel_count() < capacity {
+                    return self.queued.insert_cancel(cancel, target);
+                }
+                Some(cancel)
+            }
+        };
+        if let Some(cancel) = rejected {
+            self.refuse(&cancel, RefuseReason::Overloaded);
+        }
+    }
+
+    /// Sequences or refuses a request that `owner` has taken from its mailbox.
+    #[inline]
+    pub fn handle_dequeue(
+        &mut self,
+        submission: Submission,
+        owner: &Address<InstrumentOwner>,
+        now: Time,
+    ) {
+        self.mailbox_request_count -= 1;
+        let Some(order_id) = submission.command.action.get_created_order_id() else {
+            return self.sequence_request(submission, now);
+        };
+        let cancels = self.queued.remove_order(&submission, order_id);
+        self.sequence_request(submission, now);
+        for cancel in cancels {
+            self.sequence_request(cancel, now);
+        }
+        self.block_if_full(owner, now);
+    }
+
+    #[inline(always)]
+    fn sequence_request(&mut self, submission: Submission, now: Time) {
+        if now >= submission.deadline {
+            self.refuse(&submission, RefuseReason::DeadlineExpired);
+        } else if self.barriers.is_overtaken(&submission.command, now) {
+            self.refuse(&submission, RefuseReason::Overtaken);
+        } else if self.is_commit_limit_reached(&submission.command.action) {
+            self.refuse(&submission, RefuseReason::Overloaded);
+        } else {
+            self.queue_latency.record_interval(submission.enqueue_time, now);
+            self.append_command(&Command::Request(submission.command));
+        }
+    }
+
+    fn refuse(&self, submission: &Submission, reason: RefuseReason) {
+        let (gateway, nonce) = submission.origin;
+        let declined = Downstream::Declined {
+            session: submission.command.session,
+            session_epoch: submission.command.session_epoch,
+            request_id: submission.command.request_id,
+            reason: DeclineReason::Refused(reason),
+        };
+        let stream = StreamId { partition: self.partition.id, nonce };
+        send_downstream(&self.partition.peers, gateway, stream, &declined);
+    }
+
+    /// Adds a command to the batch, whatever the state of the window.
+    #[inline(always)]
+    pub fn append_command(&mut self, command: &Command) {
+        if self.term.is_none() {
+            return;
+        }
+        if self.batch.is_empty() {
+            // Taken at the first command, so it precedes the deadline of every command.
+            let timestamp = self.partition.get_wall_time();
+            append_encoded(&mut self.batch, &EntryHeader::Commands { timestamp });
+            self.partition.sequencer.wake();
+        }
+        command.append_to(&mut self.batch);
+        self.batch_command_count += 1;
+        if self.batch.len() >= MAX_BATCH_BYTES {
+            self.propose_batch();
+        }
+    }
+
+    fn propose_batch(&mut self) {
+        let Partition { group, system, applier, .. } = &*self.partition;
+        let proposed = (group.get_serving_term() == self.term)
+            .then(|| group.propose(Bytes::copy_from_slice(&self.batch)).ok());
+        let Some(Some(index)) = proposed else {
+            // The applier closes the streams, so that the gateways fence the dropped commands.
+            applier.wake();
+            return self.set_term(None);
+        };
+        self.window.handle_proposal(index, system.get_time(), self.batch_command_count);
+        self.batch.clear();
+        self.batch_command_count = 0;
+    }
+
+    fn get_uncommitted_count(&self) -> u32 {
+        self.window.get_command_count() + self.batch_command_count
+    }
+
+    #[inline(always)]
+    fn is_commit_limit_reached(&self, action: &Action) -> bool {
+        let (count, window) = (self.get_uncommitted_count(), self.partition.options.commit_window);
+        count >= window
+            && (action.is_status_request() || count >= window * (1 + CANCEL_CAPACITY_FACTOR))
+    }
+
+    fn is_window_full(&self, now: Time) -> bool {
+        let options = &self.partition.options;
+        self.get_uncommitted_count() >= options.commit_window
+            || self.window.get_oldest_age(now) >= options.order_deadline
+    }
+
+    #[inline]
+    fn block_if_full(&mut self, owner: &Address<InstrumentOwner>, now: Time) {
+        if self.is_window_full(now) && self.blocked_serials.insert(owner.get_id().serial) {
+            owner.set_lane_open(Lane::Normal, false);
+            self.blocked_owners.push(owner.clone());
+        }
+    }
+
+    fn unblock_owners(&mut self) {
+        self.blocked_serials.clear();
+        for owner in self.blocked_owners.drain(..) {
+            owner.set_lane_open(Lane::Normal, true);
+        }
+    }
+}
+
+impl Process for Sequencer {
+    type Message = Infallible;
+
+    fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
+        if !self.batch.is_empty() {
+            self.propose_batch();
+        }
+        Ok(())
+    }
+}

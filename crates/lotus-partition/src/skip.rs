@@ -1,0 +1,55 @@
+//! Agreement to skip a command that makes the book fail on every replica.
+//!
+//! A replica that has failed twice on a command stops applying there, keeps replicating, and votes.
+//! The leader commits a skip record only with the vote of every voter, because a voter that is
+//! missing may have applied the command and published its output.
+
+use super::Partition;
+use crate::history::get_skipped_position;
+use lotus_cluster::NodeId;
+use lotus_frames::{FrameHeader, send_frame};
+use lotus_ledger::encoding::append_encoded;
+use lotus_ledger::{CommandPosition, EntryHeader};
+use std::collections::BTreeMap;
+
+/// A replica's wait for the skip record.
+pub(super) struct SkipWait {
+    pub position: CommandPosition,
+    /// No entry up to this index skips the command.
+    pub scanned_index: u64,
+}
+
+impl SkipWait {
+    /// Votes, and returns whether the log may now hold the skip record.
+    pub fn poll(&mut self, partition: &Partition) -> bool {
+        let Partition { group, peers, id, .. } = partition;
+        while self.scanned_index < group.get_commit_index() {
+            self.scanned_index += 1;
+            let entry = group.get_committed_entry(self.scanned_index);
+            if entry.is_none_or(|entry| get_skipped_position(&entry) == Some(self.position)) {
+                return true;
+            }
+        }
+        if let Some(leader) = group.get_leader() {
+            send_frame(peers, leader, FrameHeader::SkipVote(*id, self.position), |_| {});
+        }
+        false
+    }
+}
+
+/// The votes that a leader has received since it last proposed a skip.
+#[derive(Default)]
+pub(super) struct SkipVotes(BTreeMap<NodeId, CommandPosition>);
+
+impl SkipVotes {
+    pub fn handle_vote(&mut self, voter: NodeId, position: CommandPosition, partition: &Partition) {
+        self.0.insert(voter, position);
+        if partition.group.get_voters().iter().all(|voter| self.0.get(voter) == Some(&position)) {
+            self.0.clear();
+            let mut entry = Vec::new();
+            append_encoded(&mut entry, &EntryHeader::Skip(position));
+            // The voters repeat their votes until the record commits.
+            let _ = partition.group.propose(entry.into());
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Starts the background job that writes a snapshot when one is due.
+
+use super::Partition;
+use crate::history::{HistoryError, LogView, RETRY_DELAY, SnapshotSchedule, write_due_snapshots};
+use lotus_ledger::Ledger;
+use lotus_runtime::{Job, JobQueue, Outcome, Time};
+
+pub(super) enum Snapshotter {
+    Idle(SnapshotSchedule),
+    /// A snapshot is due at or before this index. The job waits for the archive and for the time.
+    Due(u64, Time),
+    Writing(Job<Result<SnapshotSchedule, HistoryError>>),
+}
+
+impl Snapshotter {
+    pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
+        match self {
+            Self::Idle(schedule) if ledger.applied_bytes >= schedule.due_bytes => {
+                *self = Self::Due(ledger.applied_index, Time::ZERO);
+            }
+            Self::Due(index, time)
+                if partition.group.get_archived_index() >= *index
+                    && partition.system.get_time() >= *time =>
+            {
+                let log = LogView::capture(&partition.group, *index);
+                let skips = ledger.get_skipped().to_vec();
+                let (options, hash_seed) = (partition.options, partition.hash_seed);
+                let write = move || write_due_snapshots(&log, &skips, &options, hash_seed);
+                let waker = partition.applier.get_waker();
+                *self = Self::Writing(partition.system.spawn_job(JobQueue::Compute, waker, write));
+            }
+            Self::Writing(job) => {
+                if let Some(result) = job.try_take() {
+                    let retry =
+                        Self::Due(ledger.applied_index, partition.system.get_time() + RETRY_DELAY);
+                    *self = partition.unwrap_history_result(result)?.map_or(retry, Self::Idle);
+                }
+            }
+            Self::Idle(_) | Self::Due(..) => {}
+        }
+        Ok(())
+    }
+}

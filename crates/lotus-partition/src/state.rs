@@ -1,0 +1,150 @@
+//! A replica's live state, and the step that applies committed entries to it.
+
+use super::Partition;
+use super::drop_copy::DropCopyIndex;
+use super::instrument::OwnedBooks;
+use super::snapshots::Snapshotter;
+use super::streams::Streams;
+use crate::history::{History, LogView, Rebuilt, Ring};
+use lotus_cluster::NodeId;
+use lotus_frames::Downstream;
+use lotus_ledger::{
+    ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
+};
+use lotus_options::PlantedBug;
+use lotus_types::{FeedMessage, SessionId};
+use std::rc::Rc;
+
+/// About this many commands are applied before other processes and the sockets get a turn.
+const COMMANDS_PER_SLICE: u32 = 2048;
+/// A mass cancel pauses after work worth this many commands, about 100 µs.
+const MASS_CANCEL_SLICE_COST: u32 = 256;
+
+pub(super) struct PartitionState {
+    pub ledger: Ledger,
+    pub reports: Ring<RoutedReport>,
+    pub drop_copies: DropCopyIndex,
+    pub snapshotter: Snapshotter,
+    /// The feed messages of the current slice.
+    feed_messages: Vec<FeedMessage>,
+}
+
+/// How far a slice got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    CaughtUp,
+    Behind,
+    /// The next entry is no longer in memory.
+    Trimmed,
+}
+
+impl PartitionState {
+    /// Hands the books to their owners and the feed to the publisher.
+    pub fn install(rebuilt: Rebuilt, partition: &Rc<Partition>) -> Self {
+        let Rebuilt { replay, reports, feed, schedule } = rebuilt;
+        let mut books = OwnedBooks { partition, book_count: 0 };
+        replay.books.books.into_iter().for_each(|book| books.install_book(book));
+        let _ = partition.publisher.call(|publisher, _| publisher.set_ring(Some(feed)));
+        let snapshotter = Snapshotter::Idle(schedule);
+        Self {
+            ledger: replay.ledger,
+            reports,
+            snapshotter,
+            drop_copies: DropCopyIndex::default(),
+            feed_messages: Vec::new(),
+        }
+    }
+
+    pub fn capture_history(&self, partition: &Partition) -> History {
+        History {
+            log: LogView::capture(&partition.group, self.ledger.applied_index),
+            skips: self.ledger.get_skipped().to_vec(),
+            hash_seed: partition.hash_seed,
+        }
+    }
+
+    /// Applies the next committed entries and releases their output.
+    pub fn apply_slice(
+        &mut self,
+        partition: &Rc<Partition>,
+        streams: &mut Streams,
+    ) -> Result<Progress, ApplyError> {
+        let Self { ledger, reports, feed_messages, .. } = self;
+        let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
+        let mut sink = LiveSink { partition, streams, reports, feed_messages };
+        let (commit_index, mut command_count) = (partition.group.get_commit_index(), 0);
+        let itch_position = ledger.itch.get_next_position();
+        let progress = loop {
+            if ledger.applied_index >= commit_index {
+                break Progress::CaughtUp;
+            }
+            if command_count >= COMMANDS_PER_SLICE {
+                break Progress::Behind;
+            }
+            let Some(entry) = partition.group.get_committed_entry(ledger.applied_index + 1) else {
+                break Progress::Trimmed;
+            };
+            let max_cost = MASS_CANCEL_SLICE_COST.saturating_sub(command_count);
+            command_count += 1 + ledger.apply_entry_slice(
+                entry.index,
+                &entry.data,
+                &mut books,
+                &mut sink,
+                max_cost,
+            )?;
+            if ledger.is_paused() {
+                break Progress::Behind;
+            }
+        };
+        streams.flush();
+        self.drop_copies.index_reports(reports, ledger);
+        if !feed_messages.is_empty() || ledger.itch.get_next_position() > itch_position {
+            let _ = partition.publisher.call(|publisher, _| publisher.publish(feed_messages));
+            feed_messages.clear();
+        }
+        partition.group.set_applied_index(ledger.applied_index);
+        Ok(progress)
+    }
+}
+
+struct LiveSink<'a> {
+    partition: &'a Partition,
+    streams: &'a mut Streams,
+    reports: &'a mut Ring<RoutedReport>,
+    feed_messages: &'a mut Vec<FeedMessage>,
+}
+
+impl OutputSink for LiveSink<'_> {
+    #[inline(always)]
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.reports.push(routed.position, routed.clone());
+        self.streams.send_report(routed);
+    }
+
+    #[inline]
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.feed_messages.push(*message);
+    }
+
+    fn handle_attach(&mut self, gateway: NodeId, attached: Attached) {
+        self.streams.send(gateway, &Downstream::Attached(attached));
+    }
+
+    fn handle_supersede(&mut self, gateway: NodeId, session: SessionId, winner: Login) {
+        self.streams.send(gateway, &Downstream::Superseded { session, winner });
+    }
+
+    fn handle_checkpoint(&mut self, gateway: NodeId, reply: CheckpointReply) {
+        self.streams.send(gateway, &Downstream::Checkpoint(reply));
+    }
+
+    fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
+        let is_skipped = self.partition.options.has_bug(PlantedBug::SkipMissedReports);
+        let has_bug = |bug| self.partition.options.has_bug(bug);
+        let state = state.add_bug_flag(
+            has_bug(PlantedBug::IgnoreGatewayEpoch),
+            has_bug(PlantedBug::IgnoreSessionEpoch),
+        );
+        self.streams.handle_fence(gateway, nonce, state, (!is_skipped).then_some(self.reports));
+    }
+}

@@ -1,0 +1,45 @@
+//! What a replica reports to operators.
+
+use lotus_cluster::replica::GroupStatus;
+use lotus_types::PartitionId;
+use serde::{Deserialize, Serialize};
+
+/// The state of one replica of a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub partition: PartitionId,
+    /// What the replica does with its log.
+    pub phase: PartitionPhase,
+    /// The number of listed instruments.
+    pub instrument_count: usize,
+    /// The number of the last feed message.
+    pub feed_number: u64,
+    /// The state of its log.
+    pub replica: GroupStatus,
+    /// The state of its closed days.
+    pub retention: RetentionStatus,
+}
+
+/// How far a replica is with the snapshots, copies and removals that follow closed days.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RetentionStatus {
+    /// The closed days for which it has finished.
+    pub finished_day_count: usize,
+    /// Why the last attempt for the next day failed.
+    pub error: Option<String>,
+}
+
+/// What a replica does with its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartitionPhase {
+    /// It recomputes its books from a snapshot and the log.
+    Rebuilding,
+    /// It has failed twice on a command and waits for the other voters to agree to skip it.
+    AwaitingSkip,
+    /// It applies entries as they commit.
+    Standby,
+    /// It also accepts orders.
+    Trading,
+}

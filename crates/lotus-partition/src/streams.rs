@@ -1,0 +1,188 @@
+//! The leader's end of the streams to the gateways.
+//!
+//! A stream opens when the gateway's fence is applied. From then on it carries every report for
+//! that gateway, in order, until the link or the leadership changes.
+
+use crate::history::Ring;
+use lotus_cluster::{NodeId, Peers};
+use lotus_frames::{Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, send_frame};
+use lotus_ledger::encoding::Item;
+use lotus_ledger::{Command, GatewayState, RoutedReport};
+use lotus_types::PartitionId;
+
+#[derive(Clone, Copy, Default)]
+enum StreamState {
+    #[default]
+    Closed,
+    Requested {
+        received: Option<u64>,
+        is_proposed: bool,
+    },
+    Open {
+        gateway_epoch: u32,
+    },
+}
+
+#[derive(Default)]
+struct Stream {
+    nonce: u64,
+    state: StreamState,
+    output: Vec<u8>,
+}
+
+pub(super) struct Streams {
+    partition: PartitionId,
+    peers: Peers,
+    /// Indexed by the gateway's node id, up to the highest that has requested a stream.
+    streams: Vec<Stream>,
+    has_output: bool,
+}
+
+impl Streams {
+    pub fn new(partition: PartitionId, peers: Peers) -> Self {
+        Self { partition, peers, streams: Vec::new(), has_output: false }
+    }
+
+    /// Replaces the gateway's stream with one that waits for its fence.
+    pub fn handle_request(&mut self, gateway: NodeId, nonce: u64, received: Option<u64>) {
+        let state = StreamState::Requested { received, is_proposed: false };
+        self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
+        self.streams[gateway.get_index()] = Stream { nonce, state, output: Vec::new() };
+    }
+
+    pub fn handle_link_change(&mut self, gateway: NodeId) {
+        self.streams.get_mut(gateway.get_index()).map(std::mem::take);
+    }
+
+    /// Passes the fence of each requested stream to `propose`, once.
+    pub fn propose_fences(&mut self, mut propose: impl FnMut(Command)) {
+        for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
+            if let StreamState::Requested { is_proposed: is_proposed @ false, .. } =
+                &mut stream.state
+            {
+                *is_proposed = true;
+                propose(Command::Fence { gateway, nonce: stream.nonce });
+            }
+        }
+    }
+
+    /// Returns the gateway epoch of the open stream named `nonce`.
+    #[inline]
+    pub fn get_gateway_epoch(&self, gateway: NodeId, nonce: u64) -> Option<u32> {
+        let stream = self.streams.get(gateway.get_index())?;
+        match stream.state {
+            StreamState::Open { gateway_epoch } if stream.nonce == nonce => Some(gateway_epoch),
+            _ => None,
+        }
+    }
+
+    /// Opens the stream that requested this fence, after resending from `reports` what it missed.
+    pub fn handle_fence(
+        &mut self,
+        gateway: NodeId,
+        nonce: u64,
+        state: GatewayState,
+        reports: Option<&Ring<RoutedReport>>,
+    ) {
+        let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
+        let received = match stream.state {
+            // A fence from before this replica stopped serving opens nothing, because commands
+            // would be dropped with no later `Closed`. It is proposed again when serving resumes.
+            StreamState::Requested { received, is_proposed: true } if stream.nonce == nonce => {
+                received
+            }
+            // A delayed fence has ended the epoch of an open stream.
+            _ => return self.close(gateway),
+        };
+        stream.state = StreamState::Open { gateway_epoch: state.epoch };
+        let stream_number = state.stream_number;
+        let missed_count = stream_number.saturating_sub(received.unwrap_or(stream_number)) as usize;
+        let is_complete = reports.is_none_or(|reports| {
+            let routed = reports.iterate_newest_first().filter(|routed| routed.gateway == gateway);
+            let missed: Vec<_> = routed.take(missed_count).collect();
+            let is_complete = missed.len() == missed_count;
+            if is_complete {
+                missed.into_iter().rev().for_each(|routed| self.send_report(routed));
+            }
+            is_complete
+        });
+        self.send(gateway, &Downstream::Opened { stream_number, is_complete });
+    }
+
+    #[inline]
+    pub fn send_report(&mut self, routed: &RoutedReport) {
+        let RoutedReport { gateway, stream_number, session, .. } = *routed;
+        if self.is_open(gateway) {
+            self.send(
+                gateway,
+                &Downstream::Report { stream_number, session, report: routed.to_labeled_report() },
+            );
+        }
+    }
+
+    fn is_open(&self, gateway: NodeId) -> bool {
+        let stream = self.streams.get(gateway.get_index());
+        stream.is_some_and(|stream| matches!(stream.state, StreamState::Open { .. }))
+    }
+
+    /// Buffers `item` if the gateway's stream is open.
+    #[inline]
+    pub fn send(&mut self, gateway: NodeId, item: &Downstream) {
+        if self.is_open(gateway) {
+            let output = &mut self.streams[gateway.get_index()].output;
+            item.append_to(output);
+            self.has_output = true;
+            if output.len() >= MAX_FRAME_BYTES {
+                self.flush();
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if !std::mem::take(&mut self.has_output) {
+            return;
+        }
+        for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
+            if !stream.output.is_empty() {
+                let id = StreamId { partition: self.partition, nonce: stream.nonce };
+                send_frame(&self.peers, gateway, FrameHeader::Downstream(id), |frame| {
+                    frame.extend_from_slice(&stream.output);
+                });
+                stream.output.clear();
+            }
+        }
+    }
+
+    /// Tells the gateway that its stream has ended, if it is open.
+    pub fn close(&mut self, gateway: NodeId) {
+        if self.is_open(gateway) {
+            self.send(gateway, &Downstream::Closed);
+            self.flush();
+            self.streams[gateway.get_index()].state = StreamState::Closed;
+        }
+    }
+
+    /// Closes the open streams. A requested stream stays, in case this replica serves again.
+    pub fn close_all(&mut self) {
+        for gateway in (0..self.streams.len() as u16).map(NodeId) {
+            self.close(gateway);
+            let state = &mut self.streams[gateway.get_index()].state;
+            if let StreamState::Requested { is_proposed, .. } = state {
+                *is_proposed = false;
+            }
+        }
+    }
+
+    /// Ends every stream, including the requested ones, because this process is exiting.
+    pub fn abort_all(&mut self) {
+        for gateway in (0..self.streams.len() as u16).map(NodeId) {
+            let stream = &mut self.streams[gateway.get_index()];
+            if !matches!(stream.state, StreamState::Closed) {
+                // A panic may have left a partial item.
+                stream.output.clear();
+                stream.state = StreamState::Open { gateway_epoch: 0 };
+                self.close(gateway);
+            }
+        }
+    }
+}
