@@ -1,27 +1,10 @@
 //! Node identifiers.
 
+pub use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
-use std::fmt;
 
 /// The largest supported number of nodes in a cluster.
 pub const MAX_NODE_COUNT: usize = u128::BITS as usize;
-
-/// Identifies a node. The nodes of a cluster are numbered consecutively from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u16);
-
-impl NodeId {
-    /// Returns the id as an index into a per-node table.
-    pub fn get_index(self) -> usize {
-        self.0.into()
-    }
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
-    }
-}
 
 /// A set of nodes whose ids are below [`MAX_NODE_COUNT`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

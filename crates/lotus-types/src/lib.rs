@@ -9,6 +9,7 @@ mod cache;
 mod feed;
 mod label;
 mod market;
+mod node;
 mod protection;
 mod report;
 mod request;
@@ -27,6 +28,7 @@ pub use label::{
 pub use market::{
     Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,
 };
+pub use node::NodeId;
 pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
     RiskLimits,
