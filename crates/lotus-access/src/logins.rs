@@ -1,7 +1,7 @@
 //! The credentials of all sessions. A node keeps only hashes of the secrets.
 
-use lotus_cluster::Control;
 use lotus_itch::soup::Password;
+use lotus_placement::Control;
 use lotus_types::{FirmId, Secret, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};

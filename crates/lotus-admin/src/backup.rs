@@ -93,7 +93,7 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
         format_version: BACKUP_FORMAT_VERSION,
         node_count: nodes
             .iter()
-            .filter(|node| node.state != lotus_cluster::NodeState::Removed)
+            .filter(|node| node.state != lotus_transport::NodeState::Removed)
             .count() as u16,
         partition_count: config.partition_count,
         settings: config.settings.clone(),

@@ -4,13 +4,14 @@
 //! tell a new cluster from a lost disk.
 
 use anyhow::{Context, Result};
-use lotus_cluster::{NodeId, Placement, PlacementNode};
 use lotus_config::{ClusterConfig, NodeAddresses, NodeConfig, ReferenceData, Role, Settings};
 use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
+use lotus_transport::{Placement, PlacementNode};
+use lotus_types::NodeId;
 use std::path::Path;
 use std::sync::Arc;
 
-const _: () = assert!(lotus_config::MAX_NODE_COUNT <= lotus_cluster::MAX_NODE_COUNT);
+const _: () = assert!(lotus_config::MAX_NODE_COUNT <= lotus_transport::MAX_NODE_COUNT);
 
 /// Returns four partitions per node, or two in a cluster of more than eight nodes. Each partition
 /// adds work to every scheduler turn and to every connection (`journal/partition-count.md`), but a small
@@ -78,7 +79,7 @@ pub fn compute_placement(config: &ClusterConfig) -> Placement {
 fn create_stores(config: &ClusterConfig) -> Result<()> {
     let placement = compute_placement(config);
     config.nodes.iter().try_for_each(|node| {
-        let groups = placement.list_founded_groups(NodeId(node.id));
+        let groups = lotus_replication::list_founded_groups(&placement, NodeId(node.id));
         let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: node.id };
         create_store(Arc::new(OsFileSystem), &node.data_directory, identity, &groups)
             .with_context(|| format!("cannot create the journal of node {}", node.id))

@@ -1,11 +1,12 @@
 //! Opens the journals of a stopped cluster, an archived day or a backup for offline reading.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lotus_cluster::{Layout, NodeId};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{ClusterId, Identity, OsFileSystem, StoreContents, read_identity, read_store};
 use lotus_partition::audit::ClusterJournals;
 use lotus_partition::journal_copy::CopyName;
+use lotus_placement::Layout;
+use lotus_types::NodeId;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;

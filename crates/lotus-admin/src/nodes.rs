@@ -5,8 +5,10 @@
 
 use crate::{AdminClient, ClusterStatus};
 use anyhow::{Context, Result};
-use lotus_cluster::{Layout, NodeId, NodeState};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeAddresses, NodeConfig, Role};
+use lotus_placement::Layout;
+use lotus_transport::NodeState;
+use lotus_types::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 use crate::Console;
 use crate::history::History;
 use lotus_admin::{ClusterStatus, NodeReport};
-use lotus_cluster::{ClusterId, NodeState};
+use lotus_transport::{ClusterId, NodeState};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;

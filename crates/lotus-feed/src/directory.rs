@@ -2,9 +2,9 @@
 
 use super::FeedServer;
 use lotus_access::Connection;
-use lotus_cluster::{Layout, NodeId};
+use lotus_placement::Layout;
 use lotus_protocol::ServerMessage;
-use lotus_types::PartitionId;
+use lotus_types::{NodeId, PartitionId};
 use std::sync::Arc;
 
 /// The three target voters, and as many retiring replicas.

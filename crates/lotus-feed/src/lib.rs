@@ -16,12 +16,13 @@ mod subscriber;
 pub use mold::MoldOptions;
 
 use lotus_access::{Acceptor, Logins};
-use lotus_cluster::{Control, Peers};
 use lotus_options::VenueOptions;
 use lotus_partition::{Partition, Partitions};
+use lotus_placement::Control;
 use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, Time,
 };
+use lotus_transport::Peers;
 use lotus_types::PartitionId;
 use mold::MoldServer;
 use soup::SoupConnection;

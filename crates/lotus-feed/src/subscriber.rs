@@ -9,8 +9,8 @@ use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
 use super::snapshot::{Chunks, encode_snapshot};
 use lotus_access::{Connection, Grant, Logout, authenticate};
-use lotus_cluster::Layout;
 use lotus_partition::{HistoryError, Partition};
+use lotus_placement::Layout;
 use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
 };

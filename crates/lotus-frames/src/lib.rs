@@ -6,12 +6,12 @@
 
 mod packing;
 
-use lotus_cluster::{NodeId, Peers, Service};
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
+use lotus_transport::{Peers, Service};
 use lotus_types::{
-    FirmId, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, Request, RequestId,
-    RequestLabel, SessionId,
+    FirmId, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
+    RequestId, RequestLabel, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

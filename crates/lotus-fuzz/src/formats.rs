@@ -1,7 +1,6 @@
 //! Checks of gateway frames, log entries and snapshots. Each `check_` function returns whether its
 //! input is valid and panics if an invariant fails. Each `create_` function returns valid inputs.
 
-use lotus_cluster::NodeId;
 use lotus_frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
 use lotus_ledger::encoding::{Item, append_encoded, decode_sequence};
 use lotus_ledger::{
@@ -9,9 +8,9 @@ use lotus_ledger::{
     MarketCommand, OutputSink, Replay, RequestCommand, RoutedReport,
 };
 use lotus_types::{
-    Action, FeedMessage, FirmId, Instrument, LabeledReport, OrderId, PartitionId, RefuseReason,
-    RejectReason, Report, ReportKind, ReportLabels, Request, RequestId, RequestKind, RequestLabel,
-    SessionId, Timestamp, TradingPhase, TradingRules,
+    Action, FeedMessage, FirmId, Instrument, LabeledReport, NodeId, OrderId, PartitionId,
+    RefuseReason, RejectReason, Report, ReportKind, ReportLabels, Request, RequestId, RequestKind,
+    RequestLabel, SessionId, Timestamp, TradingPhase, TradingRules,
 };
 use serde::Serialize;
 use std::collections::BTreeMap;

@@ -74,13 +74,13 @@ pub const TARGETS: &[Target] = &[
     Target::new("peer_frames", peer::check_frames, peer::create_frame_seeds),
     Target::new(
         "replica_messages",
-        lotus_cluster::fuzzing::check_replica_frame,
-        lotus_cluster::fuzzing::create_replica_frames,
+        lotus_replication::fuzzing::check_replica_frame,
+        lotus_replication::fuzzing::create_replica_frames,
     ),
     Target::new(
         "control_messages",
-        lotus_cluster::fuzzing::check_control_message,
-        lotus_cluster::fuzzing::create_control_messages,
+        lotus_placement::fuzzing::check_control_message,
+        lotus_placement::fuzzing::create_control_messages,
     ),
     Target::new("venue_frames", formats::check_frame, venue::create_frame_seeds),
     Target::new("log_entries", venue::check_log, venue::create_log_seeds),

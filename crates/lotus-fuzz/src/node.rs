@@ -3,19 +3,19 @@
 use crate::chunks::{create_step, join_chunks, split_steps};
 use crate::protocol::decode_output;
 use crate::samples::{self, CREDENTIALS, INSTRUMENT, get_address};
-use lotus_cluster::{
-    ClusterId, ClusterOptions, DetectorOptions, GroupId, NodeId, Placement, PlacementNode,
-    ReplicaOptions,
-};
 use lotus_journal::{
     Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
 };
 use lotus_node::{Node, NodeOptions};
 use lotus_options::VenueOptions;
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
+use lotus_replication::ReplicaOptions;
 use lotus_runtime::testing::Harness;
 use lotus_runtime::{Socket, Waker};
-use lotus_types::{Action, FirmId, OrderId, Request, RequestId, Secret, SessionId, Side};
+use lotus_transport::{
+    ClusterId, ClusterOptions, DetectorOptions, GroupId, Placement, PlacementNode,
+};
+use lotus_types::{Action, FirmId, NodeId, OrderId, Request, RequestId, Secret, SessionId, Side};
 use std::{path::Path, sync::Arc, time::Duration};
 
 const NODE_COUNT: u16 = 3;
@@ -37,7 +37,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let index = harness.add_node();
     let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: node };
     let (disk, directory) = (Arc::new(MemoryFileSystem::new()), Path::new("/data"));
-    let configuration = lotus_cluster::create_configuration(&[0, 1, 2].map(NodeId));
+    let configuration = lotus_replication::create_configuration(&[0, 1, 2].map(NodeId));
     create_store(disk.clone(), directory, identity, &[(GroupId(0), configuration)]).unwrap();
     let mut store = open_store(disk, directory, identity, StoreOptions::for_simulation()).unwrap();
     let (mut backend, system) =
@@ -61,7 +61,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
             placement: Placement::new(&nodes, 1).unwrap(),
             detector: DetectorOptions::default(),
         },
-        control: lotus_cluster::ControlOptions::default(),
+        control: lotus_placement::ControlOptions::default(),
         replica: ReplicaOptions::default(),
         // Small rings send replays to the log.
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },

@@ -1,12 +1,13 @@
 //! The peer transport: framing, the handshake, heartbeats and remote monitors.
 
-use lotus_cluster::handshake::{
+use lotus_transport::handshake::{
     Authenticator, DialRequest, Handshake, MAX_HANDSHAKE_FRAME_LENGTH, Purpose,
 };
-use lotus_cluster::wire::{
+use lotus_transport::wire::{
     Echo, Frame, FrameKind, Heartbeat, MAX_FRAME_LENGTH, decode_frame, encode_frame,
 };
-use lotus_cluster::{ClusterId, NodeId, Service, fuzzing};
+use lotus_transport::{ClusterId, Service, fuzzing};
+use lotus_types::NodeId;
 
 /// Returns the valid frames at the start of `bytes`, each of which must encode to its own bytes.
 fn split_frames(mut bytes: &[u8], limit: usize) -> Vec<Frame<'_>> {

@@ -1,10 +1,10 @@
 //! Gathers what the sessions send to a partition's leader during one turn into one frame.
 
 use super::route::Stream;
-use lotus_cluster::Peers;
 use lotus_frames::{FrameHeader, MAX_FRAME_BYTES, StreamId, Upstream, send_frame};
 use lotus_ledger::encoding::Item;
 use lotus_runtime::{Context, Outcome, Process};
+use lotus_transport::Peers;
 use lotus_types::PartitionId;
 use std::convert::Infallible;
 

@@ -30,12 +30,12 @@ pub use router::Router;
 
 use forwarder::Forwarder;
 use lotus_access::{Acceptor, Reference};
-use lotus_cluster::Peers;
 use lotus_options::VenueOptions;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{
     Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
 };
+use lotus_transport::Peers;
 use lotus_types::{FirmId, SessionId};
 use requests::InFlight;
 use route::Route;

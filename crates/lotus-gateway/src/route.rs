@@ -1,7 +1,7 @@
 //! A gateway's view of its stream to one partition's leader.
 
-use lotus_cluster::NodeId;
 use lotus_runtime::Time;
+use lotus_types::NodeId;
 
 /// The stream that a fence has opened or is about to open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,8 +4,7 @@
 //! the writes of all earlier connections. `register.rs` in `lotus-gateway` is the proposer.
 
 use super::{Login, OutputSink};
-use lotus_cluster::NodeId;
-use lotus_types::{PartitionId, SessionId};
+use lotus_types::{NodeId, PartitionId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -3,9 +3,8 @@
 //! The order of fields and variants is part of the journal format. New variants go last.
 
 use super::{CheckpointRequest, MarketCommand, ProtectionCommand};
-use lotus_cluster::NodeId;
 use lotus_types::{
-    Action, FirmId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
+    Action, FirmId, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,8 @@
 //! What applying a command produces.
 
 use super::{CheckpointReply, Login};
-use lotus_cluster::NodeId;
 use lotus_types::{
-    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport,
+    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport, NodeId,
     ProtectionEvent, Report, ReportLabels, RequestId, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};

@@ -4,9 +4,9 @@ use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
-use lotus_cluster::NodeId;
 use lotus_types::{
-    FirmId, ProtectionEvent, Quantity, Report, ReportKind, RequestId, SessionId, Symbol, Timestamp,
+    FirmId, NodeId, ProtectionEvent, Quantity, Report, ReportKind, RequestId, SessionId, Symbol,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 

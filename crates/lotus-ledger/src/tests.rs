@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::encoding::append_encoded;
-use lotus_cluster::NodeId;
 use lotus_itch::Body;
+use lotus_types::NodeId;
 use lotus_types::*;
 
 const ORDER_COUNT: u64 = 37_000;

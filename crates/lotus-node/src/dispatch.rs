@@ -2,12 +2,13 @@
 
 use crate::presence::Presence;
 use lotus_access::Logins;
-use lotus_cluster::{NodeId, PeerHandler};
 use lotus_frames::{FrameHeader, Upstream};
 use lotus_gateway::Gateway;
 use lotus_ledger::encoding::Items;
 use lotus_partition::Partitions;
 use lotus_runtime::Address;
+use lotus_transport::PeerHandler;
+use lotus_types::NodeId;
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.

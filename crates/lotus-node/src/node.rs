@@ -6,8 +6,6 @@ use crate::presence::{Presence, PresenceOptions};
 use crate::reference::Follower;
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
-use lotus_cluster::replica::Replicas;
-use lotus_cluster::{Cluster, Control, Peers, Service};
 use lotus_feed::FeedServer;
 use lotus_gateway::Gateway;
 use lotus_journal::{Journal, Store};
@@ -16,7 +14,10 @@ use lotus_partition::{
     MarketError, MarketRequest, MarketStatus, Partition, PartitionHost, PartitionOptions,
     Partitions,
 };
+use lotus_placement::Control;
+use lotus_replication::Replicas;
 use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
+use lotus_transport::{Cluster, Peers, Service};
 use lotus_types::{PartitionId, Symbol};
 use std::rc::Rc;
 

@@ -1,11 +1,12 @@
 //! What a node needs to know to trade.
 
 use lotus_access::Logins;
-use lotus_cluster::replica::ReplicaOptions;
-use lotus_cluster::{ClusterOptions, ControlOptions};
 use lotus_feed::MoldOptions;
 use lotus_options::VenueOptions;
 use lotus_partition::{MarketOptions, RetentionOptions};
+use lotus_placement::ControlOptions;
+use lotus_replication::ReplicaOptions;
+use lotus_transport::ClusterOptions;
 use lotus_types::{FirmId, Instrument};
 use std::net::SocketAddr;
 

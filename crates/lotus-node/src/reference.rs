@@ -3,8 +3,8 @@
 use crate::Node;
 use crate::dispatch::Dispatcher;
 use lotus_access::{Reference, ReferenceChange, ReferenceError, ReferenceRecord};
-use lotus_cluster::Change;
 use lotus_ledger::{Command, Listing, ProtectionCommand};
+use lotus_placement::Change;
 use lotus_runtime::{
     Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, Time,
 };

@@ -1,9 +1,11 @@
 //! What a node reports to its operators.
 
-use lotus_cluster::replica::GroupStatus;
-use lotus_cluster::{ControlStatus, MembershipStatus, NodeId, NodeState};
 use lotus_journal::DiskStatus;
 use lotus_partition::{PartitionPhase, PartitionStatus};
+use lotus_placement::ControlStatus;
+use lotus_replication::GroupStatus;
+use lotus_transport::{MembershipStatus, NodeState};
+use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The state of one node.

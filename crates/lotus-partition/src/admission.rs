@@ -1,10 +1,9 @@
 //! The bookkeeping behind a leader's admission decisions. It sends nothing and reads no clock.
 
 use foldhash::fast::FixedState;
-use lotus_cluster::NodeId;
 use lotus_ledger::{InstrumentIndex, RequestCommand};
 use lotus_runtime::{Histogram, Time};
-use lotus_types::{FirmId, OrderId, RequestId, SessionId};
+use lotus_types::{FirmId, NodeId, OrderId, RequestId, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};

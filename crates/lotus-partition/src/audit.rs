@@ -85,7 +85,7 @@ impl ClusterJournals {
     pub fn new(stores: impl IntoIterator<Item = (u16, StoreContents)>) -> Self {
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         let stores = Vec::from_iter(stores);
-        let layout = lotus_cluster::Layout::read_newest(stores.iter().map(|(_, store)| store));
+        let layout = lotus_placement::Layout::read_newest(stores.iter().map(|(_, store)| store));
         for (node, store) in stores {
             // A replica that has moved away leaves a tombstone.
             let is_hosted = |group| {
@@ -95,7 +95,7 @@ impl ClusterJournals {
             };
             let groups = store.list_groups().into_iter();
             for group @ GroupId(partition) in
-                groups.filter(|&group| group != lotus_cluster::CONTROL_GROUP && is_hosted(group))
+                groups.filter(|&group| group != lotus_transport::CONTROL_GROUP && is_hosted(group))
             {
                 let (stored, archive) = (store.get_group(group), store.get_archive(group));
                 let last_position = stored.get_last_position();

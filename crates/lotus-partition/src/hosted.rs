@@ -1,8 +1,10 @@
 //! The replicas that a node runs, which change with the placement.
 
 use super::Partition;
-use lotus_cluster::{Group, GroupHost, GroupId};
+use lotus_placement::GroupHost;
+use lotus_replication::Group;
 use lotus_runtime::Supervisor;
+use lotus_transport::GroupId;
 use lotus_types::PartitionId;
 use std::cell::RefCell;
 use std::collections::BTreeMap;

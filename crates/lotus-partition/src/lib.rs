@@ -49,14 +49,14 @@ pub use publisher::Publisher;
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 
 use instrument::Owners;
-use lotus_cluster::replica::{Group, Replicas};
-use lotus_cluster::{GroupId, Peers};
 use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
 use lotus_options::VenueOptions;
+use lotus_replication::{Group, Replicas};
 use lotus_runtime::{
     Address, Class, ExitReason, JobPanic, ProcessHandle, ProcessOptions, Restart, Strategy,
     Supervisor, SupervisorOptions, System,
 };
+use lotus_transport::{GroupId, Peers};
 use lotus_types::{Instrument, PartitionId};
 use retention::Retention;
 use sequencer::Sequencer;

@@ -7,12 +7,12 @@
 use super::Partition;
 use super::instrument::OwnedBooks;
 use crate::{Interruption, MarketError, MarketRequest, MarketStatus};
-use lotus_cluster::GroupId;
 use lotus_ledger::{
     Books, Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
 };
 use lotus_runtime::Time;
+use lotus_transport::GroupId;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use std::rc::Rc;
 use std::time::Duration;

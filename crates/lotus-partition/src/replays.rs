@@ -3,11 +3,10 @@
 use super::Partition;
 use super::state::PartitionState;
 use crate::history::{FoundReports, HistoryError, RETRY_DELAY, ReplayRequest, Ring};
-use lotus_cluster::NodeId;
 use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH};
 use lotus_ledger::RoutedReport;
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
-use lotus_types::{LabeledReport, SessionId};
+use lotus_types::{LabeledReport, NodeId, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 

@@ -6,10 +6,10 @@
 
 use super::Partition;
 use crate::history::get_skipped_position;
-use lotus_cluster::NodeId;
 use lotus_frames::{FrameHeader, send_frame};
 use lotus_ledger::encoding::append_encoded;
 use lotus_ledger::{CommandPosition, EntryHeader};
+use lotus_types::NodeId;
 use std::collections::BTreeMap;
 
 /// A replica's wait for the skip record.

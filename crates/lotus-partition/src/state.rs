@@ -6,13 +6,12 @@ use super::instrument::OwnedBooks;
 use super::snapshots::Snapshotter;
 use super::streams::Streams;
 use crate::history::{History, LogView, Rebuilt, Ring};
-use lotus_cluster::NodeId;
 use lotus_frames::Downstream;
 use lotus_ledger::{
     ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
 };
 use lotus_options::PlantedBug;
-use lotus_types::{FeedMessage, SessionId};
+use lotus_types::{FeedMessage, NodeId, SessionId};
 use std::rc::Rc;
 
 /// About this many commands are applied before other processes and the sockets get a turn.

@@ -1,6 +1,6 @@
 //! What a replica reports to operators.
 
-use lotus_cluster::replica::GroupStatus;
+use lotus_replication::GroupStatus;
 use lotus_types::PartitionId;
 use serde::{Deserialize, Serialize};
 

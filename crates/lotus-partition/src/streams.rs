@@ -4,11 +4,11 @@
 //! that gateway, in order, until the link or the leadership changes.
 
 use crate::history::Ring;
-use lotus_cluster::{NodeId, Peers};
 use lotus_frames::{Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, send_frame};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, RoutedReport};
-use lotus_types::PartitionId;
+use lotus_transport::Peers;
+use lotus_types::{NodeId, PartitionId};
 
 #[derive(Clone, Copy, Default)]
 enum StreamState {

@@ -6,10 +6,12 @@ use crate::network::{HostIndex, Service, get_address};
 use crate::plan::{NodePlan, Plan};
 use crate::random::{Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::{
-    CONTROL_GROUP, Change, ChangeError, Control, JoinedNode, Layout, LayoutChange, NodeId,
-    NodeState, RecordWrite, RecoveryPhase, Submission,
+use lotus_placement::{
+    Change, ChangeError, Control, JoinedNode, Layout, LayoutChange, RecordWrite, Submission,
 };
+use lotus_replication::RecoveryPhase;
+use lotus_transport::{CONTROL_GROUP, NodeState};
+use lotus_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

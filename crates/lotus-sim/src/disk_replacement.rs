@@ -5,7 +5,8 @@ use crate::network::HostIndex;
 use crate::node::Damage;
 use crate::random::{MICROSECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus};
+use lotus_replication::GroupStatus;
+use lotus_transport::{CONTROL_GROUP, GroupId};
 
 const TIMEOUT: u64 = 20 * SECOND;
 /// A simulated backfill can end within a few milliseconds.

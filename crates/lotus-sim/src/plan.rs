@@ -5,16 +5,15 @@ use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, NetworkOptions, Service, get_address};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
-use lotus_cluster::replica::ReplicaOptions;
-use lotus_cluster::{
-    ClusterOptions, ControlOptions, DetectorOptions, NodeId, Placement, PlacementNode,
-};
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_node::NodeOptions;
 use lotus_options::VenueOptions;
 use lotus_partition::{MarketOptions, RetentionOptions};
-use lotus_types::{Instrument, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
+use lotus_placement::ControlOptions;
+use lotus_replication::ReplicaOptions;
+use lotus_transport::{ClusterOptions, DetectorOptions, Placement, PlacementNode};
+use lotus_types::{Instrument, NodeId, PartitionId, Price, Quantity, Secret, SessionId, Symbol};
 use std::time::Duration;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
@@ -198,7 +197,7 @@ impl Plan {
         &self,
         node: HostIndex,
     ) -> Vec<(GroupId, lotus_journal::Configuration)> {
-        self.compute_placement().list_founded_groups(NodeId(node as u16))
+        lotus_replication::list_founded_groups(&self.compute_placement(), NodeId(node as u16))
     }
 
     pub fn create_node_options(&self, node: HostIndex, random: &mut Random) -> NodeOptions {

@@ -11,7 +11,7 @@ use crate::node::SimulatedNode;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::Recording;
-use lotus_cluster::Layout;
+use lotus_placement::Layout;
 use lotus_types::PartitionId;
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use crate::market_data::check_streams;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
-use lotus_cluster::replica::{Readiness, RecoveryPhase};
+use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
     Action, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity, RequestId, Side,
     TimeInForce,

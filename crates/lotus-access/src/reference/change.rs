@@ -2,8 +2,8 @@
 
 use super::{FirmLimits, FirmRecord, Reference, ReferenceRecord};
 use crate::{LoginRecord, SecretHashes};
-use lotus_cluster::{Change, RecordWrite};
 use lotus_ledger::encoding::append_encoded;
+use lotus_placement::{Change, RecordWrite};
 use lotus_types::{FirmId, Instrument, SessionId};
 use serde::{Deserialize, Serialize};
 

@@ -8,7 +8,7 @@ mod change;
 pub use change::{ReferenceChange, ReferenceError};
 
 use crate::{LoginRecord, Logins};
-use lotus_cluster::Control;
+use lotus_placement::Control;
 use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;

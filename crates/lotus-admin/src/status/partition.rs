@@ -1,11 +1,12 @@
 //! The state of one replica group, merged from the answers of its nodes.
 
 use super::{NodeReport, format_variant};
-use lotus_cluster::replica::{Readiness, RecoveryPhase};
-use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus, Layout, NodeId};
 use lotus_node::NodeStatus;
 use lotus_partition::PartitionPhase;
-use lotus_types::PartitionId;
+use lotus_placement::Layout;
+use lotus_replication::{GroupStatus, Readiness, RecoveryPhase};
+use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::{NodeId, PartitionId};
 use serde::Serialize;
 
 /// One partition, as its replicas see it.

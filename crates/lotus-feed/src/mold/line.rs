@@ -6,10 +6,10 @@
 
 use super::Endpoint;
 use crate::cursor::{Cursor, Encoding, Session, Wait};
-use lotus_cluster::NodeId;
 use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter};
 use lotus_partition::Partition;
 use lotus_runtime::{ExitReason, Time};
+use lotus_types::NodeId;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;

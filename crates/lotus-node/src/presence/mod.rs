@@ -9,7 +9,6 @@ mod leases;
 mod watch;
 
 use leases::{Leases, SHARD_COUNT};
-use lotus_cluster::Peers;
 use lotus_frames::{FrameHeader, send_frame};
 use lotus_gateway::Gateway;
 use lotus_ledger::encoding::append_encoded;
@@ -18,6 +17,7 @@ use lotus_partition::Partitions;
 use lotus_runtime::{
     Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, Time,
 };
+use lotus_transport::Peers;
 use lotus_types::{PartitionId, SessionId};
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -3,13 +3,12 @@
 use super::Applier;
 use crate::admission::Submission;
 use crate::replays::ReplayQuery;
-use lotus_cluster::NodeId;
 use lotus_frames::{
     DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
 };
 use lotus_ledger::{Attach, Command, RequestCommand, create_wildcard_index};
 use lotus_runtime::Time;
-use lotus_types::{Action, ProtectionAction, RejectReason};
+use lotus_types::{Action, NodeId, ProtectionAction, RejectReason};
 
 impl Applier {
     /// Handles one item of the stream that `gateway` names with `nonce`.

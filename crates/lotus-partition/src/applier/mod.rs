@@ -11,11 +11,10 @@ use super::state::{PartitionState, Progress};
 use super::streams::Streams;
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::status::PartitionPhase;
-use lotus_cluster::NodeId;
 use lotus_frames::{Downstream, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger, Listing, ProtectionCommand};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
-use lotus_types::Symbol;
+use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
 //! A committed log prefix that a background job can read.
 
 use super::HistoryError;
-use lotus_cluster::Group;
 use lotus_journal::{Archive, Entry};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{CommandPosition, EntryHeader};
+use lotus_replication::Group;
 use std::ops::ControlFlow;
 
 /// The entries up to `last_index`: those in the archive, which can have gaps, then `tail`.

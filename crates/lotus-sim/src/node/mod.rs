@@ -15,10 +15,10 @@ use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use disk::Disk;
 use jobs::Jobs;
-use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_node::{Node, NodeStatus};
 use lotus_partition::{MarketRequest, MarketStatus};
+use lotus_replication::GroupStatus;
 use lotus_runtime::{ExitReason, ProcessHandle, ProcessTree, Runtime, RuntimeOptions, Time};
 use lotus_types::{PartitionId, Symbol};
 use sockets::Sockets;
@@ -440,7 +440,7 @@ impl SimulatedNode {
         Some(self.incarnation.as_ref()?.runtime.get_root_supervisor().get_tree())
     }
 
-    pub fn get_control(&self) -> Option<&lotus_cluster::Control> {
+    pub fn get_control(&self) -> Option<&lotus_placement::Control> {
         Some(self.incarnation.as_ref()?.node.get_control())
     }
 

@@ -7,10 +7,11 @@ use crate::plan::{NodePlan, Plan, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::handshake::VersionRange;
-use lotus_cluster::{CONTROL_GROUP, Change, ChangeError, Control, GroupId, NodeId, RecordWrite};
 use lotus_journal::Durability;
-use lotus_types::PartitionId;
+use lotus_placement::{Change, ChangeError, Control, RecordWrite};
+use lotus_transport::handshake::VersionRange;
+use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::{NodeId, PartitionId};
 use std::time::Duration;
 
 /// Runs `script` under load on a healthy cluster in three zones, and checks the history.

@@ -6,8 +6,8 @@ use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::CONTROL_GROUP;
 use lotus_runtime::JobQueue;
+use lotus_transport::CONTROL_GROUP;
 
 const SNAPSHOT_INTERVAL: u64 = 16;
 const VALUE_LENGTH: usize = 1000;

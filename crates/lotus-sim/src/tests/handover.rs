@@ -9,10 +9,11 @@ use crate::network::HostIndex;
 use crate::plan::{Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::{GroupId, NodeId, ReplicaOptions};
 use lotus_node::Node;
 use lotus_options::VenueOptions;
-use lotus_types::{Instrument, Side};
+use lotus_replication::ReplicaOptions;
+use lotus_transport::GroupId;
+use lotus_types::{Instrument, NodeId, Side};
 
 const SEED_COUNT: u64 = 40;
 const ORDER_INTERVAL: u64 = 50 * MICROSECOND;

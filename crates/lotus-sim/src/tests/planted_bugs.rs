@@ -1,4 +1,4 @@
-//! Shows that the simulation catches deliberate defects. The group simulation of `lotus-cluster`
+//! Shows that the simulation catches deliberate defects. The group simulation
 //! does the same for every clause of Recovery.
 
 use super::scenarios::{
@@ -12,8 +12,8 @@ use crate::run_seeds;
 use crate::runner::run_simulation;
 use crate::schedule::run_schedule;
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::replica::PlantedBug as ReplicaBug;
 use lotus_options::PlantedBug as VenueBug;
+use lotus_replication::PlantedBug as ReplicaBug;
 use lotus_types::Side;
 use std::ops::ControlFlow;
 use std::time::Duration;

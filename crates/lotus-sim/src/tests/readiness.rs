@@ -8,7 +8,8 @@ use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_cluster::{CONTROL_GROUP, GroupId, ReplicaOptions};
+use lotus_replication::ReplicaOptions;
+use lotus_transport::{CONTROL_GROUP, GroupId};
 
 /// Wipes `nodes`, and returns the time until all of them are ready.
 fn replace_disks(simulation: &mut Simulation, nodes: &[usize]) -> Result<u64, Vec<String>> {

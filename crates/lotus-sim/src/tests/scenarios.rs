@@ -9,9 +9,9 @@ use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
-use lotus_cluster::replica::GroupStatus;
 use lotus_journal::{Durability, GroupId};
 use lotus_options::VenueOptions;
+use lotus_replication::GroupStatus;
 use lotus_types::{
     Action, Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RejectReason,
     ReportKind, Side, TimeInForce,

@@ -2,7 +2,7 @@
 
 use super::UsageError;
 use crate::output::{print_result, start_progress};
-use lotus_cluster::replica::simulation::{SimulationOptions, run_seed};
+use lotus_replication::simulation::{SimulationOptions, run_seed};
 use serde_json::json;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::ControlFlow;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lotus_admin::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
-use lotus_cluster::NodeState;
+use lotus_transport::NodeState;
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;

@@ -3,7 +3,7 @@
 use crate::common::{LOTUS, Workspace, format_output};
 use crate::lock_cluster;
 use lotus_admin::{ClusterStatus, LocalCluster};
-use lotus_cluster::NodeId;
+use lotus_types::NodeId;
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;

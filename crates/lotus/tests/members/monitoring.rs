@@ -3,10 +3,10 @@
 use crate::venue::*;
 use lotus_admin::{ClusterStatus, CrashTarget, NodeAdministration, NodeFault};
 use lotus_client::Outcome;
-use lotus_cluster::NodeState;
 use lotus_runtime::TimelineEvent;
 use lotus_testing::{get_repository_path, run_tool};
 use lotus_testing::{retry_until_ok, wait_until};
+use lotus_transport::NodeState;
 use lotus_types::Side;
 use std::process::Command;
 

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{
     ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, load_cluster_config,
 };
-use lotus_cluster::{NodeId, NodeState};
 use lotus_config::{NodeConfig, Role, get_node_file};
+use lotus_transport::NodeState;
+use lotus_types::NodeId;
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -1,9 +1,6 @@
 //! Translates the configuration into the options of each layer.
 
 use anyhow::{Context, Result};
-use lotus_cluster::{
-    ClusterId, ClusterOptions, ControlOptions, DetectorOptions, NodeId, ReplicaOptions,
-};
 use lotus_config::{ClusterConfig, Durability, Role, Settings};
 use lotus_driver::{DriverOptions, NodeTls};
 use lotus_feed::MoldOptions;
@@ -11,8 +8,12 @@ use lotus_journal::StoreOptions;
 use lotus_node::NodeOptions;
 use lotus_options::VenueOptions;
 use lotus_partition::{MarketOptions, RetentionOptions};
+use lotus_placement::ControlOptions;
+use lotus_replication::ReplicaOptions;
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
+use lotus_transport::{ClusterId, ClusterOptions, DetectorOptions};
+use lotus_types::NodeId;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 

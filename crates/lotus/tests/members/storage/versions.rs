@@ -1,9 +1,10 @@
 //! Real nodes refuse the files and peers of another release.
 
 use crate::venue::*;
-use lotus_cluster::handshake::{Authenticator, DialRequest, Hello, Purpose, VersionRange};
-use lotus_cluster::{ClusterId, NodeId};
 use lotus_testing::retry_until_ok;
+use lotus_transport::ClusterId;
+use lotus_transport::handshake::{Authenticator, DialRequest, Hello, Purpose, VersionRange};
+use lotus_types::NodeId;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;

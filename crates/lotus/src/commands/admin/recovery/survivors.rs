@@ -1,8 +1,9 @@
 //! Chooses the replica from which a group continues after it has lost a majority.
 
 use lotus_admin::ClusterStatus;
-use lotus_cluster::{CONTROL_GROUP, GroupId, GroupStatus};
 use lotus_node::NodeStatus;
+use lotus_replication::GroupStatus;
+use lotus_transport::{CONTROL_GROUP, GroupId};
 use std::collections::BTreeMap;
 use std::fmt;
 

@@ -7,8 +7,10 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lotus_admin::{convert_node, merge_nodes};
-use lotus_cluster::{Change, JoinedNode, Layout, LayoutChange, NodeId, NodeState};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
+use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
+use lotus_transport::NodeState;
+use lotus_types::NodeId;
 use std::sync::Arc;
 
 type Config = Extension<Arc<ClusterConfig>>;

@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use lotus_admin::{ForceRecoveryRequest, ForceRecoveryResponse};
-use lotus_cluster::GroupId;
+use lotus_transport::GroupId;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new().route("/partitions/{partition}/force-recovery", post(force_recovery))

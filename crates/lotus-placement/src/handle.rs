@@ -1,0 +1,252 @@
+//! The application's handle to the control state, and the state that outlives the process.
+
+use super::hosting::{GroupHost, Hosting};
+use super::layout::LAYOUT_KEY;
+use super::message::decode_value;
+use super::placement_process::PlacementProcess;
+use super::process::{ControlProcess, Handler};
+use super::records::{RESERVED_PREFIX, RecordList, Records};
+use super::storage::Storage;
+use super::submission::Submitter;
+use super::{Change, Layout, Record, Submission};
+use lotus_journal::StoreContents;
+use lotus_replication::{Group, GroupStatus, Replicas};
+use lotus_runtime::{Address, Class, ExitReason, ProcessOptions, Restart, Supervisor, System};
+use lotus_transport::handshake::{SUPPORTED_VERSIONS, VersionRange};
+use lotus_transport::{CONTROL_GROUP, NodeState, Peers, Placement, Service};
+use lotus_types::NodeId;
+use serde::{Deserialize, Serialize};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+/// The settings of the control group and its placement process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControlOptions {
+    /// How long a node must be down before its replicas are rebuilt elsewhere.
+    pub heal_delay: Duration,
+    /// The least load, in the application's units per second, that a move must take off a node.
+    pub balance_threshold: u64,
+    /// The protocol versions that this node supports.
+    pub versions: VersionRange,
+    /// The entries between two snapshots of the control log; positive, and equal on all nodes.
+    pub snapshot_interval: u64,
+}
+
+impl Default for ControlOptions {
+    fn default() -> Self {
+        Self {
+            heal_delay: Duration::from_secs(10),
+            balance_threshold: 10_000,
+            versions: SUPPORTED_VERSIONS,
+            snapshot_interval: 256,
+        }
+    }
+}
+
+/// One node's view of the control group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// See [`Control::get_version`].
+    pub version: u64,
+    /// See [`Layout::version`].
+    pub layout_version: u64,
+    /// Whether the node has fetched its peers' layout since it started, and runs the replicas in
+    /// it. Before that, a node with an old or empty disk does not know what it must recover.
+    pub has_synchronized_layout: bool,
+    /// The stage of the node's own membership.
+    pub state: NodeState,
+    /// The protocol versions that the node supports.
+    pub supported_versions: VersionRange,
+    /// The leader of the control group.
+    pub leader: Option<NodeId>,
+    /// The node's replica of the control group, if it has one.
+    pub replica: Option<GroupStatus>,
+}
+
+/// How far a node is with learning the layout after a start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Startup {
+    Fetching,
+    StartingReplicas,
+    Complete,
+}
+
+pub(super) struct ControlState {
+    pub startup: Cell<Startup>,
+    pub system: System,
+    pub peers: Peers,
+    pub options: ControlOptions,
+    pub records: RefCell<Records>,
+    pub storage: RefCell<Storage>,
+    pub submitter: RefCell<Submitter>,
+    pub placement_address: Address<PlacementProcess>,
+    group: RefCell<Option<Group>>,
+    address: Address<ControlProcess>,
+    layout: RefCell<Arc<Layout>>,
+    subscribers: RefCell<Vec<Waker>>,
+}
+
+/// A handle to this node's copy of the control state, valid across restarts of its process.
+#[derive(Clone)]
+pub struct Control(pub(super) Rc<ControlState>);
+
+impl Control {
+    /// Loads the records from `store`, blocking, and starts the process `control` as a permanent
+    /// child of `supervisor`. The placement of `peers` follows the layout from then on.
+    pub fn start(
+        supervisor: &Supervisor,
+        peers: &Peers,
+        store: &StoreContents,
+        options: ControlOptions,
+    ) -> Self {
+        let system = supervisor.get_system();
+        let (storage, records) = Storage::load(store.get_state_file());
+        let process_options = ProcessOptions::with_class(Class::Normal);
+        let address = system.create_address("control", process_options);
+        let control = Self(Rc::new(ControlState {
+            startup: Cell::new(Startup::Fetching),
+            system: system.clone(),
+            peers: peers.clone(),
+            options,
+            records: RefCell::default(),
+            storage: RefCell::new(storage),
+            submitter: RefCell::default(),
+            placement_address: system.create_address("placement", process_options),
+            group: RefCell::default(),
+            address: address.clone(),
+            layout: RefCell::new(Arc::new(Layout::new(Placement::clone(&peers.get_placement())))),
+            subscribers: RefCell::default(),
+        }));
+        peers.set_versions(options.versions);
+        control.insert_records(records);
+        peers.register(Service::Control, Rc::new(Handler(address.clone())));
+        peers.subscribe_leaders(address.get_waker());
+        let shared = control.clone();
+        supervisor
+            .start_child(&address, Restart::Permanent, move || ControlProcess::new(shared.clone()));
+        control
+    }
+
+    /// Starts the process `placement` as a permanent child of `supervisor`. Before it returns, that
+    /// starts the replicas that the layout gives this node.
+    pub fn start_placement(
+        &self,
+        supervisor: &Supervisor,
+        replicas: Replicas,
+        application: Box<dyn GroupHost>,
+    ) {
+        let (control, address) = (self.clone(), &self.0.placement_address);
+        let hosting = Hosting::new(self.clone(), supervisor.clone(), replicas, application);
+        let hosting = Rc::new(RefCell::new(hosting));
+        self.0.peers.subscribe_suspicion(address.get_waker());
+        supervisor.start_child(address, Restart::Permanent, move || {
+            PlacementProcess::new(control.clone(), hosting.clone())
+        });
+    }
+
+    /// Returns this node's replica of the control group, if it has one.
+    pub fn get_group(&self) -> Option<Group> {
+        self.0.group.borrow().clone()
+    }
+
+    pub(super) fn set_group(&self, group: Option<Group>) {
+        self.0.group.replace(group.inspect(|group| group.subscribe(self.0.address.get_waker())));
+    }
+
+    /// Returns the number of changes that this node has applied. It never decreases.
+    pub fn get_version(&self) -> u64 {
+        self.0.records.borrow().get_version()
+    }
+
+    /// Returns the nodes and the target placement.
+    pub fn get_layout(&self) -> Arc<Layout> {
+        self.0.layout.borrow().clone()
+    }
+
+    /// Returns the record of `key`, if it was ever written.
+    pub fn get_record(&self, key: &str) -> Option<Record> {
+        self.0.records.borrow().get_record(key).cloned()
+    }
+
+    /// Lists the records whose version is above `after_version`, in order of version and key.
+    /// The list exceeds `max_count` if that would split a version.
+    pub fn list_changes(&self, after_version: u64, max_count: usize) -> Vec<(String, Record)> {
+        let is_listed = |key: &str| !key.starts_with(RESERVED_PREFIX);
+        let records = self.0.records.borrow();
+        let mut list =
+            records.list_changes(after_version, max_count, |key, _| is_listed(key).into());
+        list.retain(|(key, _)| is_listed(key));
+        list
+    }
+
+    /// Wakes `waker` once, when the version next changes.
+    pub fn subscribe(&self, waker: Waker) {
+        let mut subscribers = self.0.subscribers.borrow_mut();
+        if !subscribers.iter().any(|other| other.will_wake(&waker)) {
+            subscribers.push(waker);
+        }
+    }
+
+    /// Commits `change` at most once, after this node's earlier changes.
+    pub fn submit(&self, change: Change) -> Submission {
+        self.0.address.wake();
+        self.0.submitter.borrow_mut().add_change(&self.0.system, change)
+    }
+
+    /// Returns this node's view of the control group.
+    pub fn get_status(&self) -> ControlStatus {
+        ControlStatus {
+            version: self.get_version(),
+            layout_version: self.get_layout().version,
+            has_synchronized_layout: self.0.startup.get() == Startup::Complete,
+            state: self.0.peers.get_placement().get_node_state(self.0.peers.get_local_node()),
+            supported_versions: self.0.options.versions,
+            leader: self.0.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node),
+            replica: self.get_group().as_ref().map(Group::get_status),
+        }
+    }
+
+    /// Applies `records`, which hold every change from some version that this node has reached.
+    pub(super) fn apply_records(&self, mut records: RecordList) {
+        let version = self.get_version();
+        records.retain(|(_, record)| record.version > version);
+        if !records.is_empty() {
+            self.0.storage.borrow_mut().add_records(&records);
+            self.insert_records(records);
+            self.0.subscribers.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    fn insert_records(&self, list: RecordList) {
+        let mut records = self.0.records.borrow_mut();
+        list.into_iter().for_each(|(key, record)| records.insert_record(key, record));
+        let record = records.get_record(LAYOUT_KEY);
+        if let Some(record) = record.filter(|record| record.version > self.get_layout().version) {
+            let layout = decode_value(&record.value).ok_or("the layout is malformed".to_owned());
+            if let Err(cause) = layout.and_then(|layout| self.install_layout(layout)) {
+                self.0.system.stop_node(ExitReason::Error(cause));
+            }
+        }
+    }
+
+    fn install_layout(&self, layout: Layout) -> Result<(), String> {
+        let (VersionRange { min, max }, version) =
+            (self.0.options.versions, layout.protocol_version);
+        if version > max {
+            return Err(format!(
+                "the cluster uses protocol version {version}, but this release supports at most {max}"
+            ));
+        }
+        tracing::info!(version = layout.version, "the layout changed");
+        let peers = &self.0.peers;
+        peers.set_versions(VersionRange { min: min.max(version), max });
+        peers.set_placement(layout.placement.clone(), |node| {
+            layout.joined_nodes[&node].peer_address
+        });
+        self.0.layout.replace(Arc::new(layout));
+        Ok(())
+    }
+}

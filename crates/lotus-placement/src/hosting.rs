@@ -1,0 +1,178 @@
+//! Starts and stops this node's replicas as the layout changes, and reports on those that lead.
+
+use super::handle::Startup;
+use super::planner::{GroupReport, Report};
+use super::{Change, Control, Submission};
+use lotus_replication::{Group, Readiness, Replicas};
+use lotus_runtime::{Supervisor, SupervisorOptions, Time};
+use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The application's side of the replicas that a node runs.
+pub trait GroupHost {
+    /// Starts the replica of `group` with [`Replicas::start_group`], and whatever uses it.
+    fn start_group(&self, group: GroupId) -> Group;
+
+    /// Stops every process that [`start_group`](Self::start_group) started.
+    fn stop_group(&self, group: GroupId);
+
+    /// Returns a counter of the work that `group` has done. Its rate is the group's load.
+    fn count_work(&self, group: GroupId) -> Option<u64>;
+}
+
+struct HostedGroup {
+    group: Group,
+    last_sample: Option<(Time, u64)>,
+    load: u32,
+}
+
+/// It outlives the placement process, as the replicas do.
+pub(super) struct Hosting {
+    control: Control,
+    replicas: Replicas,
+    application: Box<dyn GroupHost>,
+    parent: Supervisor,
+    /// Supervises the replica of the control group.
+    control_supervisor: Option<Supervisor>,
+    groups: BTreeMap<GroupId, HostedGroup>,
+    /// The groups that run or have data here, although the layout does not say so.
+    obsolete_groups: BTreeSet<GroupId>,
+    layout_version: Option<u64>,
+    barrier: Barrier,
+}
+
+/// After a damaged state file, the layout can be older than the node's replicas. So nothing is
+/// deleted until one change has passed through the control group since the node started.
+enum Barrier {
+    Due,
+    Pending(Submission),
+    Passed,
+}
+
+impl Hosting {
+    pub fn new(
+        control: Control,
+        parent: Supervisor,
+        replicas: Replicas,
+        application: Box<dyn GroupHost>,
+    ) -> Self {
+        Self {
+            obsolete_groups: replicas.list_stored_groups().into_iter().collect(),
+            control,
+            replicas,
+            application,
+            parent,
+            control_supervisor: None,
+            groups: BTreeMap::new(),
+            layout_version: None,
+            barrier: Barrier::Due,
+        }
+    }
+
+    /// Starts the missing replicas and passes on the targets. Returns whether the layout is new.
+    pub fn follow_layout(&mut self) -> bool {
+        let (layout, startup) = (self.control.get_layout(), &self.control.0.startup);
+        if startup.get() == Startup::StartingReplicas {
+            startup.set(Startup::Complete);
+        }
+        if self.layout_version == Some(layout.version) {
+            return false;
+        }
+        self.obsolete_groups.extend(self.groups.keys());
+        for id in layout.iterate_hosted_groups(self.control.0.peers.get_local_node()) {
+            self.obsolete_groups.remove(&id);
+            if !self.groups.contains_key(&id) {
+                let group = self.start_group(id);
+                self.groups.insert(id, HostedGroup { group, last_sample: None, load: 0 });
+            }
+        }
+        for (&id, hosted) in &self.groups {
+            hosted.group.set_target_voters(layout.placement.get_voters(id));
+        }
+        self.layout_version = Some(layout.version);
+        true
+    }
+
+    fn start_group(&mut self, id: GroupId) -> Group {
+        if id != CONTROL_GROUP {
+            return self.application.start_group(id);
+        }
+        let supervisor = self.parent.start_supervisor("control-log", SupervisorOptions::default());
+        let group = self.replicas.start_group(self.control_supervisor.insert(supervisor), id);
+        self.control.set_group(Some(group.clone()));
+        group
+    }
+
+    /// Stops at most one obsolete replica, because freeing its memory takes scheduler time.
+    pub fn stop_obsolete_group(&mut self) {
+        if self.obsolete_groups.is_empty() || !self.pass_barrier() {
+            return;
+        }
+        self.follow_layout();
+        let Some(id) = self.obsolete_groups.pop_first() else { return };
+        if self.groups.remove(&id).is_some() {
+            tracing::info!(group = id.0, "stopping a replica that has moved");
+            match self.control_supervisor.take_if(|_| id == CONTROL_GROUP) {
+                Some(supervisor) => {
+                    self.control.set_group(None);
+                    self.parent.stop_child(&supervisor.get_handle());
+                }
+                None => self.application.stop_group(id),
+            }
+        }
+        self.replicas.stop_group(id);
+    }
+
+    fn pass_barrier(&mut self) -> bool {
+        if let Barrier::Pending(submission) = &mut self.barrier
+            && let Some(result) = submission.take_result()
+        {
+            self.barrier = if result.is_ok() { Barrier::Passed } else { Barrier::Due };
+        }
+        if matches!(self.barrier, Barrier::Due) {
+            self.barrier = Barrier::Pending(self.control.submit(Change::WriteRecords(Vec::new())));
+        }
+        matches!(self.barrier, Barrier::Passed)
+    }
+
+    /// Sets each group's load to its rate of work since the last call.
+    pub fn measure_loads(&mut self, now: Time) {
+        for (&id, hosted) in self.groups.range_mut(..CONTROL_GROUP) {
+            let sample = self.application.count_work(id).map(|count| (now, count));
+            let samples = std::mem::replace(&mut hosted.last_sample, sample).zip(sample);
+            hosted.load = samples.map_or(0, |((start, old_count), (_, count))| {
+                (count.saturating_sub(old_count) as f64 / (now - start).as_secs_f64()) as u32
+            });
+        }
+    }
+
+    pub fn create_report(&self) -> Report {
+        let local_node = self.control.0.peers.get_local_node();
+        // A replica that was replaced while it was down may hold the last copy of some history. It
+        // stays until the leader has that history, or an operator drains its node.
+        let layout = self.control.get_layout();
+        let has_retiring_copy = |group: &Group| {
+            let mut nodes = layout.iterate_retiring_nodes(group.get_id());
+            nodes.any(|node| layout.placement.get_node_state(node) == NodeState::Active)
+        };
+        let create_group_report = |HostedGroup { group, load, .. }: &HostedGroup| {
+            let (term, status) = (group.get_serving_term()?, group.get_status());
+            let followers = (status.followers.iter())
+                .filter(|follower| follower.is_caught_up && follower.readiness == Readiness::Ready);
+            Some(GroupReport {
+                group: group.get_id().0,
+                term,
+                load: *load,
+                is_settled: status.is_settled
+                    && (status.history.missing_entry_count == 0 || !has_retiring_copy(group)),
+                ready_nodes: followers.map(|follower| follower.node).chain([local_node]).collect(),
+            })
+        };
+        Report {
+            layout_version: self.layout_version.unwrap_or(0),
+            max_protocol_version: self.control.0.options.versions.max,
+            disk_level: self.replicas.get_disk_level(),
+            groups: self.groups.values().filter_map(create_group_report).collect(),
+        }
+    }
+}

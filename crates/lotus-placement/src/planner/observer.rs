@@ -1,0 +1,200 @@
+//! The history that placement decisions need: how long nodes have been up or down, and how much
+//! load each group has sustained. A new control leader starts without any.
+
+use crate::Layout;
+use lotus_journal::DiskLevel;
+use lotus_runtime::Time;
+use lotus_transport::{GroupId, NodeSet};
+use lotus_types::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Load counts once it has lasted this long, so a shorter burst moves nothing.
+const LOAD_WINDOW: Duration = Duration::from_secs(3);
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// After its preferred leader has changed, a group is not moved for load for this long.
+const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
+/// After a failure a node is stable in half of `heal_delay`, or of this if it is shorter. Each
+/// further recent failure doubles that.
+const MAX_STABILITY_BASE: Duration = Duration::from_secs(10);
+const MAX_FAILURE_COUNT: u32 = 7;
+
+/// What a node tells the control leader periodically.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The version of the layout that the node's replicas follow.
+    pub layout_version: u64,
+    pub max_protocol_version: u16,
+    pub disk_level: DiskLevel,
+    /// The groups that the node leads.
+    pub groups: Vec<GroupReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupReport {
+    pub group: u16,
+    pub term: u64,
+    /// The application's units of work per second.
+    pub load: u32,
+    /// Whether the group's members are exactly its target voters.
+    pub is_settled: bool,
+    /// The replicas that could lead at once.
+    pub ready_nodes: NodeSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    /// Down for `heal_delay` without interruption.
+    Dead,
+    Down,
+    Up,
+    /// Up for long enough to be given work that could stay where it is.
+    Stable,
+}
+
+pub(super) struct GroupView {
+    pub leader: NodeId,
+    /// The leader reports so, and every host that is up knows the target.
+    pub is_settled: bool,
+    pub ready_nodes: NodeSet,
+    /// The extremes of the load during [`LOAD_WINDOW`].
+    pub min_load: u64,
+    pub max_load: u64,
+    pub has_moved_recently: bool,
+}
+
+/// The state of the cluster at one time.
+pub(crate) struct Observation {
+    /// Indexed by node id.
+    pub(super) health: Vec<Health>,
+    /// From each node's latest report, indexed by node id.
+    pub(super) disk_levels: Vec<DiskLevel>,
+    /// The groups whose leader follows the current layout.
+    pub(super) groups: BTreeMap<GroupId, GroupView>,
+    /// The newest protocol version of all members, or 0 unless each has reported.
+    pub(super) common_version: u16,
+}
+
+struct NodeHistory {
+    is_up: bool,
+    since: Time,
+    failure_count: u32,
+}
+
+#[derive(Default)]
+struct GroupHistory {
+    /// The first sample precedes the window, once there have been samples for that long.
+    loads: VecDeque<(Time, u32)>,
+    preferred_leader: Option<NodeId>,
+    cooldown_end: Time,
+}
+
+pub(crate) struct Observer {
+    heal_delay: Duration,
+    nodes: BTreeMap<NodeId, NodeHistory>,
+    reports: BTreeMap<NodeId, (Time, Report)>,
+    groups: BTreeMap<u16, GroupHistory>,
+}
+
+impl Observer {
+    pub fn new(heal_delay: Duration) -> Self {
+        let (nodes, reports, groups) = Default::default();
+        Self { heal_delay, nodes, reports, groups }
+    }
+
+    fn get_stability_delay(&self, failure_count: u32) -> Duration {
+        let factor = failure_count.checked_sub(1).map_or(0, |exponent| 1 << exponent);
+        self.heal_delay.min(MAX_STABILITY_BASE) / 2 * factor
+    }
+
+    pub fn record_liveness(&mut self, now: Time, node: NodeId, is_up: bool) {
+        let max_delay = self.get_stability_delay(MAX_FAILURE_COUNT);
+        let history =
+            self.nodes.entry(node).or_insert(NodeHistory { is_up, since: now, failure_count: 0 });
+        if history.is_up && !is_up {
+            let recent_count =
+                if now - history.since > max_delay { 0 } else { history.failure_count };
+            history.failure_count = MAX_FAILURE_COUNT.min(recent_count + 1);
+            self.reports.remove(&node);
+        }
+        if std::mem::replace(&mut history.is_up, is_up) != is_up {
+            history.since = now;
+        }
+    }
+
+    pub fn record_report(&mut self, now: Time, node: NodeId, report: Report) {
+        for &GroupReport { group, load, .. } in &report.groups {
+            let loads = &mut self.groups.entry(group).or_default().loads;
+            loads.push_back((now, load));
+            while loads.get(1).is_some_and(|&(time, _)| now - time >= LOAD_WINDOW) {
+                loads.pop_front();
+            }
+        }
+        self.reports.insert(node, (now, report));
+    }
+
+    fn get_health(&self, now: Time, node: NodeId) -> Health {
+        let Some(history) = self.nodes.get(&node) else { return Health::Down };
+        let duration = now - history.since;
+        match history.is_up {
+            true if duration >= self.get_stability_delay(history.failure_count) => Health::Stable,
+            true => Health::Up,
+            false if duration >= self.heal_delay => Health::Dead,
+            false => Health::Down,
+        }
+    }
+
+    pub fn create_observation(&mut self, now: Time, layout: &Layout) -> Observation {
+        let placement = &layout.placement;
+        let health: Vec<_> = placement.iterate_nodes().map(|id| self.get_health(now, id)).collect();
+        let get_report = |node| {
+            let (time, report) = self.reports.get(&node)?;
+            (now - *time < REPORT_LIFETIME && report.layout_version == layout.version)
+                .then_some(report)
+        };
+        let mut leaders = BTreeMap::<u16, (NodeId, GroupReport)>::new();
+        for node in placement.iterate_nodes() {
+            for &report in get_report(node).iter().flat_map(|report| &report.groups) {
+                if leaders.get(&report.group).is_none_or(|(_, other)| other.term < report.term) {
+                    leaders.insert(report.group, (node, report));
+                }
+            }
+        }
+        // A host with an older layout would undo the move if it became the leader.
+        let is_informed =
+            |node: NodeId| health[node.get_index()] < Health::Up || get_report(node).is_some();
+        let groups = placement.iterate_all_groups().filter_map(|group| {
+            let (&(leader, report), history) =
+                (leaders.get(&group.0)?, self.groups.get_mut(&group.0)?);
+            let preferred_leader = placement.get_voters(group)[0];
+            if history
+                .preferred_leader
+                .replace(preferred_leader)
+                .is_some_and(|old| old != preferred_leader)
+            {
+                history.cooldown_end = now + MOVE_COOLDOWN;
+            }
+            let loads = history.loads.iter().map(|&(_, load)| u64::from(load));
+            let is_window_full = now - history.loads.front()?.0 >= LOAD_WINDOW;
+            let view = GroupView {
+                leader,
+                is_settled: report.is_settled && layout.iterate_hosts(group).all(is_informed),
+                ready_nodes: report.ready_nodes,
+                min_load: if is_window_full { loads.clone().min()? } else { 0 },
+                max_load: loads.max()?,
+                has_moved_recently: now < history.cooldown_end,
+            };
+            Some((group, view))
+        });
+        let groups = groups.collect();
+        let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
+        let versions =
+            members.map(|node| get_report(node).map_or(0, |report| report.max_protocol_version));
+        let get_disk_level = |node| {
+            self.reports.get(&node).map_or(DiskLevel::Normal, |(_, report)| report.disk_level)
+        };
+        let disk_levels = placement.iterate_nodes().map(get_disk_level).collect();
+        Observation { common_version: versions.min().unwrap_or(0), health, disk_levels, groups }
+    }
+}

@@ -1,0 +1,77 @@
+//! Moves replicas and leaderships off the nodes that are dead or draining.
+
+use super::{Draft, Health, MAX_BUILDS_PER_NODE};
+use lotus_journal::DiskLevel;
+use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
+use lotus_types::NodeId;
+
+impl Draft<'_> {
+    /// Only a group with a leader can change its voters, so the others keep their targets.
+    pub(super) fn repair_groups(&mut self) {
+        let (observation, nodes) =
+            (self.observation, self.list_destinations(Health::Up, DiskLevel::Low));
+        let mut groups = Vec::from_iter(observation.groups.keys().copied());
+        let is_leaving = |node: &NodeId| !self.is_usable(*node, Health::Down);
+        groups.retain(|&id| id != CONTROL_GROUP && self.get_voters(id).iter().any(is_leaving));
+        // The groups that lack a copy come first.
+        groups.sort_by_key(|&group| {
+            self.get_voters(group).iter().map(|node| observation.health[node.get_index()]).min()
+        });
+        for group in groups {
+            let mut voters = match self.find_replacement(group, &nodes) {
+                Some((source, target)) => self.replace_voter(group, source, target),
+                None => self.get_voters(group).to_vec(),
+            };
+            let placement = &self.layout.placement;
+            voters.sort_by_key(|&node| placement.get_node_state(node) != NodeState::Active);
+            self.set_target(group, voters);
+        }
+    }
+
+    /// Returns the voter of `group` to replace now, and which of `nodes` replaces it.
+    fn find_replacement(&self, group: GroupId, nodes: &[NodeId]) -> Option<(NodeId, NodeId)> {
+        let get_health = |node: NodeId| self.observation.health[node.get_index()];
+        // A move under way is amended only for a death, which may be that of its new replica.
+        let is_settled = self.observation.groups[&group].is_settled;
+        let sources = self.get_voters(group).iter().copied().filter(|&node| {
+            get_health(node) == Health::Dead || (is_settled && !self.is_usable(node, Health::Down))
+        });
+        let pairs = sources.flat_map(|source| nodes.iter().map(move |&target| (source, target)));
+        let pair = pairs
+            .filter(|&(source, target)| self.can_replace(group, source, target))
+            .min_by_key(|&(source, target)| {
+                (
+                    get_health(source),
+                    self.observation.disk_levels[target.get_index()],
+                    get_health(target) != Health::Stable,
+                    self.replica_counts[target.get_index()],
+                    self.count_new_peers(group, source, target),
+                )
+            });
+        // Waiting for the best target keeps the result balanced and the peers few.
+        pair.filter(|(_, target)| self.build_counts[target.get_index()] < MAX_BUILDS_PER_NODE)
+    }
+
+    /// Keeps five control voters, or three if the zones do not allow five.
+    pub(super) fn repair_control_group(&mut self) {
+        let Some(view) = self.observation.groups.get(&CONTROL_GROUP) else { return };
+        let voters = self.get_voters(CONTROL_GROUP);
+        let mut candidates = voters.to_vec();
+        candidates.retain(|&node| self.is_usable(node, Health::Down));
+        let is_intact = candidates.len() == voters.len();
+        // A change of the control leader would restart every timer of the placement process.
+        candidates.sort_by_key(|&node| node != view.leader);
+        let mut others = match is_intact {
+            true => self.list_destinations(Health::Stable, DiskLevel::Normal),
+            false => self.list_destinations(Health::Up, DiskLevel::Low),
+        };
+        others.retain(|node| !voters.contains(node));
+        others.sort_by_key(|&node| !self.is_usable(node, Health::Stable));
+        candidates.extend(others);
+        if let Some(selected) = self.layout.placement.select_control_voters(&candidates)
+            && (!is_intact || selected.len() > voters.len())
+        {
+            self.set_target(CONTROL_GROUP, selected);
+        }
+    }
+}

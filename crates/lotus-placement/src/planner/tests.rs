@@ -1,0 +1,329 @@
+//! Runs the planner against a model cluster in which a replica takes one second to build.
+
+use super::*;
+use lotus_runtime::Time;
+use lotus_transport::{NodeSet, Placement, PlacementNode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const ROUND: Duration = Duration::from_millis(250);
+const BUILD_TIME: Duration = Duration::from_secs(1);
+
+struct Model {
+    layout: Layout,
+    observer: Observer,
+    now: Time,
+    down_nodes: BTreeSet<u16>,
+    old_nodes: BTreeSet<u16>,
+    disk_levels: BTreeMap<u16, DiskLevel>,
+    loads: BTreeMap<u16, u32>,
+    /// When each replica that is being built will be ready.
+    builds: BTreeMap<(GroupId, NodeId), Time>,
+    build_count: usize,
+    leader_change_count: usize,
+}
+
+impl Model {
+    fn new(node_count: u16, zone_count: u16) -> Self {
+        Self::with_group_count(node_count, zone_count, 4 * node_count)
+    }
+
+    fn with_group_count(node_count: u16, zone_count: u16, group_count: u16) -> Self {
+        let create_node = |id| PlacementNode { zone: id % zone_count, is_matching: true };
+        let nodes = Vec::from_iter((0..node_count).map(create_node));
+        Self {
+            layout: Layout::new(Placement::new(&nodes, group_count).unwrap()),
+            observer: Observer::new(Duration::from_secs(10)),
+            now: Time::ZERO,
+            down_nodes: BTreeSet::new(),
+            old_nodes: (0..node_count).collect(),
+            disk_levels: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            builds: BTreeMap::new(),
+            build_count: 0,
+            leader_change_count: 0,
+        }
+    }
+
+    fn create_group_report(&self, group: GroupId, node: NodeId) -> Option<GroupReport> {
+        let is_built = |host: &NodeId| !self.builds.contains_key(&(group, *host));
+        let hosts = self.layout.iterate_hosts(group).filter(is_built);
+        let ready_nodes = Vec::from_iter(hosts.filter(|host| !self.down_nodes.contains(&host.0)));
+        let voters = self.layout.placement.get_voters(group);
+        (ready_nodes.len() > voters.len() / 2 && ready_nodes[0] == node).then(|| GroupReport {
+            group: group.0,
+            term: 1,
+            load: self.loads.get(&group.0).copied().unwrap_or(1000),
+            is_settled: voters.iter().all(is_built),
+            ready_nodes: NodeSet::from_iter(ready_nodes),
+        })
+    }
+
+    fn run_for(&mut self, seconds: u32) {
+        for _ in 0..seconds * 4 {
+            self.now += ROUND;
+            self.builds
+                .retain(|(_, node), end| self.now < *end || self.down_nodes.contains(&node.0));
+            for node in self.layout.placement.iterate_nodes() {
+                let is_up = !self.down_nodes.contains(&node.0);
+                self.observer.record_liveness(self.now, node, is_up);
+                let groups = self.layout.iterate_hosted_groups(node);
+                let report = Report {
+                    layout_version: self.layout.version,
+                    max_protocol_version: if self.old_nodes.contains(&node.0) { 1 } else { 2 },
+                    disk_level: *self.disk_levels.get(&node.0).unwrap_or(&DiskLevel::Normal),
+                    groups: groups.filter_map(|id| self.create_group_report(id, node)).collect(),
+                };
+                if is_up {
+                    self.observer.record_report(self.now, node, report);
+                }
+            }
+            let observation = self.observer.create_observation(self.now, &self.layout);
+            if let Some(change) = plan_change(&self.layout, &observation, 10_000) {
+                self.apply_change(change);
+            }
+        }
+    }
+
+    /// Also checks the pacing, and that no zone gains a majority of a group.
+    fn apply_change(&mut self, change: LayoutChange) {
+        let layout = self.layout.apply_change(change, self.layout.version + 1).unwrap();
+        for group in layout.placement.iterate_all_groups() {
+            let (old, new) =
+                (self.layout.placement.get_voters(group), layout.placement.get_voters(group));
+            self.leader_change_count += usize::from(old[0] != new[0]);
+            for &node in new.iter().filter(|node| !old.contains(node)) {
+                assert!(layout.placement.count_in_zone(new, node) <= new.len() / 2, "{new:?}");
+                self.builds.insert((group, node), self.now + BUILD_TIME);
+                self.build_count += usize::from(group != CONTROL_GROUP);
+                let builds =
+                    self.builds.keys().filter(|key| key.0 != CONTROL_GROUP && key.1 == node);
+                assert!(builds.count() <= MAX_BUILDS_PER_NODE, "{:?}", self.builds);
+            }
+        }
+        self.layout = layout;
+    }
+
+    fn add_node(&mut self, zone: u16) {
+        self.layout.placement.add_node(PlacementNode { zone, is_matching: true });
+    }
+
+    fn list_groups(&self, node: u16) -> Vec<GroupId> {
+        self.layout.iterate_hosted_groups(NodeId(node)).filter(|&id| id != CONTROL_GROUP).collect()
+    }
+
+    fn list_led_groups(&self, node: u16) -> Vec<u16> {
+        let groups = self.list_groups(node).into_iter().map(|group| group.0);
+        groups.filter(|&group| self.get_leader(group) == node).collect()
+    }
+
+    fn get_leader(&self, group: u16) -> u16 {
+        self.layout.placement.get_voters(GroupId(group))[0].0
+    }
+
+    fn get_max_peer_count(&self) -> usize {
+        let count_peers = |node: NodeId| {
+            let groups = self.list_groups(node.0).into_iter();
+            BTreeSet::from_iter(groups.flat_map(|group| self.layout.iterate_hosts(group))).len()
+        };
+        self.layout.placement.iterate_nodes().map(count_peers).max().unwrap() - 1
+    }
+
+    fn get_control_voters(&self) -> BTreeSet<u16> {
+        self.layout.iterate_hosts(CONTROL_GROUP).map(|node| node.0).collect()
+    }
+}
+
+#[test]
+fn leaves_every_new_cluster_unchanged() {
+    for (node_count, zone_count) in (1..=20).chain([64]).flat_map(|n| (1..=5).map(move |z| (n, z)))
+    {
+        for group_count in [2 * node_count, 4 * node_count] {
+            let mut model = Model::with_group_count(node_count, zone_count, group_count);
+            model.run_for(4);
+            assert_eq!(model.layout.version, 0, "{node_count} nodes in {zone_count} zones");
+        }
+    }
+}
+
+#[test]
+fn heals_after_the_delay_and_refills_the_node_when_it_returns() {
+    for (node, groups_per_node) in (0..16).flat_map(|node| [(node, 2), (node, 4)]) {
+        let mut model = Model::with_group_count(16, 3, 16 * groups_per_node);
+        let replica_count = model.list_groups(node).len();
+        model.run_for(5);
+        model.down_nodes.insert(node);
+        model.run_for(9);
+        assert_eq!(model.layout.version, 0);
+
+        model.run_for(10);
+        assert_eq!(model.layout.iterate_hosted_groups(NodeId(node)).count(), 0);
+        assert!(model.build_count <= replica_count + 2, "{} builds", model.build_count);
+        assert_eq!(model.get_control_voters().len(), 5);
+        assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
+
+        model.down_nodes.clear();
+        model.run_for(30);
+        assert!(model.list_groups(node).len() + 1 >= replica_count);
+        let led_groups = model.list_led_groups(node);
+        assert!(led_groups.len() + 1 >= groups_per_node.into(), "{led_groups:?}");
+        assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
+        let version = model.layout.version;
+        model.run_for(40);
+        assert_eq!(model.layout.version, version);
+    }
+}
+
+#[test]
+fn gives_nothing_back_to_a_flapping_node() {
+    let mut model = Model::new(9, 3);
+    for _ in 0..20 {
+        model.run_for(4);
+        model.down_nodes.insert(4);
+        model.run_for(8);
+        model.down_nodes.clear();
+    }
+    assert_eq!(model.layout.version, 0);
+    for _ in 0..10 {
+        model.run_for(60);
+        model.down_nodes.insert(4);
+        model.run_for(20);
+        model.down_nodes.clear();
+    }
+    assert_eq!(model.build_count, 12);
+}
+
+#[test]
+fn waits_for_a_zone_unless_another_zone_is_free() {
+    let mut model = Model::new(16, 3);
+    model.down_nodes.extend((1..16).step_by(3));
+    model.run_for(60);
+    assert_eq!(model.layout.version, 0);
+
+    let mut model = Model::new(16, 4);
+    model.down_nodes.extend((1..16).step_by(4));
+    model.run_for(60);
+    assert!(model.down_nodes.iter().all(|&node| model.list_groups(node).is_empty()));
+}
+
+#[test]
+fn chooses_another_target_when_the_first_dies_during_the_build() {
+    let mut model = Model::new(9, 3);
+    model.down_nodes.insert(8);
+    model.run_for(11);
+    assert!(model.builds.keys().any(|(_, node)| node.0 == 5));
+    model.down_nodes.insert(5);
+    model.run_for(60);
+    assert_eq!(model.list_groups(2).len(), 36);
+    assert_eq!(model.layout.retiring_replicas, BTreeSet::new());
+}
+
+#[test]
+fn heals_onto_a_low_disk_only_as_the_last_choice_and_never_onto_a_critical_one() {
+    use DiskLevel::{Critical, Full, Low, Normal};
+    for (levels, expected) in
+        [([Low, Normal], [12, 24]), ([Low, Critical], [24, 12]), ([Full, Critical], [12, 12])]
+    {
+        let mut model = Model::new(9, 3);
+        model.disk_levels.extend([2, 5].into_iter().zip(levels));
+        model.down_nodes.insert(8);
+        model.run_for(60);
+        assert_eq!([2, 5].map(|node| model.list_groups(node).len()), expected, "{levels:?}");
+
+        model.disk_levels.clear();
+        model.run_for(60);
+        assert_eq!([2, 5].map(|node| model.list_groups(node).len()), [18, 18], "{levels:?}");
+    }
+}
+
+#[test]
+fn spreads_hot_groups_of_one_node_within_seconds_and_then_rests() {
+    for (node_count, hot_count) in [(3, 2), (3, 3), (9, 4), (16, 2), (16, 4)] {
+        let mut model = Model::new(node_count, 3);
+        model.run_for(5);
+        let groups = model.list_led_groups(1)[..hot_count].to_vec();
+        model.loads.extend(groups.iter().map(|&group| (group, 40_000)));
+        model.run_for(6);
+        let list_leaders =
+            |model: &Model| Vec::from_iter(groups.iter().map(|&id| model.get_leader(id)));
+        let leaders = list_leaders(&model);
+        assert_eq!(BTreeSet::from_iter(&leaders).len(), hot_count, "{node_count} nodes");
+
+        model.run_for(40);
+        let version = model.layout.version;
+        model.run_for(100);
+        assert_eq!((model.layout.version, list_leaders(&model)), (version, leaders));
+    }
+}
+
+#[test]
+fn ignores_uneven_load_a_burst_and_a_single_hot_group() {
+    let mut model = Model::new(16, 3);
+    let mut steady_loads: BTreeMap<_, _> =
+        (0..64).map(|id| (id, 1000 + u32::from(id) * 20)).collect();
+    steady_loads.extend(model.list_led_groups(0).into_iter().zip([9500, 6000, 4500, 4000]));
+    model.loads = steady_loads.clone();
+    model.run_for(10);
+    model.loads.values_mut().for_each(|load| *load *= 5);
+    model.run_for(2);
+    model.loads = steady_loads;
+    model.run_for(10);
+    model.loads.insert(model.list_led_groups(5)[0], 40_000);
+    model.run_for(60);
+    assert_eq!(model.layout.version, 0);
+}
+
+#[test]
+fn fills_a_new_node_without_moving_other_replicas() {
+    let mut model = Model::new(16, 3);
+    model.add_node(1);
+    model.run_for(30);
+    assert_eq!((model.list_groups(16).len(), model.build_count), (10, 10));
+    assert_eq!(model.list_led_groups(16).len(), 3);
+    assert!(model.leader_change_count <= 6, "{} leader changes", model.leader_change_count);
+    assert!(model.get_max_peer_count() <= 10, "{} peers", model.get_max_peer_count());
+}
+
+#[test]
+fn grows_and_shrinks_the_control_group_with_the_cluster() {
+    let mut model = Model::new(3, 3);
+    model.add_node(0);
+    model.add_node(1);
+    model.run_for(30);
+    assert_eq!(model.get_control_voters().len(), 5);
+
+    model.apply_change(LayoutChange::SetNodeState(NodeId(0), NodeState::Draining));
+    model.run_for(30);
+    assert_eq!(model.get_control_voters(), [1, 2, 3].into());
+    model.apply_change(LayoutChange::SetNodeState(NodeId(0), NodeState::Removed));
+}
+
+#[test]
+fn drains_only_the_leaderships_of_the_last_node_of_a_zone() {
+    let mut model = Model::new(3, 3);
+    model.apply_change(LayoutChange::SetNodeState(NodeId(2), NodeState::Draining));
+    model.run_for(5);
+    assert_eq!((model.list_groups(2).len(), model.list_led_groups(2).len()), (12, 0));
+    let removal = LayoutChange::SetNodeState(NodeId(2), NodeState::Removed);
+    assert_eq!(
+        model.layout.apply_change(removal, 99).unwrap_err(),
+        "node 2 still holds 13 replicas"
+    );
+
+    model.apply_change(LayoutChange::SetNodeState(NodeId(2), NodeState::Active));
+    model.run_for(5);
+    assert_eq!(model.list_led_groups(2).len(), 4);
+}
+
+#[test]
+fn raises_the_protocol_version_only_when_every_member_supports_it() {
+    let mut model = Model::new(3, 3);
+    model.old_nodes = [2].into();
+    model.run_for(2);
+    model.down_nodes = std::mem::take(&mut model.old_nodes);
+    model.run_for(20);
+    assert_eq!(model.layout.protocol_version, 1);
+    model.down_nodes.clear();
+    model.run_for(1);
+    assert_eq!(model.layout.protocol_version, 2);
+}

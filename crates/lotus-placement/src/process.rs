@@ -1,0 +1,123 @@
+//! The process that follows the control state on every node.
+
+use super::Control;
+use super::gossip::{Gossip, create_page};
+use super::handle::Startup;
+use super::message::{Message, decode_value};
+use super::voter::Voter;
+use lotus_runtime::{Address, Context, Lane, Outcome, Process};
+use lotus_transport::PeerHandler;
+use lotus_types::NodeId;
+use std::convert::Infallible;
+use std::time::Duration;
+
+/// The period of retries and of announcements by nodes other than the leader.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A process that is down misses its frames, and exchanges versions again when it starts.
+pub(super) struct Handler(pub Address<ControlProcess>);
+
+impl PeerHandler for Handler {
+    fn handle_frame(&self, from: NodeId, frame: &[u8]) {
+        let Some(message) = decode_value(frame) else {
+            return tracing::error!(%from, "dropped a malformed control frame");
+        };
+        let _ = self.0.call(|process, _| process.handle_frame(from, message));
+        self.0.wake();
+    }
+
+    fn handle_link_change(&self, node: NodeId) {
+        let _ = self.0.call(|process, _| process.send_version(node));
+    }
+}
+
+pub(super) struct ControlProcess {
+    control: Control,
+    gossip: Gossip,
+    voter: Voter,
+}
+
+impl ControlProcess {
+    pub fn new(control: Control) -> Self {
+        Self { control, gossip: Gossip::default(), voter: Voter::default() }
+    }
+
+    fn send_version(&self, node: NodeId) {
+        Message::Version(self.control.get_version()).send(&self.control.0.peers, node);
+    }
+
+    /// Ends [`Startup::Fetching`] once a connected node has the records of every reachable peer.
+    fn advance_startup(&self) {
+        let (state, version) = (&self.control.0, self.control.get_version());
+        if state.startup.get() == Startup::Fetching
+            && !state.peers.is_isolated()
+            && self.gossip.iterate_possible_sources(&state.peers, version).next().is_none()
+        {
+            state.startup.set(Startup::StartingReplicas);
+            state.placement_address.wake();
+        }
+    }
+
+    fn handle_frame(&mut self, from: NodeId, message: Message) {
+        let state = &self.control.0;
+        match message {
+            Message::Version(version) => {
+                self.gossip.record_version(from, version);
+                if version < self.control.get_version() {
+                    self.send_version(from);
+                }
+            }
+            Message::VersionRequest => self.send_version(from),
+            Message::Fetch { after_version } => {
+                create_page(&state.records.borrow(), after_version).send(&state.peers, from);
+            }
+            Message::Page { after_version, records, is_last } => {
+                let request = (from, after_version);
+                let records = self.gossip.handle_page(&state.peers, request, records, is_last);
+                self.control.apply_records(records.unwrap_or_default());
+            }
+            Message::Submit(request) => self.voter.add_request(from, request),
+            // A lost report is replaced in the next round.
+            Message::Report(report) => {
+                drop(state.placement_address.send(Lane::Normal, (from, report)))
+            }
+        }
+    }
+}
+
+impl Process for ControlProcess {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        Gossip::broadcast_version(&self.control.0.peers, self.control.get_version());
+        context.set_timer(context.get_time());
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let (control, state) = (&self.control, &self.control.0);
+        if let Some(group) = &control.get_group() {
+            self.voter.apply_entries(control, group, context.get_waker());
+            self.voter.propose_request(control, group);
+            if group.get_serving_term().is_some() {
+                self.gossip.announce_version(&state.peers, control.get_version());
+            }
+        }
+        self.gossip.start_transfer(&state.peers, control.get_version());
+        self.advance_startup();
+        state.submitter.borrow_mut().advance_changes(&state.peers, &state.records.borrow());
+        state.storage.borrow_mut().save_records(&state.system, context.get_waker());
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let (state, version) = (&self.control.0, self.control.get_version());
+        self.gossip.announce_version(&state.peers, version);
+        if state.startup.get() == Startup::Fetching {
+            let sources = self.gossip.iterate_possible_sources(&state.peers, version);
+            sources.for_each(|node| Message::VersionRequest.send(&state.peers, node));
+        }
+        context.set_timer(context.get_time() + TICK_INTERVAL);
+        self.handle_wakeup(context)
+    }
+}

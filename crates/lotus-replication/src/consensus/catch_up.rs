@@ -1,0 +1,165 @@
+//! Catching up from a peer's archive, for a replica whose log ends before a peer's memory starts.
+//!
+//! Raft assumes that a replica which knows of a commit has reached the term of the leader that
+//! made it; otherwise a deposed leader would take the replica's commit index as an acknowledgement
+//! of its own entries. So each chunk carries the source's term, which the receiver adopts first,
+//! and a source serves nothing until its own probe round has given it a current term.
+//!
+//! Skipping to a snapshot discards the log, whose unarchived entries may be one of the only two
+//! copies of committed ones. So a replica skips only once its archive has reached the end of its
+//! log, and never holds fewer committed entries than it has acknowledged.
+//!
+//! If the source has a gap there, the entry after the gap shows which of them are committed, and
+//! the replica archives those itself. Only entries that no peer can confirm are given up.
+
+use lotus_journal::LogPosition;
+
+use super::Consensus;
+use super::peer::Peer;
+use super::transfer::{Purpose, Transfer};
+use crate::chunk::{ArchiveQuery, ChunkContent};
+use crate::message::{ChunkHeader, Message};
+use crate::planted_bug::is_planted;
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
+
+pub(super) struct CatchUp {
+    /// The index that the archive must reach for the peer's memory to suffice.
+    target_index: u64,
+    /// The end of the source's archive. Copying up to it leaves the least for the shared log.
+    source_index: u64,
+    /// A source has reported that the entries before this index have expired.
+    pub first_retained_index: u64,
+    /// Whether the group cannot commit without this replica.
+    pub is_urgent: bool,
+    /// The sources whose archives have a gap at the requested entry.
+    gap_sources: NodeSet,
+    /// Whether the uncommitted entries of the log may be discarded.
+    is_tail_abandoned: bool,
+}
+
+impl Consensus {
+    pub(super) fn get_catch_up(&self) -> Option<&CatchUp> {
+        match &self.transfer.as_ref()?.purpose {
+            Purpose::CatchUp(catch_up) => Some(catch_up),
+            Purpose::Backfill { .. } => None,
+        }
+    }
+
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.get_catch_up().is_some()
+    }
+
+    pub(super) fn has_reached_catch_up_target(&self) -> bool {
+        let archived_index = self.get_log().archived_index;
+        self.get_catch_up().is_some_and(|catch_up| archived_index >= catch_up.target_index)
+    }
+
+    pub(super) fn handle_behind(&mut self, from: NodeId, base_index: u64, is_urgent: bool) {
+        if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) = &mut self.transfer {
+            catch_up.target_index = base_index;
+            catch_up.is_urgent = is_urgent;
+        } else if self.is_probing() || self.is_leader() {
+            // Probing ends with a `Resync`, and a leader has every committed entry.
+        } else if self.get_log().hard_state.commit >= base_index {
+            self.send(from, Message::Resync);
+        } else {
+            let catch_up = CatchUp {
+                target_index: base_index,
+                source_index: 0,
+                first_retained_index: 0,
+                is_urgent,
+                gap_sources: NodeSet::default(),
+                is_tail_abandoned: false,
+            };
+            let next_index = self.get_log().archived_index + 1;
+            self.start_transfer(Purpose::CatchUp(catch_up), next_index, Some(from));
+        }
+    }
+
+    fn may_discard_log(&self) -> bool {
+        let log = self.get_log();
+        let required_index = match self.get_catch_up() {
+            Some(CatchUp { is_tail_abandoned: true, .. }) => log.hard_state.commit,
+            _ => log.get_last_index(),
+        };
+        log.archived_index >= required_index || is_planted!(self, SkipOwnEntries)
+    }
+
+    /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
+    pub(super) fn handle_source_gap(&mut self, source: NodeId, term: u64, next: LogPosition) {
+        if !self.is_catching_up() || self.is_leader() {
+            return;
+        }
+        if term > self.raft.term {
+            self.become_follower(term);
+        }
+        // The leader that created `next` had every earlier entry of its term in its log.
+        let confirmed = self.get_log().find_possible_match(next);
+        if let Some(position) = confirmed.filter(|position| position.term == next.term) {
+            self.raft.raft_log.commit_to(position.index);
+            self.collect_raft_output();
+        }
+        if self.get_log().archived_index < self.get_log().hard_state.commit {
+            self.request_checkpoint();
+        } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) =
+            &mut self.transfer
+        {
+            catch_up.gap_sources = catch_up.gap_sources | source.into();
+        }
+    }
+
+    /// After every source has failed, discards the uncommitted entries if a gap was the cause and
+    /// no other peer has a complete history. Returns whether the sources should be asked again.
+    pub(super) fn abandon_unconfirmed_tail(&self, catch_up: &mut CatchUp) -> bool {
+        let gap_sources = catch_up.gap_sources;
+        let may_confirm =
+            |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
+        let is_abandoned = !catch_up.is_tail_abandoned
+            && !gap_sources.is_empty()
+            && !self.peers.iter().any(may_confirm)
+            && self.get_log().archived_index < self.get_log().get_last_index()
+            && !is_planted!(self, KeepUnconfirmedEntries);
+        catch_up.is_tail_abandoned |= is_abandoned;
+        is_abandoned
+    }
+
+    /// Returns the next query for entries, or `None` if the catch-up is complete.
+    pub(super) fn create_catch_up_query(&self) -> Option<ArchiveQuery> {
+        let (transfer, catch_up) = (self.transfer.as_ref()?, self.get_catch_up()?);
+        let archived_index = self.get_log().archived_index;
+        let is_complete = archived_index >= catch_up.target_index.max(catch_up.source_index);
+        (!is_complete && !self.is_leader()).then(|| ArchiveQuery::Entries {
+            first_index: transfer.next_index.max(archived_index + 1),
+            last_index: u64::MAX,
+            may_skip: transfer.may_skip && self.may_discard_log(),
+        })
+    }
+
+    /// Returns whether the chunk may be stored, and prepares the replica for that.
+    pub(super) fn accept_catch_up_chunk(&mut self, header: &ChunkHeader) -> bool {
+        let next_index = self.get_log().archived_index + 1;
+        let (may_discard_log, mut is_accepted) = (self.may_discard_log(), true);
+        if let Some(transfer) = &mut self.transfer
+            && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
+        {
+            catch_up.source_index = header.archived_index;
+            catch_up.gap_sources = NodeSet::default();
+            if let ChunkContent::Entries { first_index, .. } = header.content
+                && first_index > next_index
+            {
+                if first_index <= catch_up.first_retained_index {
+                    transfer.may_skip = true;
+                } else if !may_discard_log {
+                    // A leader has extended the log since the snapshot was requested.
+                    (transfer.next_index, transfer.may_skip) = (next_index, true);
+                    is_accepted = false;
+                }
+            }
+        }
+        if header.term > self.raft.term && !is_planted!(self, SkipArchiveTerm) {
+            self.become_follower(header.term);
+        }
+        is_accepted
+    }
+}

@@ -1,0 +1,164 @@
+//! Recovery clause 4: copying a peer's log when there is no leader to catch up from.
+//!
+//! The copy overwrites uncommitted entries without a leader's authority, so every chunk is checked
+//! against the current log, and a truncation raises the term to fence any leader that this replica
+//! has acknowledged the truncated entries to. One chunk is outstanding at a time.
+
+use lotus_journal::LogPosition;
+
+use super::Consensus;
+use crate::message::{CopyChunk, Message, convert_to_raft_entry};
+use crate::options::TICKS_PER_TIMEOUT;
+use crate::planted_bug::is_planted;
+use lotus_types::NodeId;
+
+pub(super) struct LogCopy {
+    source: NodeId,
+    /// The position in this log that is expected to match the source's.
+    previous: LogPosition,
+    /// The ticks since the outstanding request was sent, if there is one.
+    request_ticks: Option<u32>,
+}
+
+impl Consensus {
+    fn get_copy_mut(&mut self) -> Option<&mut LogCopy> {
+        self.recovery.as_mut()?.copy.as_mut()
+    }
+
+    /// Returns whether a voter's log is below the floor and no leader or archive is filling it.
+    fn needs_copy(&self) -> bool {
+        let last = self.get_log().get_last_position();
+        self.get_floor().is_some_and(|floor| floor.is_voter && last < floor.position)
+            && self.get_leader().is_none()
+            && self.is_leader_silent()
+            && !self.is_catching_up()
+            && !is_planted!(self, SkipCopy)
+    }
+
+    pub(super) fn advance_copy(&mut self) {
+        let (needs_copy, is_durable) = (self.needs_copy(), self.is_state_durable());
+        let previous = self.get_log().get_last_position();
+        let Some(recovery) = &mut self.recovery else { return };
+        let Some(floor) = recovery.floor.filter(|_| needs_copy) else {
+            recovery.copy = None;
+            return;
+        };
+        let new_copy = LogCopy { source: floor.holder, previous, request_ticks: None };
+        let copy = recovery.copy.get_or_insert(new_copy);
+        if copy.request_ticks.is_none() && is_durable {
+            copy.request_ticks = Some(0);
+            let (source, previous) = (copy.source, copy.previous);
+            let (nonce, floor) = (floor.nonce, floor.position);
+            self.send(source, Message::CopyRequest { nonce, floor, previous });
+        }
+    }
+
+    pub(super) fn tick_copy(&mut self) {
+        let Some(LogCopy { source, request_ticks: Some(ticks), .. }) = self.get_copy_mut() else {
+            return;
+        };
+        *ticks += 1;
+        if *ticks >= TICKS_PER_TIMEOUT {
+            let mut source = *source;
+            if !is_planted!(self, CopyFromHolderOnly) {
+                source = self.get_next_peer(source);
+            }
+            let previous = self.get_log().get_last_position();
+            *self.get_copy_mut().expect("matched above") =
+                LogCopy { source, previous, request_ticks: None };
+        }
+    }
+
+    /// Makes the copy repeat its request if that was sent on an old link to `node`.
+    pub(super) fn cancel_copy_request(&mut self, node: NodeId) {
+        let is_connected = self.find_peer(node).is_some_and(|peer| peer.view.link.is_some());
+        if let Some(copy) = self.get_copy_mut().filter(|copy| copy.source == node && is_connected) {
+            copy.request_ticks = None;
+        }
+    }
+
+    /// Answers a copy request, unless this log does not reach `floor`.
+    pub(super) fn serve_copy(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        floor: LogPosition,
+        previous: LogPosition,
+    ) {
+        let log = self.get_log();
+        let source_last = log.get_last_position();
+        if source_last < floor
+            || (is_planted!(self, RefuseCopyWhileRecovering) && self.is_recovering())
+        {
+            return;
+        }
+        let message = match log.find_possible_match(previous) {
+            Some(previous) => {
+                let max_bytes = self.options.max_message_bytes;
+                let entries = log.iterate_entries(previous.index + 1, u64::MAX - 1, max_bytes);
+                let entries = entries.collect();
+                Message::CopyChunk(CopyChunk { nonce, source_last, previous, entries })
+            }
+            None => Message::Behind { base_index: log.get_base().index, is_urgent: true },
+        };
+        self.send(from, message);
+    }
+
+    /// Applies a chunk. An unusable one is ignored, and the request then times out.
+    pub(super) fn handle_copy_chunk(&mut self, from: NodeId, chunk: CopyChunk) {
+        let is_current_round = self.get_floor().is_some_and(|floor| floor.nonce == chunk.nonce);
+        let is_requested = self.needs_copy()
+            && is_current_round
+            && self.get_copy_mut().is_some_and(|c| c.source == from && c.request_ticks.is_some());
+        let log = self.get_log();
+        if !(is_requested || is_planted!(self, AcceptStaleChunk))
+            || !(chunk.source_last > log.get_last_position()
+                || is_planted!(self, CopyFromOutdatedLog))
+        {
+            return;
+        }
+        let commit = log.get_position(log.hard_state.commit);
+        let is_match = log.contains_position(chunk.previous)
+            || (is_planted!(self, SkipPrecedingEntryCheck)
+                && log.get_term(chunk.previous.index).is_some());
+        let next_previous = if is_match {
+            self.append_copied_entries(chunk)
+        } else {
+            let earlier = log.find_possible_match(chunk.previous);
+            earlier.filter(|earlier| earlier.index >= commit.index)
+        };
+        if let (Some(previous), Some(copy)) = (next_previous, self.get_copy_mut()) {
+            (copy.previous, copy.request_ticks) = (previous, None);
+        }
+    }
+
+    /// Writes the entries that differ. Returns the last position of the chunk, or `None` if it is
+    /// empty or conflicts with a committed entry.
+    fn append_copied_entries(&mut self, chunk: CopyChunk) -> Option<LogPosition> {
+        let last_index = chunk.entries.last()?.index;
+        let log = self.get_log();
+        let mut entries = chunk.entries.into_iter().peekable();
+        if !is_planted!(self, RewriteMatchingEntries) {
+            while entries.next_if(|entry| log.get_term(entry.index) == Some(entry.term)).is_some() {
+            }
+        }
+        if let Some(first) = entries.peek() {
+            if first.index <= log.hard_state.commit && !is_planted!(self, OverwriteCommittedEntry) {
+                return None;
+            }
+            let is_conflict = log.get_term(first.index).is_some_and(|term| term != first.term);
+            let mut term =
+                self.raft.term + u64::from(is_conflict && !is_planted!(self, SkipCopyFence));
+            if !is_planted!(self, SkipCopyTerm) {
+                term = term.max(chunk.source_last.term);
+            }
+            self.become_follower(term);
+            self.raft.raft_log.append(&entries.map(convert_to_raft_entry).collect::<Vec<_>>());
+        }
+        if is_planted!(self, CommitCopiedEntries) {
+            self.raft.raft_log.commit_to(last_index);
+        }
+        self.collect_raft_output();
+        Some(self.get_log().get_position(last_index))
+    }
+}

@@ -1,0 +1,76 @@
+//! Counts the elections that a replica wins, and explains them in the node's timeline.
+
+use lotus_runtime::{Counter, CounterFamily, System, Time};
+
+use lotus_transport::{CONTROL_GROUP, GroupId, Peers};
+use lotus_types::NodeId;
+
+const ELECTIONS: CounterFamily =
+    CounterFamily { name: "elections", label: "kind", help: "Elections that this node has won" };
+
+pub(super) struct ElectionLog {
+    system: System,
+    peers: Peers,
+    group_name: String,
+    last_leader: Option<NodeId>,
+    /// When and why this replica lost `last_leader`, while it has no other.
+    loss: Option<(Time, String)>,
+    startup_count: Counter,
+    handover_count: Counter,
+    failover_count: Counter,
+}
+
+impl ElectionLog {
+    pub fn new(system: &System, peers: &Peers, group: GroupId) -> Self {
+        let register_counter = |kind| system.get_metrics().register_counter(&ELECTIONS, kind);
+        Self {
+            system: system.clone(),
+            peers: peers.clone(),
+            group_name: match group {
+                CONTROL_GROUP => "the control group".to_owned(),
+                GroupId(id) => format!("partition {id}"),
+            },
+            last_leader: None,
+            loss: None,
+            startup_count: register_counter("startup"),
+            handover_count: register_counter("handover"),
+            failover_count: register_counter("failover"),
+        }
+    }
+
+    /// `is_handover` tells whether the previous leader asked this replica to campaign in this term.
+    pub fn handle_leader_change(&mut self, leader: Option<NodeId>, is_handover: bool) {
+        let (now, local_node) = (self.system.get_time(), self.peers.get_local_node());
+        let previous = self.last_leader;
+        let loss = self.loss.take().or_else(|| Some((now, self.describe_loss(previous?))));
+        let Some(leader) = leader else { return self.loss = loss };
+        self.last_leader = Some(leader);
+        if leader != local_node {
+            return;
+        }
+        let (counter, kind, cause) = match previous.zip(loss) {
+            None => (&self.startup_count, "election", "the first leader since the start".into()),
+            Some((NodeId(previous), _)) if is_handover => {
+                (&self.handover_count, "handover", format!("node {previous} handed over"))
+            }
+            Some((_, (loss_time, cause))) => {
+                let cause = format!("{cause}; elected in {:.1?}", now - loss_time);
+                (&self.failover_count, "failover", cause)
+            }
+        };
+        counter.increment();
+        let summary = format_args!("Node {} leads {}", leader.0, self.group_name);
+        self.system.record_event(kind, summary, cause);
+    }
+
+    fn describe_loss(&self, leader: NodeId) -> String {
+        let NodeId(id) = leader;
+        if leader == self.peers.get_local_node() {
+            format!("node {id} had lost its quorum")
+        } else if self.peers.is_suspected(leader) {
+            format!("lost node {id}: {}", self.peers.describe_suspicion(leader))
+        } else {
+            format!("node {id} stopped leading")
+        }
+    }
+}

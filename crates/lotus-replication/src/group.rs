@@ -1,0 +1,192 @@
+//! The application's handle to a replica.
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use lotus_journal::{Archive, Entry, GroupId};
+use lotus_runtime::{Address, Time, Waker};
+
+use super::GroupStatus;
+use super::consensus::Consensus;
+use super::process::ReplicaProcess;
+use lotus_types::NodeId;
+
+/// The replica does not accept proposals now. The proposal had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica is not the serving leader")]
+pub struct NotLeader;
+
+/// The state of a replica that outlives its process.
+pub(super) struct GroupState {
+    pub id: GroupId,
+    pub consensus: RefCell<Consensus>,
+    pub archive: Archive,
+    pub subscribers: RefCell<Vec<Waker>>,
+}
+
+/// A handle to this node's replica of a group, valid across restarts of the replica process.
+#[derive(Clone)]
+pub struct Group {
+    pub(super) state: Rc<GroupState>,
+    pub(super) address: Address<ReplicaProcess>,
+}
+
+impl Group {
+    fn get_consensus(&self) -> Ref<'_, Consensus> {
+        self.state.consensus.borrow()
+    }
+
+    /// Runs `function` as part of the replica process, which then executes the effects.
+    fn call<R>(&self, function: impl FnOnce(&mut Consensus, Time) -> R) -> Option<R> {
+        let result = self.address.call(|_, context| {
+            context.wake();
+            function(&mut self.state.consensus.borrow_mut(), context.get_time())
+        });
+        result.ok()
+    }
+
+    /// Returns the id of the group.
+    pub fn get_id(&self) -> GroupId {
+        self.state.id
+    }
+
+    /// Returns the voters at the end of this replica's log, in order of preference. A replica
+    /// that has received nothing yet knows none.
+    pub fn get_voters(&self) -> Vec<NodeId> {
+        self.get_consensus().list_voters()
+    }
+
+    /// Declares the voters that the group should have; the first is the preferred leader. Give it
+    /// to every replica. The leader converges on its own copy, so a stale one is safe.
+    ///
+    /// # Panics
+    /// If `voters` is empty or names a node twice.
+    pub fn set_target_voters(&self, voters: &[NodeId]) {
+        self.state.consensus.borrow_mut().set_target_voters(voters);
+        self.address.wake();
+    }
+
+    /// Returns whether this replica leads and has committed that its target voters are the only
+    /// members. Every other node may then stop its replica. A change wakes the subscribers.
+    pub fn is_settled(&self) -> bool {
+        self.get_consensus().is_settled()
+    }
+
+    /// Fires `waker` whenever the commit index, the archived index, the term, the leader, the
+    /// serving term, [`is_low_on_space`](Self::is_low_on_space) or
+    /// [`is_recovering`](Self::is_recovering) has changed. A subscription lasts as
+    /// long as the node, so subscribe once for each address, not at each restart.
+    pub fn subscribe(&self, waker: Waker) {
+        self.state.subscribers.borrow_mut().push(waker);
+    }
+
+    /// Returns the term in which this replica accepts proposals: it leads, knows that all entries
+    /// of earlier terms are committed, has a quorum available and is not handing over.
+    ///
+    /// After `None`, the same term can return. Its earlier proposals are then still in the log.
+    pub fn get_serving_term(&self) -> Option<u64> {
+        self.get_consensus().get_serving_term().filter(|_| self.address.is_running())
+    }
+
+    /// Returns the current term.
+    pub fn get_term(&self) -> u64 {
+        self.get_consensus().get_term()
+    }
+
+    /// Returns the leader that this replica follows, or this node if it leads.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.get_consensus().get_leader().filter(|_| self.address.is_running())
+    }
+
+    /// Returns whether Recovery is under way. The committed entries are then correct, but may be
+    /// far from the latest.
+    pub fn is_recovering(&self) -> bool {
+        self.get_consensus().is_recovering()
+    }
+
+    /// Appends an entry and returns its index. It is sent and written in the current turn.
+    ///
+    /// The proposal has committed if the committed entry at that index has the serving term.
+    pub fn propose(&self, data: Bytes) -> Result<u64, NotLeader> {
+        self.call(|consensus, _| consensus.propose(data)).flatten().ok_or(NotLeader)
+    }
+
+    /// Returns the last index known to be committed. It never decreases.
+    pub fn get_commit_index(&self) -> u64 {
+        self.get_consensus().get_log().hard_state.commit
+    }
+
+    /// Returns the last index of the log, committed or not.
+    pub fn get_last_index(&self) -> u64 {
+        self.get_consensus().get_log().get_last_index()
+    }
+
+    /// Returns the first index in memory. Earlier entries are in the archive.
+    pub fn get_first_index(&self) -> u64 {
+        self.get_consensus().get_log().get_base().index + 1
+    }
+
+    /// Returns the entry at `index` if it is committed and in memory. The entry with which a
+    /// leader starts its term has empty data.
+    pub fn get_committed_entry(&self, index: u64) -> Option<Entry> {
+        let consensus = self.get_consensus();
+        let log = consensus.get_log();
+        log.get_entry(index).filter(|_| index <= log.hard_state.commit).cloned()
+    }
+
+    /// Reports that the application no longer needs the entries up to `index` in memory. Later
+    /// entries stay until the log exceeds `max_retained_bytes` or is replaced by a catch-up.
+    pub fn set_applied_index(&self, index: u64) {
+        self.state.consensus.borrow_mut().set_applied_index(index);
+    }
+
+    /// Returns the archive of committed entries, for use in jobs.
+    pub fn get_archive(&self) -> Archive {
+        self.state.archive.clone()
+    }
+
+    /// Returns the last index in the archive, which is at least `get_first_index() - 1`.
+    pub fn get_archived_index(&self) -> u64 {
+        self.get_consensus().get_log().archived_index
+    }
+
+    /// Archives the entries committed so far, without waiting for a full batch.
+    pub fn request_archiving(&self) {
+        self.call(|consensus, _| consensus.request_checkpoint());
+    }
+
+    /// Returns whether the application should propose only what is essential, because this node's
+    /// disk is nearly full or a quorum depends on one that is.
+    pub fn is_low_on_space(&self) -> bool {
+        self.get_consensus().is_low_on_space()
+    }
+
+    /// Says whether the application could serve at once; initially it could. An ineligible leader
+    /// hands over to an eligible standby, and an ineligible standby campaigns after eligible ones.
+    /// An ineligible replica still leads if no other can.
+    pub fn set_eligible(&self, is_eligible: bool) {
+        self.state.consensus.borrow_mut().set_eligible(is_eligible);
+        self.address.wake();
+    }
+
+    /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
+    /// Acknowledged entries that only those voters held are lost. Returns false, and changes
+    /// nothing, unless [`GroupStatus::can_force_recovery`].
+    pub fn force_recovery(&self) -> bool {
+        self.call(Consensus::force_recovery) == Some(true)
+    }
+
+    /// An operator's override after the permanent loss of a majority: makes this replica the only
+    /// voter. Acknowledged entries that it lacks are lost, and new entries have one copy until the
+    /// other target voters have joined. Returns false, and changes nothing, unless
+    /// [`GroupStatus::can_force_sole_voter`].
+    pub fn force_sole_voter(&self) -> bool {
+        self.call(Consensus::force_sole_voter) == Some(true)
+    }
+
+    /// Returns the state of this replica, for operators.
+    pub fn get_status(&self) -> GroupStatus {
+        self.get_consensus().get_status()
+    }
+}

@@ -1,0 +1,33 @@
+//! Replica groups: Raft logs that survive crashes, empty disks and old disks.
+//!
+//! [`Replicas`] starts one supervised process for each group that a node hosts, and the
+//! application uses it through a [`Group`]. All decisions are made by a pure state machine, which
+//! [`simulation`] runs without the runtime. `docs/replication.md` describes the protocol.
+
+mod archiver;
+mod chunk;
+mod codec;
+mod configuration;
+mod consensus;
+mod election_log;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod group;
+mod log;
+mod maintenance;
+mod message;
+mod options;
+mod planted_bug;
+mod process;
+mod replicas;
+pub mod simulation;
+mod status;
+mod tombstones;
+
+pub use configuration::{create_configuration, list_founded_groups};
+pub use group::{Group, NotLeader};
+pub use options::ReplicaOptions;
+#[cfg(any(test, feature = "planted-bugs"))]
+pub use planted_bug::PlantedBug;
+pub use replicas::Replicas;
+pub use status::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, RecoveryPhase, Role};

@@ -1,0 +1,292 @@
+//! The messages between the replicas of a group, and their mapping to the `raft` crate's.
+
+use bytes::Bytes;
+use lotus_journal::{Configuration, Entry, LogPosition};
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::Readiness;
+use super::chunk::{ArchiveQuery, ChunkContent};
+use super::configuration::ConfigurationExt;
+use lotus_types::NodeId;
+
+/// A message of one group. The codec appends the fields that serde skips without copying twice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Message {
+    Raft {
+        term: u64,
+        body: RaftBody,
+    },
+    /// The sender's suitability as leader; sent on every change and on every new link.
+    Readiness(Readiness),
+    /// The sender's round trips to all voters are too long: at this tick or, if `is_sustained`, for
+    /// an election timeout.
+    SlowLinks {
+        is_sustained: bool,
+    },
+    /// The sender does not lead and may have dropped messages: repeat what it needs.
+    Resync,
+    /// The sender leads and may have dropped the receiver's readiness.
+    ReadinessRequest,
+    /// The sender's log has an entry at `index` that an operator forced without a quorum.
+    Forced {
+        index: u64,
+    },
+    Probe {
+        nonce: u64,
+    },
+    ProbeAnswer(ProbeAnswer),
+    /// Requests the entries after `previous` from a log that reaches `floor`.
+    CopyRequest {
+        nonce: u64,
+        floor: LogPosition,
+        previous: LogPosition,
+    },
+    CopyChunk(CopyChunk),
+    /// The sender's memory starts after `base_index`, beyond the end of the receiver's log.
+    Behind {
+        base_index: u64,
+        is_urgent: bool,
+    },
+    ArchiveRequest {
+        nonce: u64,
+        query: ArchiveQuery,
+    },
+    /// The next piece of the answer to the request with `nonce`.
+    ArchivePiece {
+        nonce: u64,
+        #[serde(skip)]
+        payload: Bytes,
+    },
+    /// Completes an answer, after its pieces.
+    ArchiveChunk(ChunkHeader),
+    /// The sender leads the term before `term`, and is about to hand over.
+    ReserveTerm {
+        term: u64,
+    },
+    /// The sender can vote in `term` without a write.
+    TermReserved {
+        term: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkHeader {
+    pub nonce: u64,
+    pub term: u64,
+    /// The first index that the sender retains.
+    pub first_index: u64,
+    /// The last index of the sender's archive.
+    pub archived_index: u64,
+    pub piece_count: usize,
+    pub content: ChunkContent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum RaftBody {
+    Append {
+        previous: LogPosition,
+        commit: u64,
+        #[serde(skip)]
+        entries: Vec<Entry>,
+    },
+    AppendAccepted {
+        index: u64,
+    },
+    AppendRejected {
+        index: u64,
+        hint: LogPosition,
+    },
+    Heartbeat {
+        commit: u64,
+        needs_response: bool,
+    },
+    HeartbeatResponse,
+    VoteRequest(VoteRequest),
+    VoteResponse {
+        is_pre_vote: bool,
+        is_granted: bool,
+    },
+    TimeoutNow,
+}
+
+/// Unlike the `raft` crate's, it carries no commit index: a pre-vote does not raise the
+/// receiver's term, and a replica must not learn of a commit while it follows an older leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct VoteRequest {
+    pub kind: VoteKind,
+    pub last: LogPosition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum VoteKind {
+    PreVote,
+    Election,
+    /// Requested by the leader, so voters that still hear the leader do not ignore it.
+    Handover,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ProbeAnswer {
+    pub nonce: u64,
+    pub term: u64,
+    pub last: LogPosition,
+    /// The answerer started with an empty or damaged disk and has not reached its floor since.
+    pub has_lost_data: bool,
+    /// The answerer's log holds everything that it has ever acknowledged.
+    pub has_reached_floor: bool,
+    /// The configuration at `last`.
+    pub configuration: Configuration,
+    /// Whether it has a voter whose promotion the answerer does not know to be committed.
+    pub has_uncommitted_voter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CopyChunk {
+    pub nonce: u64,
+    pub source_last: LogPosition,
+    pub previous: LogPosition,
+    #[serde(skip)]
+    pub entries: Vec<Entry>,
+}
+
+impl Message {
+    /// Returns whether the message belongs on the bulk connection.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Message::ArchivePiece { .. } | Message::ArchiveChunk(_))
+    }
+}
+
+/// Returns the Raft id of `node`. Raft reserves 0.
+pub(super) fn get_raft_id(node: NodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+/// Returns the node with `raft_id`, or `None` for the reserved id.
+pub(super) fn get_node_id(raft_id: u64) -> Option<NodeId> {
+    u16::try_from(raft_id.checked_sub(1)?).ok().map(NodeId)
+}
+
+/// Allocates only if the entry states its configuration.
+pub(super) fn convert_to_raft_entry(entry: Entry) -> eraftpb::Entry {
+    let Entry { index, term, configuration, data } = entry;
+    let mut context = Bytes::new();
+    if configuration.is_known() {
+        let encoded = postcard::to_io(&configuration, Vec::new());
+        context = encoded.expect("writing to a vector cannot fail").into();
+    }
+    eraftpb::Entry { index, term, data, context, ..Default::default() }
+}
+
+pub(super) fn convert_from_raft_entry(entry: eraftpb::Entry) -> Entry {
+    let mut converted = create_entry(entry.index, entry.term, entry.data);
+    if !entry.context.is_empty() {
+        converted.configuration =
+            postcard::from_bytes(&entry.context).expect("this process encoded the context");
+    }
+    converted
+}
+
+/// Creates an entry that takes its predecessor's configuration when a log appends it.
+pub(super) fn create_entry(index: u64, term: u64, data: Bytes) -> Entry {
+    Entry { index, term, configuration: Configuration::default(), data }
+}
+
+impl RaftBody {
+    /// Returns whether the message takes part in an election.
+    pub fn is_election(&self) -> bool {
+        matches!(self, Self::VoteRequest(_) | Self::VoteResponse { .. } | Self::TimeoutNow)
+    }
+
+    /// Returns whether the message promises that the sender's state is durable.
+    pub fn needs_sync(&self) -> bool {
+        !matches!(
+            self,
+            Self::Append { .. }
+                | Self::Heartbeat { .. }
+                | Self::HeartbeatResponse
+                | Self::TimeoutNow
+        )
+    }
+
+    pub fn convert_from_raft(mut message: eraftpb::Message) -> Self {
+        let position = LogPosition { term: message.log_term, index: message.index };
+        let create_request = |kind| Self::VoteRequest(VoteRequest { kind, last: position });
+        let is_granted = !message.reject;
+        match message.get_msg_type() {
+            MessageType::MsgAppend => Self::Append {
+                previous: position,
+                commit: message.commit,
+                entries: message.take_entries().into_iter().map(convert_from_raft_entry).collect(),
+            },
+            MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
+                index: message.index,
+                hint: LogPosition { term: message.log_term, index: message.reject_hint },
+            },
+            MessageType::MsgAppendResponse => Self::AppendAccepted { index: message.index },
+            MessageType::MsgHeartbeat => {
+                Self::Heartbeat { commit: message.commit, needs_response: true }
+            }
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse,
+            MessageType::MsgRequestPreVote => create_request(VoteKind::PreVote),
+            MessageType::MsgRequestVote if message.context.is_empty() => {
+                create_request(VoteKind::Election)
+            }
+            MessageType::MsgRequestVote => create_request(VoteKind::Handover),
+            MessageType::MsgRequestPreVoteResponse => {
+                Self::VoteResponse { is_pre_vote: true, is_granted }
+            }
+            MessageType::MsgRequestVoteResponse => {
+                Self::VoteResponse { is_pre_vote: false, is_granted }
+            }
+            MessageType::MsgTimeoutNow => Self::TimeoutNow,
+            other => panic!("raft produced a message of unused type {other:?}"),
+        }
+    }
+
+    pub fn convert_to_raft(self, from: NodeId, term: u64) -> eraftpb::Message {
+        let mut message = eraftpb::Message { from: get_raft_id(from), term, ..Default::default() };
+        message.msg_type = match self {
+            Self::Append { previous, commit, entries } => {
+                (message.log_term, message.index) = (previous.term, previous.index);
+                message.commit = commit;
+                message.entries = entries.into_iter().map(convert_to_raft_entry).collect();
+                MessageType::MsgAppend
+            }
+            Self::AppendAccepted { index } => {
+                message.index = index;
+                MessageType::MsgAppendResponse
+            }
+            Self::AppendRejected { index, hint } => {
+                (message.index, message.reject) = (index, true);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MessageType::MsgAppendResponse
+            }
+            Self::Heartbeat { commit, .. } => {
+                message.commit = commit;
+                MessageType::MsgHeartbeat
+            }
+            Self::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
+            Self::VoteRequest(VoteRequest { kind, last }) => {
+                (message.log_term, message.index) = (last.term, last.index);
+                if kind == VoteKind::Handover {
+                    message.context = Bytes::from_static(raft::CAMPAIGN_TRANSFER);
+                }
+                match kind {
+                    VoteKind::PreVote => MessageType::MsgRequestPreVote,
+                    VoteKind::Election | VoteKind::Handover => MessageType::MsgRequestVote,
+                }
+            }
+            Self::VoteResponse { is_pre_vote, is_granted } => {
+                message.reject = !is_granted;
+                if is_pre_vote {
+                    MessageType::MsgRequestPreVoteResponse
+                } else {
+                    MessageType::MsgRequestVoteResponse
+                }
+            }
+            Self::TimeoutNow => MessageType::MsgTimeoutNow,
+        };
+        message
+    }
+}

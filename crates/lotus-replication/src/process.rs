@@ -1,0 +1,206 @@
+//! The supervised process that connects one replica's state machine to peers, journal and jobs.
+//!
+//! Inputs go to the state machine at once. Their effects are executed at the next wakeup, so the
+//! frames and proposals of one activation share one write and one message to each peer.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use lotus_journal::Ticket;
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Time};
+
+use super::archiver::Archiver;
+use super::codec::encode_frame;
+use super::consensus::{Consensus, Effect, PeerView, Write};
+use super::election_log::ElectionLog;
+use super::group::GroupState;
+use super::message::Message;
+use super::replicas::Services;
+use lotus_transport::{NodeSet, Service};
+use lotus_types::NodeId;
+
+/// The unsent bytes on a link above which no entries are added, so that it never overflows.
+const CONGESTION_BYTES: usize = 8 << 20;
+
+/// The values whose change wakes subscribers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Published {
+    commit_index: u64,
+    archived_index: u64,
+    term: u64,
+    leader: Option<NodeId>,
+    serving_term: Option<u64>,
+    claimed_term: Option<u64>,
+    is_recovering: bool,
+    is_settled: bool,
+    is_low_on_space: bool,
+}
+
+pub(super) struct ReplicaProcess {
+    services: Rc<Services>,
+    state: Rc<GroupState>,
+    archiver: Archiver,
+    effects: Vec<Effect>,
+    /// The numbers and tickets of the writes that are not yet durable.
+    pending_writes: VecDeque<(u64, Ticket)>,
+    published: Published,
+    election_log: ElectionLog,
+}
+
+impl ReplicaProcess {
+    pub fn new(services: Rc<Services>, state: Rc<GroupState>) -> Self {
+        Self {
+            archiver: Archiver::new(services.clone(), state.archive.clone()),
+            election_log: ElectionLog::new(&services.system, &services.peers, state.id),
+            services,
+            state,
+            effects: Vec::new(),
+            pending_writes: VecDeque::new(),
+            published: Published::default(),
+        }
+    }
+
+    pub fn handle_frame(&mut self, from: NodeId, message: Message, context: &mut Context<Self>) {
+        let (now, mut consensus) = (context.get_time(), self.state.consensus.borrow_mut());
+        let nodes = consensus.get_peer_nodes() | from.into();
+        self.update_peers(&mut consensus, now, nodes);
+        consensus.handle_message(now, from, message);
+        context.wake();
+    }
+
+    /// Reads the state of every link. Polling it before each input and each flush guarantees that
+    /// no message is attributed to, or sent on, a link other than its own.
+    fn update_peers(&self, consensus: &mut Consensus, now: Time, nodes: NodeSet) {
+        let peers = &self.services.peers;
+        for node in nodes.iter() {
+            let view = PeerView {
+                link: peers.get_link(node).map(|link| link.0),
+                is_suspected: peers.is_suspected(node),
+                claimed_term: peers.get_claimed_term(node, self.state.id),
+                is_congested: peers.get_output_length(node) > CONGESTION_BYTES,
+            };
+            consensus.update_peer(now, node, view);
+        }
+    }
+
+    fn poll_journal(&mut self, consensus: &mut Consensus, now: Time) {
+        let durable_ticket = self.services.journal.get_durable_ticket();
+        while let Some((number, _)) =
+            self.pending_writes.pop_front_if(|(_, ticket)| *ticket <= durable_ticket)
+        {
+            consensus.handle_durable(now, number);
+        }
+        consensus.set_disk_level(self.services.journal.get_disk_status().level);
+        if self.services.journal.is_checkpoint_due(self.state.id) {
+            consensus.request_checkpoint();
+        }
+    }
+
+    fn execute_effect(&mut self, effect: Effect, context: &Context<Self>) {
+        let (group, journal) = (self.state.id, &self.services.journal);
+        match effect {
+            Effect::Send { to, message } if message.is_bulk() => {
+                self.archiver.queue_message(to, message)
+            }
+            Effect::Send { to, message } => self.send_message(to, Service::Replication, &message),
+            Effect::Write(Write { number, hard_state, checkpoint_base, entries }) => {
+                let ticket = match checkpoint_base {
+                    Some(base) => journal.append_checkpoint(group, hard_state, base, &entries),
+                    None => journal.append(group, Some(hard_state), &entries),
+                };
+                self.pending_writes.push_back((number, ticket));
+            }
+            Effect::ArchiveBatch(entries) => {
+                self.archiver.start_batch(entries, context.get_waker())
+            }
+            Effect::ReadChunk { to, nonce, query } => {
+                self.archiver.start_read(to, nonce, query, context.get_waker());
+            }
+            Effect::UpdateArchive { update, priority } => {
+                self.archiver.schedule_update(update, priority);
+            }
+        }
+    }
+
+    fn send_message(&self, to: NodeId, service: Service, message: &Message) {
+        // A failed send means that the link is down, and the next link starts afresh.
+        let encode = |output: &mut Vec<u8>| encode_frame(self.state.id, message, output);
+        let _ = self.services.peers.send(to, service, encode);
+    }
+
+    fn publish_state(&mut self, current: Published) {
+        let old = std::mem::replace(&mut self.published, current);
+        if old.claimed_term != current.claimed_term {
+            self.services.peers.set_leadership(self.state.id, current.claimed_term);
+        }
+        if (old.leader, old.is_recovering) != (current.leader, current.is_recovering) {
+            let Published { term, leader, is_recovering, .. } = current;
+            let (group, leader) = (self.state.id.0, leader.map(|node| node.0));
+            tracing::info!(group, term, leader, is_recovering, "replica state changed");
+        }
+        if old != current {
+            self.state.subscribers.borrow().iter().for_each(|waker| waker.wake());
+        }
+    }
+
+    fn advance_replica(&mut self, context: &mut Context<Self>) -> Outcome {
+        let (now, state) = (context.get_time(), self.state.clone());
+        let mut consensus = state.consensus.borrow_mut();
+        let nodes = consensus.get_peer_nodes();
+        self.update_peers(&mut consensus, now, nodes);
+        let Services { peers, options, .. } = &*self.services;
+        let is_slow = |node| peers.get_latest_round_trip(node) > Some(options.max_round_trip);
+        consensus.update_slow_links(now, is_slow);
+        self.poll_journal(&mut consensus, now);
+        self.archiver.poll_jobs(&mut consensus, now);
+        let mut effects = std::mem::take(&mut self.effects);
+        consensus.flush(now, &mut effects);
+        effects.drain(..).for_each(|effect| self.execute_effect(effect, context));
+        self.effects = effects;
+
+        if let Some((to, message)) = self.archiver.take_due_message(now) {
+            self.send_message(to, Service::Bulk, &message);
+        }
+        let archiver_time = self.archiver.start_due_jobs(now, || context.get_waker());
+        context.set_timer(consensus.get_next_deadline().min(archiver_time));
+        if consensus.get_leader() != self.published.leader {
+            self.election_log
+                .handle_leader_change(consensus.get_leader(), consensus.is_handover_term());
+        }
+        self.publish_state(Published {
+            commit_index: consensus.get_log().hard_state.commit,
+            archived_index: consensus.get_log().archived_index,
+            term: consensus.get_term(),
+            leader: consensus.get_leader(),
+            serving_term: consensus.get_serving_term(),
+            claimed_term: consensus.get_claimed_term(),
+            is_recovering: consensus.is_recovering(),
+            is_settled: consensus.is_settled(),
+            is_low_on_space: consensus.is_low_on_space(),
+        });
+        Ok(())
+    }
+}
+
+impl Process for ReplicaProcess {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        context.wake();
+        Ok(())
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.advance_replica(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.advance_replica(context)
+    }
+
+    /// Withdraws the claim to lead, which makes the successor campaign.
+    fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
+        self.publish_state(Published::default());
+    }
+}

@@ -1,0 +1,181 @@
+//! The replicas of one node: starts their processes and routes peer frames to them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lotus_journal::{Archives, GroupId, Journal, StoreContents};
+use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
+
+use super::ReplicaOptions;
+use super::archiver::TransferPacer;
+use super::codec::decode_frame;
+use super::consensus::Consensus;
+use super::group::{Group, GroupState};
+use super::process::ReplicaProcess;
+use super::tombstones::{TombstoneProcess, Tombstones};
+use lotus_transport::{PeerHandler, Peers, Service};
+use lotus_types::NodeId;
+
+/// What the replicas of a node share.
+pub(super) struct Services {
+    pub system: System,
+    pub peers: Peers,
+    pub journal: Journal,
+    pub options: ReplicaOptions,
+    pub pacer: TransferPacer,
+    pub archives: Archives,
+    pub tombstones: Tombstones,
+}
+
+#[derive(Default)]
+struct Router {
+    groups: RefCell<BTreeMap<GroupId, Group>>,
+}
+
+impl PeerHandler for Router {
+    fn handle_frame(&self, from: NodeId, frame: &[u8]) {
+        let (group, message) = match decode_frame(frame) {
+            Ok(decoded) => decoded,
+            Err(error) => return tracing::error!(%from, %error, "dropped a replication frame"),
+        };
+        // A replica that is not running misses the frame and requests a resync when it starts.
+        let address = self.groups.borrow().get(&group).map(|group| group.address.clone());
+        if let Some(address) = address {
+            let _ = address.call(|process, context| process.handle_frame(from, message, context));
+        }
+    }
+
+    fn handle_link_change(&self, _: NodeId) {
+        self.groups.borrow().values().for_each(|group| group.address.wake());
+    }
+}
+
+/// Starts and stops the replicas of one node.
+#[derive(Clone)]
+pub struct Replicas {
+    services: Rc<Services>,
+    router: Rc<Router>,
+    tombstone_address: Address<TombstoneProcess>,
+}
+
+impl Replicas {
+    /// Registers with `peers` for the replication and bulk services, copies the groups of `store`,
+    /// and starts the process `tombstones` as a permanent child of `supervisor`.
+    pub fn new(
+        system: &System,
+        supervisor: &Supervisor,
+        peers: Peers,
+        journal: Journal,
+        store: &StoreContents,
+        options: ReplicaOptions,
+    ) -> Self {
+        let router = Rc::new(Router::default());
+        peers.register(Service::Replication, router.clone());
+        peers.register(Service::Bulk, router.clone());
+        let tombstones = Tombstones::default();
+        let groups = store.list_groups().into_iter().map(|group| (group, store.get_group(group)));
+        tombstones.groups.replace(groups.collect());
+        let services = Rc::new(Services {
+            system: system.clone(),
+            peers,
+            journal,
+            options,
+            pacer: TransferPacer::default(),
+            archives: store.get_archives(),
+            tombstones,
+        });
+        let tombstone_address =
+            system.create_address("tombstones", ProcessOptions::with_class(Class::Background));
+        let shared_services = services.clone();
+        supervisor.start_child(&tombstone_address, Restart::Permanent, move || {
+            TombstoneProcess::new(shared_services.clone())
+        });
+        Self { services, router, tombstone_address }
+    }
+
+    /// Returns this node's replica of `group`, if it is started.
+    pub fn get_group(&self, group: GroupId) -> Option<Group> {
+        self.router.groups.borrow().get(&group).cloned()
+    }
+
+    /// Makes every started replica hand over and, from now on, lead only if no other can.
+    pub fn prepare_to_stop(&self) {
+        for Group { state, address } in self.router.groups.borrow().values() {
+            state.consensus.borrow_mut().prepare_to_stop();
+            address.wake();
+        }
+    }
+
+    /// Returns whether a hand-over that [`prepare_to_stop`](Self::prepare_to_stop) requested is
+    /// possible and has not completed.
+    pub fn is_handing_over(&self) -> bool {
+        let groups = self.router.groups.borrow();
+        groups.values().any(|group| group.state.consensus.borrow().is_handing_over())
+    }
+
+    /// Returns how full the disk of the journal is.
+    pub fn get_disk_level(&self) -> lotus_journal::DiskLevel {
+        self.services.journal.get_disk_status().level
+    }
+
+    /// Returns the groups that this node stores but does not run.
+    pub fn list_stored_groups(&self) -> Vec<GroupId> {
+        self.services.tombstones.groups.borrow().keys().copied().collect()
+    }
+
+    /// Reduces `group` to a tombstone and frees its disk space. Call it once the group's leader
+    /// [is settled](Group::is_settled) without this node.
+    ///
+    /// # Panics
+    /// If the replica's process is still running.
+    pub fn stop_group(&self, group: GroupId) {
+        let Services { journal, tombstones, .. } = &*self.services;
+        if let Some(Group { state, address }) = self.router.groups.borrow_mut().remove(&group) {
+            assert!(!address.is_running(), "the process of {group:?} is still running");
+            let stored = state.consensus.borrow().create_tombstone();
+            tombstones.groups.borrow_mut().insert(group, stored);
+            journal.subscribe(group, self.tombstone_address.get_waker());
+        }
+        tombstones.discarded_groups.borrow_mut().insert(group);
+        self.tombstone_address.wake();
+    }
+
+    /// Starts this node's replica of `group`, in Recovery, as a permanent child of `supervisor`.
+    /// Its process is named `replica-<group>`, and its first target is the placement's voters.
+    ///
+    /// # Panics
+    /// If `group` was started and has not been stopped since.
+    pub fn start_group(&self, supervisor: &Supervisor, group: GroupId) -> Group {
+        let Services { system, peers, journal, options, archives, tombstones, .. } =
+            &*self.services;
+        tombstones.discarded_groups.borrow_mut().remove(&group);
+        let stored = tombstones.groups.borrow_mut().remove(&group).unwrap_or_default();
+        let archive = archives.get_archive(group);
+        let voters = peers.get_placement().get_voters(group).to_vec();
+        let (now, node, random) =
+            (system.get_time(), peers.get_local_node(), system.generate_random());
+        let consensus = RefCell::new(Consensus::new(now, node, &voters, stored, *options, random));
+        let subscribers = RefCell::default();
+        let state = Rc::new(GroupState { id: group, consensus, archive, subscribers });
+
+        let name = format!("replica-{}", group.0);
+        let address = system.create_address(name, ProcessOptions::with_class(Class::Control));
+        let handle = Group { state: state.clone(), address: address.clone() };
+        let previous = self.router.groups.borrow_mut().insert(group, handle.clone());
+        assert!(previous.is_none(), "{group:?} was already started");
+        peers.subscribe_suspicion(address.get_waker());
+        peers.subscribe_leaders(address.get_waker());
+        journal.subscribe(group, address.get_waker());
+
+        let services = self.services.clone();
+        let mut is_restart = false;
+        supervisor.start_child(&address, Restart::Permanent, move || {
+            if std::mem::replace(&mut is_restart, true) {
+                state.consensus.borrow_mut().restart(services.system.get_time());
+            }
+            ReplicaProcess::new(services.clone(), state.clone())
+        });
+        handle
+    }
+}

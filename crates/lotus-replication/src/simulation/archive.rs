@@ -1,0 +1,232 @@
+//! A model of the journal's archive with its gaps and snapshots, and the jobs that use it.
+//!
+//! The modelled application has a snapshot at each multiple of `Parameters::snapshot_interval`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use lotus_journal::format::BodySummary;
+use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, SnapshotPart};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::parameters::ENTRY_BYTES;
+use super::world::World;
+use super::{Failure, ViolationKind};
+use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
+use crate::codec::encode_entries;
+use crate::configuration::ConfigurationExt;
+use crate::consensus::Effect;
+
+/// Each part of a snapshot is one byte.
+const SNAPSHOT_BODY: BodySummary = BodySummary { length: 2, checksum: 0 };
+const ENTRIES_PER_PIECE: usize = 8;
+
+#[derive(Clone, Default)]
+pub(super) struct ArchiveModel {
+    pub entries: BTreeMap<u64, Entry>,
+    snapshots: BTreeSet<u64>,
+    expired_index: u64,
+}
+
+impl ArchiveModel {
+    pub fn get_last_position(&self) -> LogPosition {
+        self.get_end().position
+    }
+
+    pub fn get_end(&self) -> ArchiveEnd {
+        self.entries.values().next_back().map(ArchiveEnd::from).unwrap_or_default()
+    }
+
+    /// Keeps only the last entry and the snapshot at the first index, as a tombstone does.
+    pub fn discard_history(&mut self) {
+        self.entries = self.entries.pop_last().into_iter().collect();
+        self.snapshots.retain(|&index| index == self.expired_index + 1);
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        let first_index = self.expired_index + 1;
+        let (mut gaps, mut next_index) = (Vec::new(), first_index);
+        let has_start = first_index == 1 || self.snapshots.contains(&first_index);
+        if !has_start && self.entries.contains_key(&first_index) {
+            gaps.push(first_index..=first_index);
+        }
+        for (&index, _) in self.entries.range(first_index..) {
+            gaps.extend((index > next_index).then(|| next_index..=index - 1));
+            next_index = index + 1;
+        }
+        Coverage { first_index, gaps, has_damage: false }
+    }
+
+    /// Returns whether a snapshot and the entries after it yield the state at `index`.
+    fn can_rebuild(&self, index: u64) -> bool {
+        let start = self.snapshots.range(..=index).next_back().map_or(0, |start| *start);
+        (start + 1..=index).all(|index| self.entries.contains_key(&index))
+    }
+
+    fn append(&mut self, entries: Vec<Entry>, snapshot_interval: u64) {
+        for entry in entries {
+            let (index, next_index) = (entry.index, self.get_last_position().index + 1);
+            if index >= next_index {
+                let is_attached = index == next_index || self.snapshots.contains(&index);
+                assert!(is_attached, "index {index} follows neither the archive nor a snapshot");
+                self.entries.insert(index, entry);
+                if index.is_multiple_of(snapshot_interval) && self.can_rebuild(index) {
+                    self.snapshots.insert(index);
+                }
+            }
+        }
+    }
+
+    fn set_first_index(&mut self, first_index: u64) {
+        if (self.expired_index + 1..=self.get_last_position().index).contains(&first_index) {
+            self.expired_index = first_index - 1;
+            self.entries.retain(|index, _| *index >= first_index);
+            self.snapshots.retain(|index| *index >= first_index);
+        }
+    }
+
+    fn read_chunk(&self, query: ArchiveQuery, max_entry_count: usize) -> Option<Chunk> {
+        let (first_index, last_index, may_skip) = match query {
+            ArchiveQuery::Entries { first_index, last_index, may_skip } => {
+                (first_index, last_index, may_skip)
+            }
+            ArchiveQuery::Snapshot { index, offset } => {
+                let index = *self.snapshots.get(&index)?;
+                let content =
+                    ChunkContent::Snapshot(SnapshotPart { index, offset, body: SNAPSHOT_BODY });
+                return Some(Chunk { content, pieces: vec![Bytes::from_static(&[0])] });
+            }
+        };
+        let mut snapshots = self.snapshots.range(first_index..=last_index);
+        if let Some(&index) = snapshots.rfind(|index| may_skip && self.entries.contains_key(index))
+        {
+            return self.read_chunk(ArchiveQuery::Snapshot { index, offset: 0 }, max_entry_count);
+        }
+        let (_, next) = self.entries.range(first_index..).next()?;
+        if next.index > first_index && first_index > self.expired_index {
+            let content = ChunkContent::Gap { next: next.get_position() };
+            return Some(Chunk { content, pieces: Vec::new() });
+        }
+        let indexes = (first_index..=last_index).take(max_entry_count);
+        let entries: Vec<_> =
+            indexes.map_while(|index| self.entries.get(&index).cloned()).collect();
+        let encode_piece = |entries: &[Entry]| {
+            let mut piece = Vec::new();
+            encode_entries(entries, &mut piece);
+            piece.into()
+        };
+        let content = ChunkContent::Entries { first_index, last_index: entries.last()?.index };
+        Some(Chunk {
+            content,
+            pieces: entries.chunks(ENTRIES_PER_PIECE).map(encode_piece).collect(),
+        })
+    }
+}
+
+impl World {
+    /// Applies `job` to the disk and returns what it read.
+    pub fn run_job(&mut self, node: usize, job: &Effect) -> Result<Chunk, Failure> {
+        let interval = self.parameters.snapshot_interval;
+        match job {
+            Effect::ReadChunk { query, .. } => {
+                let count = self.parameters.options.catch_up_chunk_bytes / ENTRY_BYTES as usize;
+                return Ok(self.get_archive(node).read_chunk(*query, count).unwrap_or_default());
+            }
+            Effect::ArchiveBatch(entries) => {
+                self.check_archived(node, entries)?;
+                self.get_archive(node).append(entries.clone(), interval);
+            }
+            Effect::UpdateArchive { update, .. } => self.apply_update(node, update)?,
+            other => unreachable!("{other:?} is not a job"),
+        }
+        Ok(Chunk::default())
+    }
+
+    fn get_archive(&mut self, node: usize) -> &mut ArchiveModel {
+        &mut self.nodes[node].disk.archive
+    }
+
+    fn check_archived(&mut self, node: usize, entries: &[Entry]) -> Result<(), Failure> {
+        entries.iter().try_for_each(|entry| self.checker.check_entry(node, u64::MAX, entry))
+    }
+
+    fn decode_chunk(
+        &mut self,
+        node: usize,
+        encoded: &EncodedEntries,
+    ) -> Result<Vec<Entry>, Failure> {
+        self.summary.archive_chunk_count += 1;
+        let entries: Vec<_> =
+            encoded.decode_pieces().flat_map(|entries| entries.expect("a valid piece")).collect();
+        self.check_archived(node, &entries).map(|()| entries)
+    }
+
+    fn apply_update(&mut self, node: usize, update: &ArchiveUpdate) -> Result<(), Failure> {
+        match update {
+            ArchiveUpdate::Append(encoded) => {
+                let (entries, interval) =
+                    (self.decode_chunk(node, encoded)?, self.parameters.snapshot_interval);
+                self.get_archive(node).append(entries, interval);
+            }
+            ArchiveUpdate::FillGap { entries, .. } => {
+                let (entries, archive) =
+                    (self.decode_chunk(node, entries)?, self.get_archive(node));
+                let retained = archive.expired_index + 1..=archive.get_last_position().index;
+                let entries = entries.into_iter().filter(|entry| retained.contains(&entry.index));
+                archive.entries.extend(entries.map(|entry| (entry.index, entry)));
+            }
+            ArchiveUpdate::Snapshot(part, _) if part.offset + 1 == part.body.length => {
+                self.summary.installed_snapshot_count += 1;
+                self.get_archive(node).snapshots.insert(part.index);
+            }
+            ArchiveUpdate::Snapshot(..) => {}
+            ArchiveUpdate::SetFirstIndex(index) => self.get_archive(node).set_first_index(*index),
+        }
+        Ok(())
+    }
+
+    /// Tells the replica on `node`, if it is running, what its archive holds.
+    pub fn report_coverage(&mut self, node: usize) {
+        let coverage = self.get_archive(node).get_coverage();
+        if let Some(running) = &mut self.nodes[node].running {
+            running.consensus.set_coverage(coverage);
+        }
+    }
+
+    /// Applies retention on `node`: its history then starts at one of its snapshots.
+    pub fn remove_prefix(&mut self, node: usize) {
+        let archive = &mut self.nodes[node].disk.archive;
+        let candidates =
+            archive.snapshots.iter().filter(|index| archive.entries.contains_key(index));
+        let Some(&index) = candidates.choose(&mut self.random) else { return };
+        // As in the venue, where a day is removed long after every replica has computed its end.
+        let holders = self.select_nodes(|node| node.disk.archive.snapshots.contains(&index));
+        let last_entry = &self.checker.committed.last().expect("a snapshot exists").0;
+        if holders.is_quorum_of(last_entry.configuration.get_voters()) {
+            self.summary.removed_prefix_count += 1;
+            self.get_archive(node).set_first_index(index);
+            self.report_coverage(node);
+        }
+    }
+
+    /// Removes one archived entry other than the last, as the isolation of damage does.
+    pub fn drop_archived_entry(&mut self, node: usize) {
+        let last_index = self.get_archive(node).get_last_position().index;
+        if last_index > 1 {
+            let index = self.random.random_range(1..last_index);
+            self.get_archive(node).entries.remove(&index);
+            self.report_coverage(node);
+        }
+    }
+
+    /// Requires that the archive of `node` has no gap and yields the state at its end.
+    pub fn check_history(&self, node: usize) -> Result<(), Failure> {
+        let archive = &self.nodes[node].disk.archive;
+        let coverage = archive.get_coverage();
+        if coverage.gaps.is_empty() && archive.can_rebuild(archive.get_last_position().index) {
+            return Ok(());
+        }
+        Err((ViolationKind::IncompleteHistory, format!("node {node} has {coverage:?}")))
+    }
+}

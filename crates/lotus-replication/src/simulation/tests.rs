@@ -1,0 +1,536 @@
+//! Fixed seeds, planted bugs, and scripted faults on a group of three.
+
+mod membership;
+
+use std::time::Duration;
+
+use super::faults::Fault::{self, *};
+use super::parameters::{ELECTION_TIMEOUT, ENTRY_BYTES};
+use super::*;
+use crate::consensus::tests::{CHECKED_BUGS, probing};
+use crate::{GroupStatus, PlantedBug, Readiness, RecoveryPhase, ReplicaOptions};
+use lotus_types::NodeId;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const RETURN_DELAY: Duration = Duration::from_secs(2);
+
+/// The bugs that random faults expose within a few thousand seeds, and the promise they break.
+const SIMULATED_BUGS: &[(PlantedBug, ViolationKind)] = &[
+    (PlantedBug::AcknowledgeOnOneCopy, ViolationKind::LostEntry),
+    (PlantedBug::AcknowledgeBeforeSync, ViolationKind::LostEntry),
+    (PlantedBug::SkipRecovery, ViolationKind::LostEntry),
+    (PlantedBug::SkipRecovery, ViolationKind::ChangedEntry),
+    (PlantedBug::KeepFollowerProgress, ViolationKind::Panic),
+    (PlantedBug::ClampHeartbeatCommit, ViolationKind::NoProgress),
+    (PlantedBug::AcceptPartialProbeRound, ViolationKind::LostEntry),
+    (PlantedBug::SkipTermAdoption, ViolationKind::DuplicateLeader),
+    (PlantedBug::KeepFirstFloor, ViolationKind::NoProgress),
+    (PlantedBug::IgnoreFloor, ViolationKind::LostEntry),
+    (PlantedBug::CampaignBelowFloor, ViolationKind::LostEntry),
+    (PlantedBug::SkipCopy, ViolationKind::NoProgress),
+    (PlantedBug::RefuseCopyWhileRecovering, ViolationKind::NoProgress),
+    (PlantedBug::SkipBackfill, ViolationKind::IncompleteHistory),
+    (PlantedBug::CampaignAsNonvoter, ViolationKind::Panic),
+    (PlantedBug::TrustTargetVoters, ViolationKind::DuplicateLeader),
+    (PlantedBug::KeepConfigurationAfterCatchUp, ViolationKind::ChangedEntry),
+    (PlantedBug::KeepFirstAnswers, ViolationKind::NoProgress),
+];
+
+#[test]
+fn keeps_promises_on_first_seeds() {
+    let run = |seed| run_seed(seed, SimulationOptions::default()).unwrap_or_else(|v| panic!("{v}"));
+    let summaries: Vec<Summary> = (0..500).map(run).collect();
+    assert!(summaries.iter().any(|summary| summary.copy_chunk_count > 0));
+    assert!(summaries.iter().any(|summary| summary.archive_chunk_count > 0));
+    assert!(summaries.iter().any(|summary| summary.lost_disk_count > 0));
+    assert!(summaries.iter().any(|summary| summary.installed_snapshot_count > 0));
+    assert!(summaries.iter().any(|summary| summary.removed_prefix_count > 0));
+    assert!(summaries.iter().filter(|summary| summary.voter_change_count > 1).count() > 100);
+    assert_eq!(run(7), summaries[7], "a seed must determine its run");
+}
+
+#[test]
+fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
+    for seed in [214_604, 251_551, 554_025, 557_480, 921_057, 973_658] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn asks_every_peer_for_the_snapshot_at_which_its_history_starts() {
+    assert_eq!(run_seed(1_002_153, SimulationOptions::default()).err(), None);
+}
+
+#[test]
+fn detects_planted_bugs_with_fixed_seeds() {
+    for &(bug, kind) in SIMULATED_BUGS {
+        let options = SimulationOptions { planted_bug: Some(bug), ..SimulationOptions::default() };
+        let is_detected = |&seed: &u64| run_seed(seed, options).is_err_and(|v| v.kind == kind);
+        let seed = (0..20_000).find(is_detected).unwrap_or_else(|| panic!("missed {bug:?}"));
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn has_a_seed_or_a_rule_check_for_every_planted_bug() {
+    let checked_bugs = [CHECKED_BUGS, probing::CHECKED_BUGS, membership::CHECKED_BUGS].concat();
+    for bug in PlantedBug::ALL {
+        let has_seed = SIMULATED_BUGS.iter().any(|(detected, ..)| detected == bug);
+        assert!(has_seed || checked_bugs.contains(bug), "nothing detects {bug:?}");
+    }
+}
+
+/// A group of three under load, with syncs of at most 1 ms, that node 0 leads.
+struct Scenario(World);
+
+impl Scenario {
+    fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    fn start_with(configure: impl FnOnce(&mut Parameters)) -> Self {
+        let mut parameters = Parameters {
+            voter_count: 3,
+            spare_count: 0,
+            options: ReplicaOptions {
+                election_timeout: ELECTION_TIMEOUT,
+                leader_return_delay: RETURN_DELAY,
+                handover_timeout: 5 * MILLISECOND,
+                archive_batch_bytes: 15 * ENTRY_BYTES,
+                min_retained_bytes: 114 * ENTRY_BYTES,
+                max_retained_bytes: 910 * ENTRY_BYTES,
+                max_backlog_bytes: 910 * ENTRY_BYTES,
+                catch_up_chunk_bytes: 14 * ENTRY_BYTES as usize,
+                ..ReplicaOptions::default()
+            },
+            network_delay: Duration::from_micros(100),
+            sync_delay: MILLISECOND,
+            job_delay: MILLISECOND,
+            detection_delay: MILLISECOND,
+            proposal_interval: MILLISECOND,
+            batching_percent: 0,
+            snapshot_interval: u64::MAX,
+        };
+        configure(&mut parameters);
+        let mut scenario = Self(World::new(parameters, Pcg64Mcg::seed_from_u64(1), false));
+        scenario.wait_for_leader(0, 10 * MILLISECOND);
+        scenario.advance(ELECTION_TIMEOUT);
+        assert_eq!(scenario.count_leaderships(), 1);
+        scenario
+    }
+
+    fn inject(&mut self, faults: &[Fault]) {
+        faults.iter().for_each(|&fault| self.0.inject_fault(fault).unwrap());
+    }
+
+    fn set_isolated(&mut self, node: usize, is_cut: bool) {
+        for other in self.0.iterate_others(node) {
+            self.inject(&[SetCut(node, other, is_cut), SetCut(other, node, is_cut)]);
+        }
+    }
+
+    fn advance(&mut self, duration: Duration) {
+        self.0.run_until(duration, |_| false).unwrap();
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, timeout: Duration, condition: impl Fn(&World) -> bool) {
+        if !self.0.run_until(timeout, condition).unwrap() {
+            let replicas = (0..self.0.nodes.len()).filter_map(|node| self.0.get_consensus(node));
+            let statuses = Vec::from_iter(replicas.map(|replica| replica.get_status()));
+            panic!("timed out after {timeout:?} with {statuses:?}");
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_leader(&mut self, node: usize, timeout: Duration) {
+        self.wait_until(timeout, |world| world.find_leader() == Some(node));
+    }
+
+    /// Runs for `duration` and returns the longest time between two commits.
+    fn measure_longest_gap(&mut self, duration: Duration) -> Duration {
+        let (end, mut longest) = (self.0.now + duration, Duration::ZERO);
+        while self.0.now < end {
+            let (start, count) = (self.0.now, self.0.checker.committed.len());
+            self.0.run_until(end - start, |world| world.checker.committed.len() > count).unwrap();
+            longest = longest.max(self.0.now - start);
+        }
+        longest
+    }
+
+    fn stop_load(&mut self) {
+        self.0.is_proposing = false;
+        self.advance(5 * MILLISECOND);
+    }
+
+    /// Proposes an entry on `node` and returns it.
+    fn propose(&mut self, node: usize) -> lotus_journal::Entry {
+        self.0.propose_entries(node, 1).unwrap();
+        let log = self.0.get_consensus(node).unwrap().get_log();
+        log.get_entry(log.get_last_index()).unwrap().clone()
+    }
+
+    fn get_status(&self, node: usize) -> GroupStatus {
+        self.0.get_consensus(node).unwrap().get_status()
+    }
+
+    fn count_leaderships(&self) -> usize {
+        self.0.checker.leaders.len()
+    }
+
+    fn is_committed(&self, entry: &lotus_journal::Entry) -> bool {
+        self.0.checker.committed.iter().any(|(committed, _)| committed == entry)
+    }
+
+    fn finish(&mut self) {
+        self.0.end_faults().unwrap();
+        self.0.check_progress().unwrap();
+    }
+}
+
+#[test]
+fn fails_over_to_successor_within_milliseconds_and_returns_after_delay() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(1, 4 * MILLISECOND);
+
+    scenario.0.is_proposing = true;
+    scenario.inject(&[Start(0)]);
+    scenario.advance(RETURN_DELAY);
+    assert_eq!(scenario.0.find_leader(), Some(1));
+    assert!(scenario.measure_longest_gap(ELECTION_TIMEOUT) < 7 * MILLISECOND);
+    assert_eq!((scenario.0.find_leader(), scenario.count_leaderships()), (Some(0), 3));
+}
+
+#[test]
+fn elects_third_voter_at_once_when_successor_has_shorter_log() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetCongested(0, 1, true)]);
+    scenario.advance(10 * MILLISECOND);
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(2, 6 * MILLISECOND);
+}
+
+#[test]
+fn answers_early_successor_as_soon_as_it_suspects_leader_too() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[SetCut(0, 1, true)]);
+    scenario.advance(8 * MILLISECOND);
+    scenario.inject(&[SetCut(0, 2, true)]);
+    scenario.wait_for_leader(1, 5 * MILLISECOND);
+}
+
+#[test]
+fn skips_ineligible_successor() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetEligible(1, false)]);
+    scenario.stop_load();
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(2, 4 * MILLISECOND);
+}
+
+#[test]
+fn keeps_leader_that_one_node_cannot_hear() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetCut(0, 1, true)]);
+    assert!(scenario.measure_longest_gap(20 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    scenario.finish();
+    assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn replaces_leader_that_hears_nobody_once() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetCut(1, 0, true), SetCut(2, 0, true)]);
+    scenario.wait_until(2 * MILLISECOND, |world| world.find_leader().is_none());
+    scenario.wait_until(ELECTION_TIMEOUT / 5, |world| world.find_leader().is_some());
+    assert!(scenario.measure_longest_gap(10 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.count_leaderships(), 2);
+}
+
+#[test]
+fn keeps_leader_when_every_disk_or_every_node_stalls_together() {
+    for set_stalled in [SetDiskHung, SetPaused] {
+        let mut scenario = Scenario::start_with(|parameters| {
+            parameters.detection_delay = Duration::from_secs(60);
+            // A leader whose backlog is full stops serving, and rightly hands over.
+            parameters.options.max_backlog_bytes = ReplicaOptions::default().max_backlog_bytes;
+        });
+        scenario.inject(&[0, 1, 2].map(|node| set_stalled(node, true)));
+        scenario.advance(5 * ELECTION_TIMEOUT);
+        for node in [1, 2, 0] {
+            scenario.inject(&[set_stalled(node, false)]);
+            scenario.advance(2 * MILLISECOND);
+        }
+        scenario.finish();
+        assert_eq!(scenario.count_leaderships(), 1);
+    }
+}
+
+#[test]
+fn commits_through_standbys_and_hands_over_when_leader_disk_hangs() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetDiskHung(0, true)]);
+    assert!(scenario.measure_longest_gap(20 * ELECTION_TIMEOUT) < 7 * MILLISECOND);
+    assert_eq!((scenario.0.find_leader(), scenario.count_leaderships()), (Some(1), 2));
+    scenario.finish();
+}
+
+#[test]
+fn bounds_memory_and_keeps_pace_when_standby_disk_hangs() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetDiskHung(1, true)]);
+    assert!(scenario.measure_longest_gap(30 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    for node in 0..3 {
+        let byte_count = scenario.0.get_consensus(node).unwrap().get_log().count_bytes_after(0);
+        assert!(byte_count < 1137 * ENTRY_BYTES, "node {node} holds {byte_count} bytes");
+    }
+    scenario.finish();
+    assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn hands_over_within_milliseconds_when_ineligible_or_asked() {
+    for fault in [SetEligible(0, false), RequestHandover(0), RestartProcess(0)] {
+        let mut scenario = Scenario::start();
+        scenario.inject(&[fault]);
+        assert!(scenario.measure_longest_gap(5 * ELECTION_TIMEOUT) < 7 * MILLISECOND, "{fault:?}");
+        assert_eq!(scenario.count_leaderships(), 2, "{fault:?}");
+    }
+}
+
+#[test]
+fn keeps_serving_when_every_replica_is_ineligible() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SetEligible(1, false), SetEligible(2, false)]);
+    scenario.advance(MILLISECOND);
+    scenario.inject(&[SetEligible(0, false)]);
+    assert!(scenario.measure_longest_gap(5 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn does_not_pause_for_a_target_that_has_already_stalled() {
+    let mut scenario = Scenario::start();
+    scenario.propose(0);
+    scenario.inject(&[SetDiskHung(1, true), RequestHandover(0)]);
+    assert!(scenario.measure_longest_gap(20 * MILLISECOND) < 3 * MILLISECOND);
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT - 20 * MILLISECOND);
+}
+
+#[test]
+fn aborts_handover_when_target_stalls() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[RequestHandover(0)]);
+    while scenario.0.find_leader().is_some() {
+        // Keeps an entry unsynced on the target until the leader pauses.
+        scenario.propose(0);
+        scenario.advance(MILLISECOND / 20);
+    }
+    scenario.inject(&[SetDiskHung(1, true)]);
+    scenario.wait_for_leader(0, 8 * MILLISECOND);
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT);
+}
+
+#[test]
+fn releases_an_unused_reservation_so_that_a_later_restart_causes_no_election() {
+    let mut scenario = Scenario::start();
+    let term = scenario.get_status(0).term;
+    scenario.inject(&[SetEligible(2, false)]);
+    scenario.advance(MILLISECOND);
+    scenario.propose(0);
+    scenario.inject(&[SetDiskHung(1, true), RequestHandover(0)]);
+    scenario.advance(3 * MILLISECOND);
+    assert_eq!(scenario.0.nodes[2].disk.hard_state.term, term + 1);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(2)]);
+    scenario.finish();
+    assert_eq!(scenario.get_status(2).term, term);
+}
+
+#[test]
+fn tells_followers_the_commit_index_when_traffic_stops() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    let index = scenario.propose(0).index;
+    scenario.advance(3 * MILLISECOND);
+    assert_eq!([1, 2].map(|node| scenario.get_status(node).commit_index), [index; 2]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert!(scenario.0.nodes.iter().all(|node| node.disk.hard_state.commit == index));
+}
+
+#[test]
+fn discards_entry_of_restarted_follower_that_never_reached_quorum() {
+    // With five voters, an entry on the leader and one follower is not committed.
+    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
+    scenario.stop_load();
+    scenario.inject(&[1, 2, 3].map(|node| SetCongested(0, node, true)));
+    let entry = scenario.propose(0);
+    scenario.advance(3 * MILLISECOND);
+    scenario.inject(&[Crash(4), Crash(0)]);
+    scenario.wait_for_leader(1, 6 * MILLISECOND);
+
+    scenario.inject(&[Start(4)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert_eq!(scenario.0.nodes[4].disk.entries.last(), Some(&entry));
+    assert!(scenario.get_status(4).commit_index < entry.index);
+    scenario.finish();
+    assert!(!scenario.is_committed(&entry) && !scenario.0.nodes[4].disk.entries.contains(&entry));
+}
+
+#[test]
+fn replaces_entry_of_returning_leader_at_same_index() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.set_isolated(0, true);
+    let entry = scenario.propose(0);
+    scenario.wait_for_leader(1, 6 * MILLISECOND);
+    assert_eq!(scenario.0.nodes[0].disk.entries.last(), Some(&entry));
+    scenario.inject(&[Crash(0)]);
+    scenario.finish();
+
+    assert!(!scenario.is_committed(&entry));
+    let replacement = scenario.0.nodes[0].disk.entries.iter().find(|e| e.index == entry.index);
+    assert!(replacement.is_some_and(|replacement| replacement.term > entry.term));
+}
+
+#[test]
+fn waits_for_cut_off_leader_when_old_disk_returns() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[SaveDisk(1), SetCongested(0, 2, true)]);
+    let entry = scenario.propose(0);
+    scenario.advance(3 * MILLISECOND);
+    assert!(scenario.is_committed(&entry));
+
+    scenario.set_isolated(0, true);
+    scenario.inject(&[RollBack(1), Start(1)]);
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    let status = scenario.get_status(1);
+    assert_eq!(
+        (status.recovery, status.waiting_for),
+        (Some(RecoveryPhase::Probing), vec![NodeId(0)])
+    );
+    assert_eq!(scenario.count_leaderships(), 1);
+    scenario.finish();
+    assert!(scenario.0.nodes[1].disk.entries.contains(&entry));
+}
+
+#[test]
+fn refuses_proposals_while_only_reachable_standby_recovers() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2), Crash(1), Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT / 2);
+    let status = scenario.get_status(0);
+    assert_eq!((status.is_serving, status.waiting_for), (false, vec![NodeId(1), NodeId(2)]));
+    assert_eq!(scenario.get_status(1).waiting_for, [NodeId(2)]);
+    scenario.finish();
+}
+
+#[test]
+fn keeps_committing_during_long_catch_up_from_other_standby() {
+    let mut scenario = Scenario::start();
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.inject(&[Wipe(1), Start(1)]);
+    assert!(scenario.measure_longest_gap(2 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.get_status(1).catch_up_source, Some(NodeId(2)));
+    assert!(scenario.measure_longest_gap(20 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+
+    assert_eq!(scenario.get_status(1).recovery, None);
+    assert!(scenario.get_status(0).followers.iter().all(|follower| follower.is_caught_up));
+    assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn votes_after_installing_a_snapshot_and_backfills_afterwards() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.inject(&[Wipe(1), Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let status = scenario.get_status(1);
+    assert_eq!((status.recovery, status.readiness), (None, Readiness::Backfilling));
+    assert!(status.history.missing_entry_count > 5000, "{status:?}");
+
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT);
+    assert!(scenario.measure_longest_gap(30 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.0.check_history(1), Ok(()));
+    scenario.finish();
+}
+
+#[test]
+fn survives_a_second_wipe_while_the_first_replica_backfills() {
+    for second_node in [0, 2] {
+        let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+        scenario.advance(50 * ELECTION_TIMEOUT);
+        scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.advance(ELECTION_TIMEOUT);
+        assert_eq!(scenario.get_status(1).readiness, Readiness::Backfilling);
+
+        scenario.inject(&[Wipe(second_node), Start(second_node)]);
+        assert_eq!(scenario.0.summary.lost_disk_count, 2);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn archives_the_last_copy_of_entries_whose_commit_it_has_not_learned() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        parameters.snapshot_interval = 200;
+        (parameters.options.min_retained_bytes, parameters.options.max_retained_bytes) = (1, 1);
+        parameters.options.max_backlog_bytes = 10_000 * ENTRY_BYTES;
+    });
+    scenario.stop_load();
+    scenario.set_isolated(1, true);
+    scenario.0.propose_entries(0, 2000).unwrap();
+    scenario.advance(MILLISECOND / 5);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    scenario.inject(&[SetCut(0, 2, true), ResetLink(0, 1)]);
+    scenario.advance(60 * MILLISECOND);
+    scenario.inject(&[SetPaused(2, true), SetCut(0, 1, false), SetCut(1, 0, false)]);
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().readiness == Readiness::Backfilling
+    });
+    let [backfilling, holder] = [1, 2].map(|node| scenario.get_status(node));
+    assert!(backfilling.history.missing_entry_count > 1000, "{backfilling:?}");
+    assert_eq!(holder.last_index - holder.commit_index, 2000);
+    scenario.wait_for_leader(0, 5 * MILLISECOND);
+    scenario.0.propose_entries(0, 300).unwrap();
+    scenario.advance(20 * MILLISECOND);
+
+    scenario.0.network.get_channel(0, 2).packets.clear();
+    scenario.inject(&[Wipe(0)]);
+
+    assert_eq!(scenario.0.summary.lost_disk_count, 1);
+    scenario.finish();
+}
+
+#[test]
+fn joins_live_traffic_that_outruns_minimum_retention() {
+    let mut scenario = Scenario::start_with(|p| p.options.min_retained_bytes = 1);
+    scenario.inject(&[Wipe(1), Start(1), SetNetworkDelay(1, 4 * MILLISECOND)]);
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(1).recovery, None);
+    assert!(scenario.get_status(0).followers.iter().all(|follower| follower.is_caught_up));
+}
+
+#[test]
+fn copies_through_archive_when_whole_group_restarts_with_one_empty_disk() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(0), Wipe(1)]);
+    scenario.finish();
+    let summary = scenario.0.get_summary();
+    assert!(summary.copy_chunk_count > 0 && summary.archive_chunk_count > 0, "{summary:?}");
+}
+
+#[test]
+fn commits_with_one_voter_across_restart() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 1);
+    scenario.inject(&[Crash(0), Start(0)]);
+    scenario.wait_for_leader(0, 10 * MILLISECOND);
+    scenario.finish();
+}

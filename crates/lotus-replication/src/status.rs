@@ -1,0 +1,144 @@
+//! What a replica reports to operators.
+
+use serde::{Deserialize, Serialize};
+
+use lotus_types::NodeId;
+
+/// The Raft role of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Replicates the leader's log, or waits for a leader.
+    Follower,
+    /// Has requested votes or pre-votes.
+    Candidate,
+    /// Won the election of its term.
+    Leader,
+}
+
+/// How suitable a replica is as leader, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    /// It may not vote yet, is catching up from an archive, or has not reported.
+    Unavailable,
+    /// Its disk has stopped completing writes, or is full.
+    Stalled,
+    /// Its application is rebuilding.
+    Ineligible,
+    /// It can lead, but its disk is [`Critical`](lotus_journal::DiskLevel::Critical).
+    LowOnSpace,
+    /// It can lead, but its archive lacks part of the history.
+    Backfilling,
+    /// It can lead at once.
+    Ready,
+}
+
+/// The step of Recovery that a replica is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryPhase {
+    /// It waits for every other member to answer a probe.
+    Probing,
+    /// A majority has lost data, so it waits for an operator.
+    MajorityLostData,
+    /// Its durable log is below the floor.
+    CatchingUp,
+    /// It votes, and waits for a leader to commit an entry.
+    AwaitingLeader,
+    /// It has committed entries that a forced recovery discarded, and takes no part in its group
+    /// until its disk is erased.
+    Diverged,
+}
+
+/// A standby as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    /// The standby's node.
+    pub node: NodeId,
+    /// The last index that the standby has synced.
+    pub matched_index: u64,
+    /// The number of the leader's entries after `matched_index`.
+    pub lag: u64,
+    /// Whether it acknowledges entries within a fifth of the election timeout.
+    pub is_caught_up: bool,
+    /// What the standby last reported.
+    pub readiness: Readiness,
+}
+
+/// How much of its group's history a replica holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The first retained index.
+    pub first_index: u64,
+    /// The retained entries that it has yet to fetch. A damaged snapshot counts as one.
+    pub missing_entry_count: u64,
+    /// The node from which it is fetching them.
+    pub backfill_source: Option<NodeId>,
+    /// Whether it recovered as a voter with a gap that is still open, unless every other voter has
+    /// a gap too.
+    pub is_restoring: bool,
+}
+
+/// The state of one replica of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The Raft role.
+    pub role: Role,
+    /// The current term.
+    pub term: u64,
+    /// The leader of `term`, if known and trusted.
+    pub leader: Option<NodeId>,
+    /// Whether this replica accepts proposals.
+    pub is_serving: bool,
+    /// Whether this replica is known to have no vote. An empty log alone does not show that.
+    pub is_learner: bool,
+    /// How suitable this replica is as leader.
+    pub readiness: Readiness,
+    /// The voters at the end of the log, in order of preference; none if the log is empty.
+    pub voters: Vec<NodeId>,
+    /// The voters at `commit_index`, in order of preference.
+    pub committed_voters: Vec<NodeId>,
+    /// The voters that the group should have, in order of preference.
+    pub target_voters: Vec<NodeId>,
+    /// Whether this replica leads, and has committed that `target_voters` are the only members.
+    pub is_settled: bool,
+    /// The first index in memory.
+    pub first_index: u64,
+    /// The last index in the archive.
+    pub archived_index: u64,
+    /// The last index that the application reported as applied.
+    pub applied_index: u64,
+    /// The last index known to be committed.
+    pub commit_index: u64,
+    /// The last index synced on this node.
+    pub durable_index: u64,
+    /// The last index of the log.
+    pub last_index: u64,
+    /// The term of the entry at `last_index`.
+    pub last_term: u64,
+    /// The standbys, including learners; empty unless this replica leads.
+    pub followers: Vec<FollowerStatus>,
+    /// The step of Recovery, or `None` once it has ended.
+    pub recovery: Option<RecoveryPhase>,
+    /// The nodes that Recovery, an election or the leader waits for, or those that lost data.
+    pub waiting_for: Vec<NodeId>,
+    /// Whether Recovery waits for something that an operator can override.
+    pub can_force_recovery: bool,
+    /// Whether this replica has data but cannot reach a majority of its voters.
+    pub can_force_sole_voter: bool,
+    /// The node whose archive this replica is copying.
+    pub catch_up_source: Option<NodeId>,
+    /// What its archive holds.
+    pub history: HistoryStatus,
+    /// How many leaderships this replica has seen after its first.
+    pub leader_change_count: u64,
+}
+
+impl GroupStatus {
+    /// Returns whether the replica has regained what its node may have lost: its vote, the current
+    /// log and the history.
+    pub fn is_restored(&self) -> bool {
+        self.recovery.is_none() && self.catch_up_source.is_none() && !self.history.is_restoring
+    }
+}

@@ -1,0 +1,163 @@
+//! Replica processes together with the real transport and journal.
+
+mod fixture;
+mod tombstones;
+
+use bytes::Bytes;
+use lotus_replication::{NotLeader, RecoveryPhase};
+use lotus_runtime::ExitReason;
+use lotus_runtime::testing::WakeCounter;
+use lotus_transport::{GroupId, Service};
+use lotus_types::NodeId;
+
+use crate::fixture::{CATCH_UP_BYTES_PER_SECOND, ENTRY_LENGTH, Fixture, MILLISECOND, SECOND};
+
+#[test]
+fn starts_every_group_on_its_preferred_leader_and_keeps_it() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(20);
+    fixture.harness.advance(30 * SECOND);
+    for node in &fixture.nodes {
+        for group in &node.groups {
+            let (status, preferred) = (group.get_status(), group.get_voters()[0]);
+            assert_eq!((status.leader, status.term), (Some(preferred), 1));
+            assert_eq!(node.peers.get_leader(group.get_id()), Some((preferred, 1)));
+        }
+    }
+    assert_eq!(fixture.get_group(fixture.voters[1]).propose(Bytes::new()), Err(NotLeader));
+}
+
+#[test]
+fn wakes_subscriber_of_standby_soon_after_last_commit() {
+    let mut fixture = Fixture::start(3);
+    fixture.harness.advance(SECOND);
+    let (standby, counter) = (fixture.voters[2], WakeCounter::default());
+    fixture.get_group(standby).subscribe(counter.get_waker());
+    fixture.commit_entries(1);
+    assert_eq!(fixture.get_group(standby).get_committed_entry(2), None);
+
+    fixture.wait_until(2 * MILLISECOND, |groups| groups[standby].get_commit_index() == 2);
+    fixture.harness.advance(SECOND);
+    assert_eq!(counter.take_count(), 1);
+}
+
+#[test]
+fn fails_over_when_leader_dies_and_returns_leadership_later() {
+    let mut fixture = Fixture::start(3);
+    let (preferred, successor) = (fixture.voters[0], fixture.voters[1]);
+    fixture.commit_entries(50);
+    fixture.lose_power(preferred);
+    fixture.wait_until(2 * MILLISECOND, |groups| groups[successor].get_serving_term().is_some());
+
+    fixture.restart_node(preferred);
+    fixture.commit_entries(50);
+    let delay =
+        fixture.wait_until(12 * SECOND, |groups| groups[preferred].get_serving_term().is_some());
+    assert!(delay > 9 * SECOND, "leadership returned after {delay:?}");
+    fixture.check_replicas();
+}
+
+#[test]
+fn deposes_paused_leader_without_losing_entries() {
+    let mut fixture = Fixture::start(3);
+    let (preferred, successor) = (fixture.voters[0], fixture.voters[1]);
+    fixture.commit_entries(50);
+    fixture.harness.set_paused(preferred, true);
+    fixture.wait_until(SECOND / 4, |groups| groups[successor].get_serving_term().is_some());
+    fixture.harness.advance(3 * SECOND);
+
+    fixture.harness.set_paused(preferred, false);
+    fixture.wait_until(SECOND / 4, |groups| groups[preferred].get_serving_term().is_none());
+    fixture.commit_entries(50);
+    fixture.check_replicas();
+    assert_eq!(fixture.get_group(successor).get_status().leader_change_count, 1);
+}
+
+#[test]
+fn keeps_acknowledged_entries_when_every_node_loses_power() {
+    let mut fixture = Fixture::start(3);
+    for count in [1, 35, 400] {
+        fixture.commit_entries(count);
+        (0..3).for_each(|node| fixture.lose_power(node));
+        (0..3).for_each(|node| fixture.restart_node(node));
+        fixture.check_replicas();
+        fixture.harness.advance(SECOND);
+        assert_eq!(fixture.find_leader(), Some(fixture.voters[0]));
+    }
+}
+
+#[test]
+fn refills_wiped_standby_from_archive_at_the_paced_rate() {
+    let mut fixture = Fixture::start(3);
+    let (successor, third) = (fixture.voters[1], fixture.voters[2]);
+    fixture.commit_entries(2000);
+    fixture.harness.advance(SECOND);
+    fixture.wipe_disk(successor);
+    fixture.restart_node(successor);
+
+    let source = Some(NodeId(third as u16));
+    fixture.wait_until(SECOND, |groups| groups[successor].get_status().catch_up_source == source);
+    fixture.commit_entries(100);
+    let duration = fixture.wait_until(2 * SECOND, |groups| !groups[successor].is_recovering());
+    let ratio =
+        duration.as_secs_f64() * CATCH_UP_BYTES_PER_SECOND as f64 / (2100 * ENTRY_LENGTH) as f64;
+    assert!((0.9..1.2).contains(&ratio), "the catch-up took {ratio} times its paced duration");
+    fixture.check_replicas();
+    assert_eq!(fixture.get_group(third).get_term(), 1);
+}
+
+#[test]
+fn resumes_crashed_replica_process_without_recovery_while_a_voter_is_down() {
+    let mut fixture = Fixture::start(3);
+    let (preferred, third) = (fixture.voters[0], fixture.voters[2]);
+    fixture.commit_entries(100);
+    fixture.lose_power(third);
+    let process = fixture.harness.get_system(preferred).find_process("replica-0").unwrap();
+    process.exit(ExitReason::Error("injected".into()));
+    assert_eq!(fixture.get_group(preferred).propose(Bytes::new()), Err(NotLeader));
+
+    fixture.wait_for_leader(2 * MILLISECOND);
+    fixture.commit_entries(100);
+    fixture.restart_node(third);
+    fixture.check_replicas();
+}
+
+#[test]
+fn waits_for_operator_after_majority_is_wiped() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(100);
+    fixture.harness.advance(SECOND);
+    (0..2).for_each(|node| fixture.wipe_disk(node));
+    (0..2).for_each(|node| fixture.restart_node(node));
+    fixture.harness.advance(5 * SECOND);
+    assert_eq!(fixture.find_leader(), None);
+    assert_eq!(fixture.get_group(0).get_status().recovery, Some(RecoveryPhase::MajorityLostData));
+
+    while !fixture.get_group(0).force_recovery() {
+        // A repeated round of probes is in flight.
+        fixture.harness.advance(SECOND / 1000);
+        assert!(fixture.get_group(0).get_status().recovery.is_some());
+    }
+    fixture.check_replicas();
+}
+
+#[test]
+fn ignores_malformed_frames() {
+    let mut fixture = Fixture::start(3);
+    for frame in [&[][..], &[0], &[0, 0, 0, 4], &[0xff; 40], &[77, 2]] {
+        let write = |output: &mut Vec<u8>| output.extend(frame);
+        fixture.nodes[1].peers.send(NodeId(0), Service::Replication, write).unwrap();
+    }
+    fixture.commit_entries(10);
+    fixture.check_replicas();
+    assert_eq!(fixture.nodes[0].peers.get_leader(GroupId(0)).map(|(_, term)| term), Some(1));
+}
+
+#[test]
+fn runs_group_of_one_voter_across_power_loss() {
+    let mut fixture = Fixture::start(1);
+    fixture.commit_entries(300);
+    fixture.lose_power(0);
+    fixture.restart_node(0);
+    fixture.check_replicas();
+}

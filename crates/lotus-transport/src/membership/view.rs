@@ -1,0 +1,251 @@
+//! What the local node believes: which peers have failed and who leads each group.
+
+use super::detector::PauseDetector;
+use super::probes::find_monitored_peers;
+use crate::handshake::HandshakeError;
+use crate::transport::Peer;
+use crate::wire::Claims;
+use crate::{CONTROL_GROUP, DetectorOptions, GroupId, NodeId, NodeSet, Peers};
+use lotus_runtime::{Time, Waker};
+use std::time::Duration;
+
+/// The node-wide part of the membership state.
+pub(crate) struct View {
+    /// The unsuspected nodes with a direct link.
+    pub direct_peers: NodeSet,
+    /// Why the listener last refused a connection.
+    pub last_refusal: Option<HandshakeError>,
+    /// The nodes whose links are never idle.
+    pub(super) monitored_peers: NodeSet,
+    pub(super) pause: PauseDetector,
+    pub(super) suspicion_count: u64,
+    /// Indexed by group id.
+    leaders: Vec<Option<(NodeId, u64)>>,
+    is_isolated: bool,
+    is_stopping: bool,
+    suspicion_subscribers: Vec<Waker>,
+    leader_subscribers: Vec<Waker>,
+}
+
+impl View {
+    pub fn new(options: &DetectorOptions, now: Time) -> Self {
+        Self {
+            direct_peers: NodeSet::default(),
+            last_refusal: None,
+            monitored_peers: NodeSet::default(),
+            pause: PauseDetector::new(options, now),
+            suspicion_count: 0,
+            leaders: Vec::new(),
+            is_isolated: false,
+            is_stopping: false,
+            suspicion_subscribers: Vec::new(),
+            leader_subscribers: Vec::new(),
+        }
+    }
+}
+
+fn find_claim(claims: &Claims, group: GroupId) -> Result<usize, usize> {
+    claims.binary_search_by_key(&group.0, |&(group, _)| group)
+}
+
+impl Peers {
+    /// Returns whether `node` seems to have failed or to be cut off, in either direction. A peer is
+    /// suspected until its first link. The local node never is.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.get_peer(node).borrow().suspected_since.is_some()
+    }
+
+    /// Returns whether this node is on the minority side of a cut: it reaches neither a majority of
+    /// the matching nodes and zones nor a quorum of most groups. That includes the time before the first links.
+    pub fn is_isolated(&self) -> bool {
+        self.state.view.borrow().is_isolated
+    }
+
+    /// Returns whether clients should leave, because this node is isolated, draining or stopping.
+    pub fn should_move_clients(&self) -> bool {
+        let state = self.get_placement().get_node_state(self.get_local_node());
+        self.is_isolated()
+            || state != crate::NodeState::Active
+            || self.state.view.borrow().is_stopping
+    }
+
+    /// Makes [`should_move_clients`](Self::should_move_clients) true for good, and wakes the
+    /// subscribers of [`subscribe_suspicion`](Self::subscribe_suspicion).
+    pub fn prepare_to_stop(&self) {
+        self.state.view.borrow_mut().is_stopping = true;
+        self.wake_suspicion_subscribers();
+    }
+
+    /// Fires `waker` whenever the placement, [`is_suspected`](Self::is_suspected) or
+    /// [`is_isolated`](Self::is_isolated) changes. A subscription is permanent.
+    pub fn subscribe_suspicion(&self, waker: Waker) {
+        self.state.view.borrow_mut().suspicion_subscribers.push(waker);
+    }
+
+    /// Returns the unsuspected node that claims `group` with the highest term, and that term.
+    pub fn get_leader(&self, group: GroupId) -> Option<(NodeId, u64)> {
+        if group == CONTROL_GROUP {
+            let nodes = self.get_placement().iterate_nodes();
+            let claims = nodes.filter_map(|node| Some((node, self.get_claimed_term(node, group)?)));
+            return claims.max_by_key(|&(_, term)| term);
+        }
+        self.state.view.borrow().leaders[usize::from(group.0)]
+    }
+
+    /// Returns the term in which `node` claims to lead `group`, unless `node` is suspected.
+    pub fn get_claimed_term(&self, node: NodeId, group: GroupId) -> Option<u64> {
+        let peer = self.get_peer(node).borrow();
+        let index = find_claim(&peer.claims, group).ok()?;
+        peer.suspected_since.is_none().then(|| peer.claims[index].1)
+    }
+
+    /// Fires `waker` whenever [`get_leader`](Self::get_leader) or
+    /// [`get_claimed_term`](Self::get_claimed_term) may have changed. A subscription is permanent.
+    pub fn subscribe_leaders(&self, waker: Waker) {
+        self.state.view.borrow_mut().leader_subscribers.push(waker);
+    }
+
+    /// Claims that the local node leads `group` in `term`, or withdraws the claim. Every peer learns
+    /// of a change before any frame that is sent afterwards, except those of the bulk service.
+    pub fn set_leadership(&self, group: GroupId, term: Option<u64>) {
+        let local_node = self.get_local_node();
+        if self.get_claimed_term(local_node, group) == term {
+            return;
+        }
+        let mut local = self.get_peer(local_node).borrow_mut();
+        local.claims.retain(|claim| claim.0 != group.0);
+        local.claims.extend(term.map(|term| (group.0, term)));
+        local.claims.sort_unstable();
+        drop(local);
+        self.refresh_view();
+        self.iterate_remote_nodes().for_each(|node| self.send_heartbeat(node));
+    }
+
+    /// Returns how long `node` may be silent before it is suspected.
+    pub fn get_failure_timeout(&self, node: NodeId) -> Duration {
+        let options = &self.state.detector;
+        let timeout = self.read_link(node, |link| link.round_trip.get_timeout(options));
+        timeout.unwrap_or(options.failure_timeout)
+    }
+
+    /// Returns whether the link to `node` is missing, or a frame or a probe's answer has timed out.
+    pub(super) fn is_silent(&self, node: NodeId) -> bool {
+        let (now, timeout) = (self.get_time(), self.get_failure_timeout(node));
+        let mut peer = self.get_peer(node).borrow_mut();
+        let Some(link) = &mut peer.link else { return true };
+        let (last_input, options) = (link.observe_last_input(now), &self.state.detector);
+        now >= link.activity.get_silence_start(last_input, options.heartbeat_interval) + timeout
+            || (link.activity.get_unanswered_probe_time(last_input))
+                .is_some_and(|time| now >= time + link.round_trip.get_probe_timeout(options))
+    }
+
+    /// Returns whether the local node has run for `node`'s timeout since it was last paused.
+    pub(super) fn has_listened_to(&self, node: NodeId) -> bool {
+        let pause = self.state.view.borrow().pause;
+        pause.has_listened_for(self.get_failure_timeout(node), self.get_time())
+    }
+
+    /// Starts or ends the suspicion of the remote `node`, according to the state of its link.
+    pub(crate) fn update_suspicion(&self, node: NodeId) {
+        let is_unreachable = self.is_silent(node)
+            || self.read_link(node, |link| link.is_local_node_silent) == Some(true);
+        if is_unreachable == self.is_suspected(node)
+            || is_unreachable && !self.has_listened_to(node)
+        {
+            return;
+        }
+        self.get_peer(node).borrow_mut().suspected_since = is_unreachable.then(|| self.get_time());
+        if is_unreachable {
+            tracing::warn!(peer = node.0, "node is suspected");
+            let summary = format_args!("Node {} is suspected", node.0);
+            self.state.system.record_event("suspicion", summary, self.describe_suspicion(node));
+            self.state.view.borrow_mut().suspicion_count += 1;
+        } else {
+            tracing::info!(peer = node.0, "node is reachable");
+            self.state.system.record_event(
+                "contact",
+                format_args!("Node {} is reachable", node.0),
+                "",
+            );
+        }
+        self.refresh_view();
+        self.wake_link_process(node);
+        self.wake_suspicion_subscribers();
+    }
+
+    /// Explains why `node`, which must be suspected, is so.
+    pub fn describe_suspicion(&self, node: NodeId) -> String {
+        match self.read_link(node, |link| link.is_local_node_silent) {
+            Some(true) => "it reports that it cannot hear this node".to_owned(),
+            Some(false) => format!("silent for {:.0?}", self.get_failure_timeout(node)),
+            None => (self.get_peer(node).borrow().last_error.as_ref())
+                .map_or_else(|| "not connected".to_owned(), ToString::to_string),
+        }
+    }
+
+    pub(crate) fn wake_suspicion_subscribers(&self) {
+        self.state.view.borrow().suspicion_subscribers.iter().for_each(Waker::wake);
+    }
+
+    /// Recomputes what derives from the claims, suspicions and routes.
+    pub(crate) fn refresh_view(&self) {
+        let placement = self.get_placement();
+        let is_isolated = self.compute_isolation();
+        let mut view = self.state.view.borrow_mut();
+        view.is_isolated = is_isolated;
+        view.monitored_peers = find_monitored_peers(&placement, self.get_local_node());
+        view.direct_peers = (self.iterate_remote_nodes())
+            .filter(|&node| has_working_direct_link(&self.get_peer(node).borrow()))
+            .collect();
+        view.leaders.clear();
+        view.leaders.resize(placement.get_group_count(), None);
+        for node in placement.iterate_nodes().filter(|&node| !self.is_suspected(node)) {
+            for &(group, term) in &self.get_peer(node).borrow().claims {
+                if let Some(leader) = view.leaders.get_mut(usize::from(group))
+                    && leader.is_none_or(|(_, best_term)| term > best_term)
+                {
+                    *leader = Some((node, term));
+                }
+            }
+        }
+        view.leader_subscribers.iter().for_each(Waker::wake);
+    }
+
+    /// The second condition matters when zones are uneven: a zone that holds half of the nodes can
+    /// fail while every group keeps its quorum.
+    fn compute_isolation(&self) -> bool {
+        let placement = self.get_placement();
+        let is_reachable = |node: NodeId| !self.is_suspected(node);
+        let has_quorum =
+            |group| is_majority(placement.get_voters(group).iter().copied().map(is_reachable));
+        let matching_nodes = placement
+            .iterate_nodes()
+            .filter(|&node| placement.get_node(node).is_matching && placement.is_member(node));
+        let nodes = Vec::from_iter(matching_nodes);
+        let mut zones = std::collections::BTreeMap::<u16, bool>::new();
+        for &node in &nodes {
+            *zones.entry(placement.get_node(node).zone).or_default() |= is_reachable(node);
+        }
+        let has_majority =
+            is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values());
+        !has_majority && !is_majority(placement.iterate_groups().map(has_quorum))
+    }
+
+    /// Returns the nodes that have working direct links to both the local node and `target`.
+    pub(crate) fn find_relays(&self, target: NodeId) -> Vec<NodeId> {
+        let can_relay =
+            |peer: &Peer| has_working_direct_link(peer) && peer.direct_peers.contains(target);
+        self.iterate_remote_nodes()
+            .filter(|&node| can_relay(&self.get_peer(node).borrow()))
+            .collect()
+    }
+}
+
+fn has_working_direct_link(peer: &Peer) -> bool {
+    peer.suspected_since.is_none()
+        && peer.link.as_ref().is_some_and(|link| link.request.relay.is_none())
+}
+
+fn is_majority(votes: impl Iterator<Item = bool>) -> bool {
+    votes.map(|vote| if vote { 1 } else { -1 }).sum::<i32>() > 0
+}

@@ -1,0 +1,303 @@
+//! The handle through which processes reach other nodes, and the state behind it.
+//!
+//! The state lives outside the transport's processes, so that sending is a plain append to a socket
+//! buffer and a restart keeps the registrations. No part of it is borrowed while a handler runs.
+
+use super::directory::Directory;
+use super::handshake::Authenticator;
+use super::link::{Link, LinkError};
+use super::loopback::Loopback;
+use super::monitor::{MonitorHandler, Watches};
+use super::wire::{self, Claims, FrameKind};
+use crate::membership::{RemoteClock, View};
+use crate::{ClusterOptions, DetectorOptions, MAX_NODE_COUNT, NodeId, NodeSet};
+use lotus_runtime::{Supervisor, System, Time, Waker};
+use serde::{Deserialize, Serialize};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// The kinds of traffic between nodes. Each has its own handler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Consensus messages.
+    Replication,
+    /// Catch-up data. It has its own connection and is read in the background class, so it delays
+    /// no other service and is not ordered with any.
+    Bulk,
+    /// The application's messages.
+    Application,
+    /// Links and monitors between processes. The transport registers its handler.
+    Monitor,
+    /// The control state and the requests to change it.
+    Control,
+}
+
+const SERVICE_COUNT: usize = Service::Control as usize + 1;
+
+/// Identifies a link within the local incarnation. A newer link has a greater id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub u64);
+
+/// The frame was not sent, because there is no link or it has just ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the link to the node is down")]
+pub struct LinkDown;
+
+/// Receives the frames of one [`Service`].
+///
+/// The methods run inside a transport process, never inside a call to [`Peers`], and may call any
+/// method of `Peers`. A panic exits that process, which resets the link.
+pub trait PeerHandler {
+    /// Handles a frame of the current link to `from`.
+    fn handle_frame(&self, from: NodeId, frame: &[u8]);
+
+    /// Reports that [`Peers::get_link`] has changed for `node`: frames sent earlier may be lost.
+    /// A link that replaces another causes one call.
+    fn handle_link_change(&self, node: NodeId);
+}
+
+/// What the local node knows about another node.
+pub(crate) struct Peer {
+    pub link: Option<Link>,
+    /// The clock of the incarnation at the other end of the latest link.
+    pub clock: RemoteClock,
+    pub suspected_since: Option<Time>,
+    /// From the latest heartbeat.
+    pub claims: Claims,
+    /// From the latest heartbeat.
+    pub direct_peers: NodeSet,
+    /// The number of links that were established.
+    pub link_count: u64,
+    /// Why the latest link or connection attempt failed.
+    pub last_error: Option<LinkError>,
+}
+
+/// The wakers of the transport's processes.
+pub(crate) struct Wakers {
+    pub loopback: Waker,
+    pub bulk: Waker,
+    pub relay: Waker,
+    pub monitor: Waker,
+}
+
+pub(crate) struct State {
+    pub system: System,
+    pub local_node: NodeId,
+    pub(super) directory: RefCell<Directory>,
+    pub detector: DetectorOptions,
+    pub wakers: Wakers,
+    pub authenticator: RefCell<Authenticator>,
+    pub view: RefCell<View>,
+    pub loopback: Loopback,
+    pub watches: Watches,
+    /// Indexed by node id. The local node's entry has no link and is never suspected.
+    peers: Vec<RefCell<Peer>>,
+    /// For each node, the link that the handlers know.
+    announced_links: Vec<Cell<Option<LinkId>>>,
+    handlers: RefCell<[Option<Rc<dyn PeerHandler>>; SERVICE_COUNT]>,
+    last_serial: Cell<u64>,
+}
+
+/// A cheap handle to the links, failure detector and leadership claims of the local node.
+/// It stays valid across restarts of the cluster's processes.
+#[derive(Clone)]
+pub struct Peers {
+    pub(crate) state: Rc<State>,
+}
+
+impl Peers {
+    pub(crate) fn new(supervisor: &Supervisor, options: ClusterOptions, wakers: Wakers) -> Self {
+        let ClusterOptions {
+            node,
+            cluster_id,
+            secret,
+            random_seed,
+            addresses,
+            placement,
+            detector,
+        } = options;
+        let system = supervisor.get_system();
+        let (now, digest) = (system.get_time(), placement.compute_digest());
+        let create_peer = |other| Peer {
+            link: None,
+            clock: RemoteClock::default(),
+            suspected_since: (other != node).then_some(now),
+            claims: Claims::new(),
+            direct_peers: NodeSet::default(),
+            link_count: 0,
+            last_error: None,
+        };
+        let authenticator = Authenticator::new(cluster_id, digest, node, &secret, &random_seed);
+        let state = Rc::new(State {
+            system: system.clone(),
+            local_node: node,
+            directory: RefCell::new(Directory {
+                placement: Rc::new(placement),
+                addresses,
+                link_processes: BTreeMap::new(),
+                supervisor: supervisor.clone(),
+            }),
+            detector,
+            wakers,
+            authenticator: RefCell::new(authenticator),
+            view: RefCell::new(View::new(&detector, now)),
+            loopback: Loopback::default(),
+            watches: Watches::default(),
+            peers: (0..MAX_NODE_COUNT as u16)
+                .map(NodeId)
+                .map(create_peer)
+                .map(RefCell::new)
+                .collect(),
+            announced_links: vec![Cell::new(None); MAX_NODE_COUNT],
+            handlers: RefCell::default(),
+            last_serial: Cell::new(0),
+        });
+        let peers = Self { state };
+        peers.register(Service::Monitor, Rc::new(MonitorHandler(peers.clone())));
+        peers.refresh_view();
+        peers
+    }
+
+    /// Returns the id of the local node.
+    pub fn get_local_node(&self) -> NodeId {
+        self.state.local_node
+    }
+
+    /// Sets the handler of `service`, replacing any earlier one. It is not told of existing links.
+    /// Frames of a service without a handler are dropped.
+    pub fn register(&self, service: Service, handler: Rc<dyn PeerHandler>) {
+        let previous = self.state.handlers.borrow_mut()[service as usize].replace(handler);
+        drop(previous);
+    }
+
+    /// Sends one frame, whose payload `write_payload` appends to the vector, after this turn.
+    /// A frame to the local node is delivered later in this turn.
+    ///
+    /// `write_payload` must not change the existing bytes, send, or query an output length.
+    ///
+    /// # Panics
+    /// If the payload is longer than [`wire::MAX_FRAME_LENGTH`].
+    pub fn send(
+        &self,
+        node: NodeId,
+        service: Service,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), LinkDown> {
+        let write_frame = |output: &mut Vec<u8>| {
+            wire::encode_frame(output, FrameKind::Data(service), write_payload)
+        };
+        if node == self.state.local_node {
+            self.write_loopback(write_frame)
+        } else if service == Service::Bulk {
+            self.write_bulk(node, write_frame)
+        } else {
+            self.write_main(node, write_frame)
+        }
+    }
+
+    /// Returns the current link to `node`. It can exist while `node` is suspected.
+    pub fn get_link(&self, node: NodeId) -> Option<LinkId> {
+        if node == self.state.local_node {
+            return self.state.loopback.get_link();
+        }
+        self.read_link(node, |link| link.id)
+    }
+
+    /// Returns the unsent bytes on the main connection to `node`. Above 32 MiB the link resets.
+    pub fn get_output_length(&self, node: NodeId) -> usize {
+        if node == self.state.local_node {
+            return self.state.loopback.get_length();
+        }
+        self.read_link(node, |link| link.socket.get_output_length()).unwrap_or(0)
+    }
+
+    /// Like [`get_output_length`](Self::get_output_length), for [`Service::Bulk`].
+    pub fn get_bulk_output_length(&self, node: NodeId) -> usize {
+        if node == self.state.local_node {
+            return self.state.loopback.get_length();
+        }
+        self.read_link(node, Link::get_bulk_output_length).unwrap_or(0)
+    }
+
+    /// Converts a reading of `node`'s monotonic clock, received on the current link, to local time.
+    /// The result is never late, and is early by about the smallest recent one-way delay.
+    pub fn convert_time(&self, node: NodeId, remote: Time) -> Time {
+        if node == self.state.local_node {
+            return remote;
+        }
+        self.get_peer(node).borrow().clock.convert_time(remote, self.get_time())
+    }
+
+    /// Returns the smoothed round trip to `node`, if there is a link.
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+        if node == self.state.local_node {
+            return Some(Duration::ZERO);
+        }
+        self.read_link(node, |link| link.round_trip.get_mean())
+    }
+
+    /// Returns the last measured round trip to the remote `node`, if it has a link.
+    pub fn get_latest_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.read_link(node, |link| link.round_trip.latest_sample)
+    }
+
+    /// Returns the time of the runtime.
+    pub fn get_time(&self) -> Time {
+        self.state.system.get_time()
+    }
+
+    pub(crate) fn get_peer(&self, node: NodeId) -> &RefCell<Peer> {
+        &self.state.peers[node.get_index()]
+    }
+
+    pub(crate) fn read_link<R>(&self, node: NodeId, read: impl FnOnce(&Link) -> R) -> Option<R> {
+        self.get_peer(node).borrow().link.as_ref().map(read)
+    }
+
+    /// Iterates over the other nodes.
+    pub fn iterate_remote_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let local_node = self.state.local_node;
+        self.get_placement().iterate_nodes().filter(move |&node| node != local_node)
+    }
+
+    /// Returns a number greater than all that it returned before.
+    pub(crate) fn generate_serial(&self) -> u64 {
+        self.state.last_serial.update(|serial| serial + 1);
+        self.state.last_serial.get()
+    }
+
+    pub(crate) fn wake_link_process(&self, node: NodeId) {
+        if node == self.state.local_node {
+            self.state.wakers.loopback.wake();
+        } else {
+            self.get_link_waker(node).wake();
+        }
+    }
+
+    pub(super) fn deliver_frame(&self, from: NodeId, service: Service, frame: &[u8]) {
+        let handler = self.state.handlers.borrow()[service as usize].clone();
+        if let Some(handler) = handler {
+            handler.handle_frame(from, frame);
+        }
+    }
+
+    /// Tells the handlers about the link to `node` if it has changed since they were last told.
+    pub(super) fn announce_link(&self, node: NodeId) {
+        let (link, announced) =
+            (self.get_link(node), &self.state.announced_links[node.get_index()]);
+        if announced.get() != link {
+            // No link has id 0, so after a panic in one handler the restarted process tells all.
+            announced.set(Some(LinkId(0)));
+            self.state.wakers.relay.wake();
+            let handlers = self.state.handlers.borrow().clone();
+            handlers.iter().flatten().for_each(|handler| handler.handle_link_change(node));
+            announced.set(link);
+        }
+    }
+
+    pub(crate) fn remove_handlers(&self) {
+        drop(self.state.handlers.take());
+    }
+}
