@@ -2,7 +2,8 @@
 
 use crate::Logins;
 use lotus_protocol::{
-    ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, PROTOCOL_VERSION, ServerMessage,
+    ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
+    ServerMessage,
 };
 use lotus_runtime::{Context, ExitReason, Listener, Outcome, Process, Socket, Time};
 use lotus_types::{FirmId, Secret, SessionId};
@@ -92,7 +93,7 @@ pub fn authenticate(
     session: SessionId,
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
-    if protocol_version != PROTOCOL_VERSION {
+    if !(MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION).contains(&protocol_version) {
         return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
     }
     check_credentials(logins, session, secret)

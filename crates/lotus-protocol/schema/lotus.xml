@@ -5,7 +5,7 @@
   of the frame, its own two bytes included, and is at most 16384.
   Clients send template ids below 100, and the venue sends the others.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="1"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="2"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -137,6 +137,7 @@
       <validValue name="NotHosted">1</validValue>
       <validValue name="Unavailable">2</validValue>
       <validValue name="Expired">3</validValue>
+      <validValue name="HistoryLost" sinceVersion="2">4</validValue>
     </enum>
   </types>
 
@@ -281,6 +282,12 @@
   <sbe:message name="ReportsExpired" id="108" blockLength="10" description="The replay continues after reports that are no longer retained">
     <field name="last_report_number" id="7" type="uint64" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="GenerationStarted" id="109" blockLength="18" sinceVersion="2" description="The stream continues at generation + 1, after a restore or a forced recovery">
+    <field name="generation" id="220" type="uint64" offset="0"/>
+    <field name="last_number" id="221" type="uint64" offset="8"/>
+    <field name="partition" id="6" type="uint16" offset="16"/>
   </sbe:message>
 
   <sbe:message name="Accepted" id="111" blockLength="72" description="Report: a new order was sequenced">

@@ -207,5 +207,6 @@ define_enumerations! {
         1 => [Self::NotHosted],
         2 => [Self::Unavailable],
         3 => [Self::Expired],
+        4 => [Self::HistoryLost],
     }
 }

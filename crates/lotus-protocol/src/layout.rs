@@ -2,7 +2,8 @@
 //!
 //! Each row gives the template id, the schema name, the root block's fields in wire order, an
 //! optional group or text, and the Rust value, which serves as both pattern and constructor.
-//! Fields are only ever appended, and `schema/lotus.xml` changes with them.
+//! Fields are only ever appended, and `schema/lotus.xml` changes with them. A field that a later
+//! version adds has `= value`, which is its value in a block that ends before it.
 
 use crate::{
     ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
@@ -12,7 +13,7 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Action, Auction, AveragePrice, CancelReason, CancelScope, FeedEvent, FeedMessage, FirmId,
+    Action, Auction, AveragePrice, CancelReason, CancelScope, FeedEvent, FeedMessage, FirmId, Fork,
     Instrument, Liquidity, OrderId, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
     RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
     SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
@@ -53,9 +54,19 @@ pub trait Message: Sized + std::fmt::Debug + PartialEq {
     fn decode_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError>;
 }
 
+/// Expands to the number of bytes that a block must have for a field.
+macro_rules! get_required_length {
+    ($type:ty) => {
+        <$type>::LENGTH
+    };
+    ($type:ty = $default:expr) => {
+        0
+    };
+}
+
 macro_rules! define_codec {
     ($message:ident: $(
-        $template_id:literal $name:ident { $($field:ident: $type:ty),* $(,)? }
+        $template_id:literal $name:ident { $($field:ident: $type:ty $(= $default:expr)?),* $(,)? }
         $(+ { $tail:ident: $tail_type:ty })? = [$($value:tt)+]
     )*) => {
         impl Message for $message {
@@ -102,10 +113,13 @@ macro_rules! define_codec {
                 let message = match frame.template_id {
                     $($template_id => {
                         let mut body = Reader { message: stringify!($name), bytes: frame.body };
-                        let known_length = 0 $(+ <$type>::LENGTH)*;
+                        let min_length = 0 $(+ get_required_length!($type $(= $default)?))*;
                         let _block =
-                            &mut body.take_block("block_length", frame.block_length, known_length)?;
-                        $(let $field = _block.read::<$type>(stringify!($field))?;)*
+                            &mut body.take_block("block_length", frame.block_length, min_length)?;
+                        $(let $field = match _block.bytes {
+                            $([] => $default,)?
+                            _ => _block.read::<$type>(stringify!($field))?,
+                        };)*
                         $(let $tail = <$tail_type>::read(&mut body, stringify!($tail))?;)?
                         $($value)+
                     })*
@@ -226,6 +240,9 @@ define_codec! { ServerMessage:
 
     108 ReportsExpired { last_report_number: u64, partition: PartitionId }
     = [Self::ReportsExpired { partition, last_report_number }]
+
+    109 GenerationStarted { generation: u64, last_number: u64, partition: PartitionId }
+    = [Self::GenerationStarted { partition, fork: Fork { last_number, generation } }]
 
     111 Accepted {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,

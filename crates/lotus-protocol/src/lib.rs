@@ -31,7 +31,10 @@ pub use message::{
 };
 
 /// The `protocol_version` that this crate sends at login, and the `version` of its schema.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
+
+/// The lowest `protocol_version` that the venue accepts.
+pub const MIN_PROTOCOL_VERSION: u16 = 1;
 
 /// The `schemaId` of every message header.
 pub const SCHEMA_ID: u16 = 0x4c58;

@@ -1,8 +1,9 @@
 //! The messages of the order port and the feed port.
 
 use lotus_types::{
-    FeedMessage, FirmId, Instrument, PartitionId, Price, Quantity, RefuseReason, RejectReason,
-    Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol, TradingPhase,
+    FeedMessage, FirmId, Fork, Instrument, PartitionId, Price, Quantity, RefuseReason,
+    RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol,
+    TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -123,6 +124,14 @@ pub enum ServerMessage {
         /// Number of the last report that cannot be sent.
         last_report_number: u64,
     },
+    /// Since version 2, on both ports: the session's reports, or the channel's messages, have
+    /// reached a fork and continue at `generation + 1`.
+    GenerationStarted {
+        /// The partition.
+        partition: PartitionId,
+        /// The numbers between which the stream jumps.
+        fork: Fork,
+    },
     /// The request has had no effect and never will. Not numbered and never replayed.
     Refused {
         /// The request.
@@ -232,7 +241,7 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the channel's next message on this connection.
         next_number: u64,
-        /// `false` if this replica has no leader or is rebuilding, so another may be ahead of it.
+        /// Whether this replica has recent evidence that it lacks nothing that is committed.
         is_current: bool,
     },
 }
@@ -258,7 +267,7 @@ pub enum LogoutReason {
     /// The client's clock is wrong.
     #[error("the login epoch is more than a day ahead of the venue's clock")]
     InvalidEpoch,
-    /// The client's saved position belongs to another session or venue.
+    /// The client's saved position belongs to another session or venue, or to a lost history.
     #[error("the login names a partition or a report that does not exist")]
     InvalidReportNumber,
     /// See [`IDLE_INTERVAL_COUNT`](crate::IDLE_INTERVAL_COUNT).
@@ -287,4 +296,7 @@ pub enum SubscribeRejectReason {
     /// Start from a snapshot or a later number.
     #[error("the message is no longer retained")]
     Expired,
+    /// Since version 2. Discard what was received, and start again.
+    #[error("the position is in a history that a restore or a forced recovery has discarded")]
+    HistoryLost,
 }

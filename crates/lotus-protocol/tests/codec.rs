@@ -211,6 +211,10 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 retry_after_us: numbers[1] as u32,
             },
             ReportsExpired { partition, last_report_number: numbers[1] },
+            GenerationStarted {
+                partition,
+                fork: Fork { last_number: numbers[1], generation: numbers[2] },
+            },
             Pending { request_id },
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
             Heartbeat { client_time: numbers[0], gateway_time },

@@ -26,7 +26,7 @@ fn encodes_the_worked_example() {
     let mut frames = vec![Vec::new(); 5];
 
     ClientMessage::Login {
-        protocol_version: 1,
+        protocol_version: 2,
         session: SessionId(7),
         secret: Secret([0xab; 32]),
         login_epoch: 1_800_000_000_000_000,

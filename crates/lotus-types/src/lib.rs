@@ -7,6 +7,7 @@
 mod audit;
 mod cache;
 mod feed;
+mod fork;
 mod label;
 mod market;
 mod node;
@@ -21,6 +22,7 @@ mod symbol;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use feed::{FeedEvent, FeedMessage};
+pub use fork::Fork;
 pub use label::{
     Account, ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
     RequestKind, RequestLabel, RestatedTerms,

@@ -7,7 +7,7 @@ from typing import Annotated, ClassVar
 from .fields import Scalar
 
 SCHEMA_ID = 19544
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 Uint8 = Annotated[int, Scalar("B")]
 Uint16 = Annotated[int, Scalar("H")]
@@ -147,6 +147,7 @@ class SubscribeRejectReason(Enum):
     NOT_HOSTED = 1
     UNAVAILABLE = 2
     EXPIRED = 3
+    HISTORY_LOST = 4
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -377,6 +378,16 @@ class ReportsExpired:
 
     TEMPLATE_ID: ClassVar[int] = 108
     last_report_number: Uint64
+    partition: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class GenerationStarted:
+    """The stream continues at generation + 1, after a restore or a forced recovery."""
+
+    TEMPLATE_ID: ClassVar[int] = 109
+    generation: Uint64
+    last_number: Uint64
     partition: Uint16
 
 
@@ -765,6 +776,7 @@ ServerMessage = (
     | Heartbeat
     | Logout
     | ReportsExpired
+    | GenerationStarted
     | Accepted
     | Replaced
     | Canceled
