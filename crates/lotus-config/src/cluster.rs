@@ -1,6 +1,6 @@
 //! The cluster file and the node file.
 
-use crate::files::{check_permissions, parse_toml, read_secret, read_text};
+use crate::files::{parse_toml, read_secret, read_text};
 use crate::validation::{Location, validate_cluster};
 use crate::{ConfigError, ReferenceData, Settings, reference};
 use lotus_types::Secret;
@@ -153,14 +153,14 @@ impl ClusterConfig {
         Ok((config, node_id))
     }
 
-    /// Reads and validates the instruments, firms and logins.
+    /// Reads and validates the instruments, firms and logins. It omits logins without a secret.
     pub fn load_reference_data(&self) -> Result<ReferenceData, ConfigError> {
         let instruments = reference::read_instruments(&self.instruments_file)?;
         reference::check_locates(&instruments, self.partition_count)
             .map_err(|cause| ConfigError::new(&self.instruments_file, cause))?;
         let firms = reference::read_firms(&self.firms_file)?;
-        check_permissions(&self.logins_file)?;
-        let logins = reference::read_logins(&self.logins_file, &firms, || None)?;
+        let rows = self.load_login_rows(Some(&firms), || None)?;
+        let logins = rows.iter().filter_map(crate::LoginRow::get_login).collect();
         Ok(ReferenceData { instruments, firms, logins })
     }
 

@@ -121,18 +121,36 @@ pub fn update_settings(
     config: &ClusterConfig,
     settings: &Settings,
 ) -> Result<ClusterConfig, ConfigError> {
-    let path = &config.path;
-    if settings.extended_range != config.settings.extended_range {
-        return Err(ConfigError::new(path, "extended_range is fixed when the cluster is created"));
+    let (text, updated_config) = config.format_with_settings(settings)?;
+    if updated_config.get_tls_options().scope != config.get_tls_options().scope {
+        config.nodes.iter().try_for_each(|node| updated_config.issue_missing_certificate(node))?;
     }
-    let mut document = read_document(path)?;
-    let table = document.entry("settings").or_insert_with(toml_edit::table);
-    for (key, value) in settings.collect_changes(&config.settings) {
-        table[&key] = value.to_string().parse().expect("a TOML value prints as valid TOML");
-    }
-    let text = document.to_string();
-    let updated_config = ClusterConfig::parse(path, &text)?;
-    config.nodes.iter().try_for_each(|node| updated_config.issue_missing_certificate(node))?;
-    write_file(path, text.as_bytes(), WriteMode::Replace)?;
+    write_file(&config.path, text.as_bytes(), WriteMode::Replace)?;
     Ok(updated_config)
+}
+
+impl ClusterConfig {
+    /// Fails if [`update_settings`] would refuse `settings`.
+    pub fn check_settings(&self, settings: &Settings) -> Result<(), ConfigError> {
+        self.format_with_settings(settings).map(drop)
+    }
+
+    fn format_with_settings(&self, settings: &Settings) -> Result<(String, Self), ConfigError> {
+        let path = &self.path;
+        if settings.extended_range != self.settings.extended_range {
+            let cause = "extended_range is fixed when the cluster is created";
+            return Err(ConfigError::new(path, cause));
+        }
+        let mut document = read_document(path)?;
+        let table = document.entry("settings").or_insert_with(toml_edit::table);
+        for (key, value) in settings.collect_changes(&self.settings) {
+            table[&key] = value.to_string().parse().expect("a TOML value prints as valid TOML");
+        }
+        let values = settings.create_table();
+        for key in self.settings.create_table().keys().filter(|key| !values.contains_key(*key)) {
+            table[key] = toml_edit::Item::None;
+        }
+        let text = document.to_string();
+        Self::parse(path, &text).map(|config| (text, config))
+    }
 }

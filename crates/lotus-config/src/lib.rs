@@ -8,11 +8,13 @@ mod cluster;
 mod create;
 mod error;
 mod files;
+mod logins;
 mod market_data;
 mod nodes;
 mod percentage;
 mod reference;
 mod schedule;
+mod setting_keys;
 mod settings;
 mod table;
 mod tls;
@@ -26,11 +28,11 @@ pub use files::{
     WriteMode, create_directories, generate_secret, open_text, publish_file, read_secret,
     write_file, write_secret,
 };
+pub use logins::{Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins};
 pub use nodes::{ClusterFiles, write_cluster_files};
-pub use reference::{
-    Firm, Login, ReferenceData, escape_cell, read_firms, read_instruments, read_logins,
-};
+pub use reference::{Firm, ReferenceData, escape_cell, read_firms, read_instruments};
 pub use schedule::Schedule;
-pub use settings::{Durability, SettingError, SettingOverride, Settings};
+pub use setting_keys::{SettingError, SettingOverride};
+pub use settings::{Durability, Settings};
 pub use table::{Row, TableReader};
 pub use validation::MAX_NODE_COUNT;

@@ -1,15 +1,14 @@
 //! Instruments, firms and logins, and their CSV files.
 
-use crate::{ConfigError, Row, TableReader};
-use lotus_types::{FirmId, Instrument, Quantity, Secret, SessionId};
-use std::collections::{HashMap, HashSet};
+use crate::{ConfigError, Login, LoginRow, Row, TableReader};
+use lotus_types::{FirmId, Instrument, Quantity};
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::hash::Hash;
 use std::path::Path;
 
 const INSTRUMENT_COLUMNS: [&str; 3] = ["symbol", "tick_size", "lot_size"];
 const FIRM_COLUMNS: [&str; 2] = ["firm", "name"];
-const LOGIN_COLUMNS: [&str; 3] = ["session", "firm", "secret"];
 /// A spreadsheet evaluates a cell that starts with one of these, unless `'` precedes it.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 
@@ -20,17 +19,6 @@ pub struct Firm {
     pub id: FirmId,
     /// For display.
     pub name: String,
-}
-
-/// The credentials of one session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Login {
-    /// The session.
-    pub session: SessionId,
-    /// The firm that the session trades for.
-    pub firm: FirmId,
-    /// Proves the session's identity.
-    pub secret: Secret,
 }
 
 /// The contents of the three CSV files, in file order.
@@ -47,7 +35,7 @@ pub struct ReferenceData {
 /// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units) and `lot_size`.
 pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
     let mut lot_size_sum = 0_u64;
-    read_unique_rows(path, &INSTRUMENT_COLUMNS, |row| {
+    read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
         let instrument = Instrument { symbol, tick_size, lot_size };
@@ -76,7 +64,7 @@ pub(crate) fn check_locates(
 
 /// Reads a CSV file with the columns `firm` and `name`.
 pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
-    read_unique_rows(path, &FIRM_COLUMNS, |row| {
+    read_unique_rows(path, &FIRM_COLUMNS, 2, |row| {
         let (id, text) = (FirmId(row.parse_integer(0)?), row.get_text(1)?);
         if text.is_empty() || text.contains(char::is_control) {
             return Err(row.create_error(format!("name {text:?} must be one non-empty line")));
@@ -85,32 +73,14 @@ pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
     })
 }
 
-/// Reads a CSV file with the columns `session`, `firm` and `secret`. An empty `secret` takes the
-/// value of `create_secret`, and is an error if that returns `None`.
-pub fn read_logins(
-    path: &Path,
-    firms: &[Firm],
-    create_secret: impl Fn() -> Option<Secret>,
-) -> Result<Vec<Login>, ConfigError> {
-    let firm_ids: HashSet<_> = firms.iter().map(|firm| firm.id).collect();
-    read_unique_rows(path, &LOGIN_COLUMNS, |row| {
-        let (session, firm) = (SessionId(row.parse_integer(0)?), FirmId(row.parse_integer(1)?));
-        if !firm_ids.contains(&firm) {
-            return Err(row.create_error(format!("firm {firm} is not in the firms file")));
-        }
-        let created_secret = row.is_empty(2).then(&create_secret).flatten();
-        let secret = created_secret.map_or_else(|| row.parse_text(2), Ok)?;
-        Ok((session, Login { session, firm, secret }))
-    })
-}
-
 /// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.
-fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
+pub(crate) fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
     path: &Path,
     columns: &[&'static str],
+    required_count: usize,
     mut parse_row: impl FnMut(&Row) -> Result<(Key, Value), ConfigError>,
 ) -> Result<Vec<Value>, ConfigError> {
-    let mut reader = TableReader::open(path, columns)?;
+    let mut reader = TableReader::open_with_optional(path, columns, required_count)?;
     let (mut values, mut lines) = (Vec::new(), HashMap::new());
     while let Some(row) = reader.read_row()? {
         let (key, value) = parse_row(&row)?;
@@ -131,23 +101,23 @@ impl ReferenceData {
         })
     }
 
-    pub(crate) fn format_instruments(&self) -> Vec<u8> {
+    /// Returns the contents of an instruments file.
+    pub fn format_instruments(&self) -> Vec<u8> {
         format_table(INSTRUMENT_COLUMNS, &self.instruments, |instrument| {
             let Instrument { symbol, tick_size, lot_size } = instrument;
             [symbol.to_string(), tick_size.format_decimal(), lot_size.to_string()]
         })
     }
 
-    pub(crate) fn format_firms(&self) -> Vec<u8> {
+    /// Returns the contents of a firms file.
+    pub fn format_firms(&self) -> Vec<u8> {
         format_table(FIRM_COLUMNS, &self.firms, |Firm { id, name }| {
             [id.to_string(), escape_cell(name)]
         })
     }
 
     pub(crate) fn format_logins(&self) -> Vec<u8> {
-        format_table(LOGIN_COLUMNS, &self.logins, |Login { session, firm, secret }| {
-            [session.to_string(), firm.to_string(), secret.expose_hex()]
-        })
+        crate::format_login_rows(&Vec::from_iter(self.logins.iter().copied().map(LoginRow::from)))
     }
 }
 
@@ -171,7 +141,7 @@ fn is_formula(text: &str) -> bool {
     text.trim_start_matches(is_padding).starts_with(FORMULA_PREFIXES)
 }
 
-fn format_table<Value, const COLUMN_COUNT: usize>(
+pub(crate) fn format_table<Value, const COLUMN_COUNT: usize>(
     columns: [&str; COLUMN_COUNT],
     values: &[Value],
     format_row: impl Fn(&Value) -> [String; COLUMN_COUNT],

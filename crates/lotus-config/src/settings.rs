@@ -1,12 +1,11 @@
 //! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
+//! It belongs to the whole venue unless `NODE_KEYS` in `setting_keys.rs` lists it.
 
-use crate::error::hide_secrets;
 use crate::market_data::{deserialize_line, deserialize_networks};
 use crate::{Schedule, percentage};
 use lotus_types::{RateLimits, RiskLimits, SelfTradePrevention, TradingRules};
 use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::str::FromStr;
 use std::time::Duration;
 
 /// When a replica counts an entry as stored.
@@ -207,11 +206,6 @@ impl Default for Settings {
     }
 }
 
-/// An unknown setting or an invalid value.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct SettingError(String);
-
 impl Settings {
     /// Turns off cancel on disconnect, self-trade prevention, price bands, risk limits and throttles.
     pub fn disable_protection(&mut self) {
@@ -252,54 +246,6 @@ impl Settings {
             reopening_auction_ms: self.reopening_auction.as_millis() as u32,
             has_extended_range: self.extended_range,
         }
-    }
-
-    /// Sets one value from command-line text, such as `("order_deadline", "20ms")`.
-    pub fn set(&mut self, key: &str, value: &str) -> Result<(), SettingError> {
-        let mut table = self.create_table();
-        table.insert(key.to_owned(), value.parse().unwrap_or_else(|_| value.into()));
-        *self = table.try_into().map_err(|error: toml::de::Error| {
-            SettingError(hide_secrets(&format!("setting {key:?}: {}", error.message())))
-        })?;
-        Ok(())
-    }
-
-    /// Sets the values in order.
-    pub fn apply_overrides(&mut self, overrides: &[SettingOverride]) -> Result<(), SettingError> {
-        overrides.iter().try_for_each(|setting| self.set(&setting.key, &setting.value))
-    }
-
-    /// Returns the values that differ from those in `base`.
-    pub(crate) fn collect_changes(&self, base: &Self) -> toml::Table {
-        let (mut table, base_table) = (self.create_table(), base.create_table());
-        table.retain(|key, value| base_table.get(key) != Some(value));
-        table
-    }
-
-    fn create_table(&self) -> toml::Table {
-        toml::Table::try_from(self).expect("every setting has a TOML representation")
-    }
-}
-
-/// A `KEY=VALUE` command-line argument. Parsing checks both the key and the value.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SettingOverride {
-    /// Name of a field of [`Settings`].
-    pub key: String,
-    /// The value as typed.
-    pub value: String,
-}
-
-impl FromStr for SettingOverride {
-    type Err = SettingError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (key, value) = text.split_once('=').ok_or_else(|| {
-            SettingError("expected KEY=VALUE, such as order_deadline=20ms".to_owned())
-        })?;
-        let (key, value) = (key.trim().to_owned(), value.trim().to_owned());
-        Settings::default().set(&key, &value)?;
-        Ok(Self { key, value })
     }
 }
 

@@ -273,3 +273,39 @@ fn refuses_an_instrument_without_an_itch_locate_code() {
     data.instruments.pop();
     create_cluster(directory.path(), &data).unwrap().load_reference_data().unwrap();
 }
+
+#[test]
+fn generates_secrets_for_a_logins_file_without_that_column() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "Session;Firm\n1;7\n").unwrap();
+    let (firms, secret) = (create_reference_data(0).firms, generate_secret());
+
+    let logins = read_logins(file.path(), &firms, || Some(secret)).unwrap();
+
+    assert_eq!(logins, [Login { session: SessionId(1), firm: FirmId(7), secret }]);
+    let error = read_logins(file.path(), &firms, || None).unwrap_err().to_string();
+    assert!(error.ends_with("2: secret: the header lacks this column"), "{error}");
+}
+
+#[test]
+fn reads_the_hashes_file_only_where_the_logins_file_is_absent() {
+    let (directory, data) = (tempfile::tempdir().unwrap(), create_reference_data(1));
+    let config = create_cluster(directory.path(), &data).unwrap();
+    let row = LoginRow::from(data.logins[0]);
+    let hashed_row = LoginRow { credential: Credential::Hashes([7; 64]), ..row };
+    fs::write(config.get_login_hashes_file(), format_login_rows(&[hashed_row])).unwrap();
+
+    assert_eq!(config.load_login_rows(None, || None).unwrap(), [row]);
+    fs::remove_file(&config.logins_file).unwrap();
+    assert_eq!(config.load_login_rows(None, || None).unwrap(), [hashed_row]);
+}
+
+#[test]
+fn tells_to_save_a_workbook_as_csv() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for contents in [&b"PK\x03\x04\x14\0\x06\0"[..], b"\xD0\xCF\x11\xE0\xA1\xB1\x1A\xE1"] {
+        fs::write(&file, contents).unwrap();
+        let error = read_instruments(file.path()).unwrap_err().to_string();
+        assert!(error.ends_with("save the sheet as CSV UTF-8"), "{error}");
+    }
+}

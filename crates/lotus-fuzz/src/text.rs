@@ -155,7 +155,8 @@ pub fn check_argument(input: &[u8]) -> bool {
     });
     let setting = text.parse().ok().map(|SettingOverride { key, value }| {
         let mut settings = Settings::default();
-        settings.set(&key, &value).unwrap();
+        // A key inside a table is valid only together with the others.
+        assert!(settings.set(&key, &value).is_ok() || key.contains('.'));
         assert_settings_round_trip(&settings);
     });
     let price = Price::parse_decimal(text)

@@ -19,6 +19,10 @@ use std::str::FromStr;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must end within this many bytes of the start of the file.
 const HEADER_SEARCH_LENGTH: usize = 64 << 10;
+/// The start of a ZIP archive (`.xlsx`, `.ods`, `.numbers`) and of a compound file (`.xls`).
+const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xD0\xCF\x11\xE0"];
+/// The field index of an optional column that the header lacks.
+const ABSENT_INDEX: usize = usize::MAX;
 
 /// Reads the named columns of a CSV file, one row at a time.
 ///
@@ -47,11 +51,25 @@ struct Header {
 impl TableReader {
     /// Opens a file whose header has all `columns`. A [`Row`] takes indexes into `columns`.
     pub fn open(path: &Path, columns: &[&'static str]) -> Result<Self, ConfigError> {
+        Self::open_with_optional(path, columns, columns.len())
+    }
+
+    /// Like [`open`](Self::open), but only the first `required_count` columns must be present.
+    /// The values of an absent column are empty.
+    pub fn open_with_optional(
+        path: &Path,
+        columns: &[&'static str],
+        required_count: usize,
+    ) -> Result<Self, ConfigError> {
         let mut input = open_text(path)?;
         let mut prefix = Vec::new();
         let read_result = input.by_ref().take(HEADER_SEARCH_LENGTH as u64).read_to_end(&mut prefix);
         read_result.map_err(|error| ConfigError::new(path, error))?;
-        let header = find_header(path, &prefix, columns)?;
+        if WORKBOOK_SIGNATURES.iter().any(|signature| prefix.starts_with(signature)) {
+            let cause = "this is a spreadsheet workbook or an archive; save the sheet as CSV UTF-8";
+            return Err(ConfigError::new(path, cause));
+        }
+        let header = find_header(path, &prefix, columns, required_count)?;
         let input: Box<dyn BufRead + Send> =
             Box::new(BufReader::with_capacity(64 << 10, Cursor::new(prefix).chain(input)));
         let mut records = RecordReader::new(input, header.delimiter);
@@ -166,6 +184,9 @@ impl<'a> Row<'a> {
 
     fn get_required_text(&self, column: usize) -> Result<&'a str, ConfigError> {
         match self.get_text(column)? {
+            "" if self.0.header.columns[column].1 == ABSENT_INDEX => {
+                Err(self.create_column_error(column, "the header lacks this column"))
+            }
             "" => Err(self.create_column_error(column, "the value is empty")),
             text => Ok(text),
         }
@@ -177,13 +198,15 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Finds the first record that has all `columns` under one of the delimiters. Without one, the
-/// error describes the record that has the most.
+/// Finds the first record that has the required `columns` under one of the delimiters. Without one,
+/// the error describes the record that has the most.
 fn find_header(
     path: &Path,
     prefix: &[u8],
     columns: &[&'static str],
+    required_count: usize,
 ) -> Result<Header, ConfigError> {
+    let (columns, optional_columns) = columns.split_at(required_count);
     let mut closest = Header { delimiter: b',', line: 1, field_count: 0, columns: Vec::new() };
     for delimiter in DELIMITERS {
         let mut records = RecordReader::new(prefix, delimiter);
@@ -197,10 +220,13 @@ fn find_header(
                 Some((column, names.iter().position(|name| *name == expected_name)?))
             };
             let found: Vec<_> = columns.iter().filter_map(find_column).collect();
-            let header = Header { delimiter, line, field_count, columns: found };
+            let mut header = Header { delimiter, line, field_count, columns: found };
             if header.columns.len() == columns.len() {
-                let is_repeated =
-                    |&&(_, index): &&(_, usize)| names[index + 1..].contains(&names[index]);
+                let find_optional = |column| find_column(column).unwrap_or((column, ABSENT_INDEX));
+                header.columns.extend(optional_columns.iter().map(find_optional));
+                let is_repeated = |&&(_, index): &&(_, usize)| {
+                    index != ABSENT_INDEX && names[index + 1..].contains(&names[index])
+                };
                 if let Some((column, _)) = header.columns.iter().find(is_repeated) {
                     let cause = format!("the header has the column {column} twice");
                     return Err(ConfigError::new(path, cause).with_line(line));

@@ -1,0 +1,138 @@
+//! The logins file, whose rows have either a member's secret or only its hash.
+
+use crate::files::check_permissions;
+use crate::reference::{format_table, read_unique_rows};
+use crate::{ClusterConfig, ConfigError, Firm};
+use lotus_types::{FirmId, Secret, SessionId};
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
+
+/// The credentials of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Login {
+    /// The session.
+    pub session: SessionId,
+    /// The firm that the session trades for.
+    pub firm: FirmId,
+    /// Proves the session's identity.
+    pub secret: Secret,
+}
+
+/// What a logins file has of a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Credential {
+    /// The secret, with which a client can log in.
+    Secret(Secret),
+    /// The hashes with which a node verifies it.
+    Hashes([u8; 64]),
+}
+
+/// One row of a logins file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoginRow {
+    /// The session.
+    pub session: SessionId,
+    /// The firm that the session trades for.
+    pub firm: FirmId,
+    /// The column `secret` or, if that is empty, `secret_hash`.
+    pub credential: Credential,
+}
+
+impl From<Login> for LoginRow {
+    fn from(Login { session, firm, secret }: Login) -> Self {
+        Self { session, firm, credential: Credential::Secret(secret) }
+    }
+}
+
+impl LoginRow {
+    /// Returns `None` if the row has only a hash.
+    pub fn get_login(&self) -> Option<Login> {
+        let Credential::Secret(secret) = self.credential else { return None };
+        Some(Login { session: self.session, firm: self.firm, secret })
+    }
+}
+
+/// Reads a CSV file with the columns `session` and `firm`, and optionally `secret` and
+/// `secret_hash`. A row with neither takes the value of `create_secret`, and is an error if that
+/// returns `None`. If `firms` is given, it must have each row's firm.
+pub fn read_login_rows(
+    path: &Path,
+    firms: Option<&[Firm]>,
+    create_secret: impl Fn() -> Option<Secret>,
+) -> Result<Vec<LoginRow>, ConfigError> {
+    let firm_ids: Option<HashSet<_>> = firms.map(|all| all.iter().map(|firm| firm.id).collect());
+    read_unique_rows(path, &COLUMNS, 2, |row| {
+        let (session, firm) = (SessionId(row.parse_integer(0)?), FirmId(row.parse_integer(1)?));
+        if firm_ids.as_ref().is_some_and(|ids| !ids.contains(&firm)) {
+            return Err(row.create_error(format!("firm {firm} is not in the firms file")));
+        }
+        let credential = if row.is_empty(2) && !row.is_empty(3) {
+            let create_error = |_| row.create_error("secret_hash must be 128 hexadecimal digits");
+            Credential::Hashes(hex::FromHex::from_hex(row.get_text(3)?).map_err(create_error)?)
+        } else {
+            let created_secret = row.is_empty(2).then(&create_secret).flatten();
+            Credential::Secret(created_secret.map_or_else(|| row.parse_text(2), Ok)?)
+        };
+        Ok((session, LoginRow { session, firm, credential }))
+    })
+}
+
+/// Like [`read_login_rows`], for a file in which no row has only a hash.
+pub fn read_logins(
+    path: &Path,
+    firms: &[Firm],
+    create_secret: impl Fn() -> Option<Secret>,
+) -> Result<Vec<Login>, ConfigError> {
+    let convert_row = |row: &LoginRow| {
+        let describe = || format!("session {} has a secret_hash but no secret", row.session);
+        row.get_login().ok_or_else(|| ConfigError::new(path, describe()))
+    };
+    read_login_rows(path, Some(firms), create_secret)?.iter().map(convert_row).collect()
+}
+
+/// Returns the contents of a logins file. It has the column `secret_hash` only if a row needs it.
+pub fn format_login_rows(rows: &[LoginRow]) -> Vec<u8> {
+    let format_cell = |row: &LoginRow, column| match (column, row.credential) {
+        (0, _) => row.session.to_string(),
+        (1, _) => row.firm.to_string(),
+        (2, Credential::Secret(secret)) => secret.expose_hex(),
+        (3, Credential::Hashes(hashes)) => hex::encode(hashes),
+        _ => String::new(),
+    };
+    let [secret_columns @ .., _] = COLUMNS;
+    if rows.iter().all(|row| row.get_login().is_some()) {
+        format_table(secret_columns, rows, |row| [0, 1, 2].map(|column| format_cell(row, column)))
+    } else {
+        format_table(COLUMNS, rows, |row| [0, 1, 2, 3].map(|column| format_cell(row, column)))
+    }
+}
+
+impl ClusterConfig {
+    /// Returns the path of the copy of the logins file that has only hashes, for nodes' machines.
+    pub fn get_login_hashes_file(&self) -> PathBuf {
+        self.logins_file.with_extension("hashes.csv")
+    }
+
+    /// Returns the logins file or, on a machine that has only that, its copy with hashes.
+    pub fn select_logins_file(&self) -> PathBuf {
+        let hashes_file = self.get_login_hashes_file();
+        let has_only_hashes = !self.logins_file.exists() && hashes_file.exists();
+        if has_only_hashes { hashes_file } else { self.logins_file.clone() }
+    }
+
+    /// Calls [`read_login_rows`] on the selected file, which must be private if it has secrets.
+    pub fn load_login_rows(
+        &self,
+        firms: Option<&[Firm]>,
+        create_secret: impl Fn() -> Option<Secret>,
+    ) -> Result<Vec<LoginRow>, ConfigError> {
+        let path = self.select_logins_file();
+        let rows = read_login_rows(&path, firms, create_secret)?;
+        if rows.iter().any(|row| row.get_login().is_some()) {
+            check_permissions(&path)?;
+        }
+        Ok(rows)
+    }
+}
