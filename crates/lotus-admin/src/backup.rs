@@ -26,7 +26,7 @@ use std::time::Duration;
 /// The file of a backup that holds the changes of reference data on the running cluster.
 pub const BACKUP_RECORDS_FILE: &str = "reference.json";
 /// The version of the description and of the set of files.
-const BACKUP_FORMAT_VERSION: u16 = 1;
+const BACKUP_FORMAT_VERSION: u16 = 2;
 const DESCRIPTION_FILE: &str = "backup.json";
 const REFERENCE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -133,8 +133,8 @@ fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
     let value: serde_json::Value = read_json(&path).context("this is no complete backup")?;
     let (version, path) = (&value["format_version"], path.display());
     ensure!(
-        *version == BACKUP_FORMAT_VERSION,
-        "{path} has format version {version}; this build reads version {BACKUP_FORMAT_VERSION}"
+        (1..=BACKUP_FORMAT_VERSION).any(|supported| *version == supported),
+        "{path} has format version {version}; this build reads versions 1 to {BACKUP_FORMAT_VERSION}"
     );
     serde_json::from_value(value).with_context(|| format!("cannot read {path}"))
 }

@@ -5,25 +5,31 @@
 
 use crate::book::BookState;
 use crate::store::OrderStore;
-use crate::{Book, RestingOrder};
+use crate::{Book, RestingOrder, format1};
 use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
+/// The version of the snapshots that contain what [`Book::encode`] writes.
+pub const SNAPSHOT_VERSION: u16 = 2;
 /// Leaves room for 2^63 further events.
 const MAX_SEQUENCE: Sequence = Sequence(1 << 63);
 const VALID_PRICES: RangeInclusive<Price> = Price(1)..=Price::MAX;
 
 #[derive(Serialize, Deserialize)]
-struct Header {
-    state: BookState,
+struct Header<State = BookState> {
+    state: State,
     order_count: u64,
 }
 
 /// Bytes that are not the encoding of a valid book.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
+    /// This build does not know the version.
+    #[error("the book encoding has version {0}, expected 1 to {SNAPSHOT_VERSION}")]
+    UnsupportedVersion(u16),
     /// The bytes are truncated or malformed.
     #[error("the book encoding is malformed")]
     Malformed(#[from] postcard::Error),
@@ -57,11 +63,24 @@ impl Book {
         self.iterate_orders().for_each(|order| append_value(&order, output));
     }
 
-    /// Restores a book from exactly the bytes of one [`encode`](Self::encode) call, and checks
-    /// every invariant that matching relies on. See [`new`](Self::new) for `hash_seed`.
-    pub fn decode(bytes: &[u8], hash_seed: u64) -> Result<Self, DecodeError> {
-        let (header, mut remainder) = postcard::take_from_bytes::<Header>(bytes)?;
-        let Header { state, order_count } = header;
+    /// Restores a book from exactly the bytes of one [`encode`](Self::encode) call in a snapshot of
+    /// `version`, and checks every invariant that matching relies on. See [`new`](Self::new) for
+    /// `hash_seed`.
+    pub fn decode(bytes: &[u8], version: u16, hash_seed: u64) -> Result<Self, DecodeError> {
+        match version {
+            1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(bytes, hash_seed),
+            SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, hash_seed),
+            _ => Err(DecodeError::UnsupportedVersion(version)),
+        }
+    }
+
+    fn decode_layout<State, Order>(bytes: &[u8], hash_seed: u64) -> Result<Self, DecodeError>
+    where
+        State: DeserializeOwned + Into<BookState>,
+        Order: DeserializeOwned + Into<RestingOrder>,
+    {
+        let (header, mut remainder) = postcard::take_from_bytes::<Header<State>>(bytes)?;
+        let state: BookState = header.state.into();
         if state.last_sequence > MAX_SEQUENCE {
             return Err(DecodeError::InvalidSequence(state.last_sequence));
         }
@@ -73,9 +92,10 @@ impl Book {
         let mut book = Self { state, store: OrderStore::new(hash_seed), paused_match: None };
         let mut previous = None;
         let mut references = Vec::new();
-        for _ in 0..order_count {
-            let order: RestingOrder;
+        for _ in 0..header.order_count {
+            let order: Order;
             (order, remainder) = postcard::take_from_bytes(remainder)?;
+            let order: RestingOrder = order.into();
             if let Some(cause) = book.find_violation(&order, previous.replace(order)) {
                 return Err(DecodeError::InvalidOrder { order, cause });
             }
@@ -185,12 +205,15 @@ mod tests {
             \x01\x07\x04\x01\0\x0a\x05\0\0\0\0\0\0\0\
             \x02\x07\x04\x02\0\x0a\x05\0\0\0\0\0\0\0\
             \x03\x07\x04\x03\x01\x0b\x05\0\0\0\0\0\0\0";
-        let (book, mut actual) = (Book::decode(expected, 1).unwrap(), Vec::new());
+        for version in [1, SNAPSHOT_VERSION] {
+            let (book, mut actual) = (Book::decode(expected, version, 1).unwrap(), Vec::new());
 
-        book.encode(&mut actual);
+            book.encode(&mut actual);
 
-        assert_eq!(book.iterate_orders().collect::<Vec<_>>(), create_contents().1);
-        assert_eq!(actual, expected);
+            assert_eq!(book.iterate_orders().collect::<Vec<_>>(), create_contents().1);
+            assert_eq!(actual, expected);
+        }
+        assert_eq!(Book::decode(expected, 99, 1).unwrap_err(), DecodeError::UnsupportedVersion(99));
     }
 
     #[test]
@@ -220,7 +243,9 @@ mod tests {
         for (mutate, expected) in cases {
             let mut contents = create_contents();
             mutate(&mut contents.0, &mut contents.1);
-            let actual = Book::decode(&encode_contents(contents), 1).unwrap_err().to_string();
+            let actual = Book::decode(&encode_contents(contents), SNAPSHOT_VERSION, 1)
+                .unwrap_err()
+                .to_string();
             assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
         }
     }
@@ -229,7 +254,10 @@ mod tests {
     fn rejects_every_truncation() {
         let bytes = encode_contents(create_contents());
         for length in 0..bytes.len() {
-            assert!(Book::decode(&bytes[..length], 1).is_err(), "length {length} was accepted");
+            assert!(
+                Book::decode(&bytes[..length], SNAPSHOT_VERSION, 1).is_err(),
+                "length {length} was accepted"
+            );
         }
     }
 }

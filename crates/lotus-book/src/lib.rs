@@ -26,6 +26,7 @@ mod auction;
 mod book;
 mod encoding;
 mod event;
+pub mod format1;
 mod ladder;
 mod matching;
 mod order;
@@ -37,7 +38,7 @@ mod store;
 
 pub use auction::PhaseChange;
 pub use book::Book;
-pub use encoding::DecodeError;
+pub use encoding::{DecodeError, SNAPSHOT_VERSION};
 pub use event::Event;
 pub use order::RestingOrder;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, prefetch_actions};

@@ -10,7 +10,7 @@ const VISITS_PER_CANCEL: usize = 16;
 /// Where the expiry of day orders continues: at the rank that this order has, or had, in the order
 /// of [`Book::iterate_orders`]. The default is the start. Equal books give equal cursors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExpiryCursor(Option<RestingOrder>);
+pub struct ExpiryCursor(pub(crate) Option<RestingOrder>);
 
 impl Book {
     /// Cancels one order and returns true, unless it is not in the book.

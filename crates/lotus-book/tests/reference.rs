@@ -66,7 +66,7 @@ impl BookPair {
             Step::Restore(hash_seed) => {
                 let (mut bytes, mut restored_bytes) = (Vec::new(), Vec::new());
                 self.book.encode(&mut bytes);
-                self.book = Book::decode(&bytes, hash_seed).unwrap();
+                self.book = Book::decode(&bytes, lotus_book::SNAPSHOT_VERSION, hash_seed).unwrap();
                 self.book.encode(&mut restored_bytes);
                 assert_eq!(restored_bytes, bytes);
             }

@@ -3,7 +3,7 @@
 use crate::chunks::{join_chunks, split_chunks};
 use crate::formats;
 use crate::samples::{self, ACTIONS, INSTRUMENT, ORIGIN};
-use lotus_book::Book;
+use lotus_book::{Book, SNAPSHOT_VERSION};
 use lotus_types::{
     Action, BookControl, CancelScope, OrderId, ProtectionAction, Side, TradingPhase,
 };
@@ -38,8 +38,9 @@ fn encode_book(book: &Book) -> Vec<u8> {
 
 /// A book that decodes survives a round trip, and matches orders identically under any hash seed.
 pub fn check_book(input: &[u8]) -> bool {
-    let Ok(original) = Book::decode(input, 1) else { return false };
-    let restored = Book::decode(&encode_book(&original), 2).expect("a book decodes its encoding");
+    let Ok(original) = Book::decode(input, SNAPSHOT_VERSION, 1) else { return false };
+    let restored = Book::decode(&encode_book(&original), SNAPSHOT_VERSION, 2)
+        .expect("a book decodes its encoding");
     let [expected, actual] = [original, restored].map(|mut book| {
         let mut events = Vec::new();
         let results = ACTIONS.map(|action| book.apply(ORIGIN, &action, &mut events));

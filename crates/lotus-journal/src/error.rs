@@ -25,7 +25,7 @@ pub enum Error {
     #[error("{} belongs to {actual}, not to {expected}", path.display())]
     WrongIdentity { path: PathBuf, expected: Identity, actual: Identity },
     /// An intact file has a format that this build cannot read.
-    #[error("{} has format version {actual}; this build reads version {expected}", path.display())]
+    #[error("{} has format version {actual}; this build reads versions 1 to {expected}", path.display())]
     UnsupportedVersion { path: PathBuf, expected: u16, actual: u16 },
     /// Another process has the store open.
     #[error("{} is in use by a running node", path.display())]

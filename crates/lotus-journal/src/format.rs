@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Entry, Error, GroupId, HardState, Identity, LogPosition, Result};
 
-/// The version of all formats in this module.
-pub const FORMAT_VERSION: u16 = 1;
+/// The version of all formats in this module. Files of every earlier version are read too.
+pub const FORMAT_VERSION: u16 = 2;
 /// Size of a file header.
 pub const FILE_HEADER_SIZE: usize = 64;
 /// Size of a frame header.
@@ -95,10 +95,14 @@ pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZ
 }
 
 pub(crate) fn encode_summary_header(label: FileLabel, body: BodySummary) -> [u8; FILE_HEADER_SIZE] {
+    encode_header(FORMAT_VERSION, label, body)
+}
+
+fn encode_header(version: u16, label: FileLabel, body: BodySummary) -> [u8; FILE_HEADER_SIZE] {
     let mut header = [0; FILE_HEADER_SIZE];
     let mut output = &mut header[..];
     output.put_slice(label.kind.get_magic());
-    output.put_u16_le(FORMAT_VERSION);
+    output.put_u16_le(version);
     output.put_slice(&label.identity.cluster_id.0);
     output.put_u16_le(label.identity.node_id);
     output.put_u16_le(label.group.0);
@@ -138,7 +142,7 @@ pub(crate) fn decode_file_header(
     }
     let magic = fields.get_u64().to_be_bytes();
     let version = fields.get_u16_le();
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         let path = path.to_owned();
         return Err(Error::UnsupportedVersion { path, expected: FORMAT_VERSION, actual: version });
     }
@@ -197,7 +201,9 @@ pub struct FrameCodec {
 impl FrameCodec {
     /// Returns the codec for the file with this label and a positive `generation`.
     pub fn new(label: FileLabel, generation: u64) -> Self {
-        let header = encode_file_header(label, &[]);
+        // Always version 1, so that a frame is valid whichever release created its file.
+        let header =
+            encode_header(1, label, BodySummary { length: 0, checksum: compute_checksum(&[]) });
         Self { label_checksum: compute_checksum(&header[..FILE_HEADER_SIZE - 4]), generation }
     }
 

@@ -58,6 +58,8 @@ pub enum Command {
     Market(MarketCommand),
     /// Names the cluster that writes the log from here on.
     SetClusterId([u8; 16]),
+    /// Later commands follow the rules of format 2, and earlier ones those of format 1.
+    StartFormat2,
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

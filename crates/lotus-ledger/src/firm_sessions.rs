@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 #[derive(Default, Serialize, Deserialize)]
-struct Firm {
-    sessions: Vec<SessionId>,
+pub(crate) struct Firm {
+    pub(crate) sessions: Vec<SessionId>,
     /// Added, modulo 2^64, to the report numbers of `sessions` to count the firm's reports. It is
     /// nonzero only if the configuration has moved a session between firms.
-    report_offset: u64,
+    pub(crate) report_offset: u64,
     /// The firm's reports before the current trading day.
-    earlier_report_count: u64,
+    pub(crate) earlier_report_count: u64,
 }
 
 impl Firm {
@@ -22,7 +22,7 @@ impl Firm {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct FirmSessions(BTreeMap<FirmId, Firm>);
+pub struct FirmSessions(pub(crate) BTreeMap<FirmId, Firm>);
 
 impl FirmSessions {
     pub(crate) fn get_sessions(&self, firm: FirmId) -> &[SessionId] {

@@ -12,13 +12,13 @@ const FILTER_WORD_COUNT: usize = 1024;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LabelTable {
     /// A tree, because growing a hash table of this size would stall the scheduler.
-    orders: BTreeMap<(SessionId, OrderId, Symbol), OrderLabel>,
+    pub(crate) orders: BTreeMap<(SessionId, OrderId, Symbol), OrderLabel>,
     /// One bit for each session id modulo 65,536 that has sent a label, so that the reports of
     /// other sessions skip the tree. Empty until the first label.
-    session_filter: Vec<u64>,
+    pub(crate) session_filter: Vec<u64>,
     /// The labeled request that is being applied, until its outcome is reported.
     #[serde(skip)]
-    request: Option<(SessionId, RequestId, RequestLabel)>,
+    pub(crate) request: Option<(SessionId, RequestId, RequestLabel)>,
 }
 
 impl LabelTable {

@@ -11,6 +11,7 @@ pub mod encoding;
 mod entries;
 mod epoch_bugs;
 mod firm_sessions;
+mod format1;
 mod itch;
 mod labels;
 mod look_ahead;
@@ -92,6 +93,7 @@ pub struct Ledger {
     /// The highest entry timestamp so far. Output carries it, so log time never decreases when a
     /// wall clock steps back or the next leader's clock is behind.
     log_time: Timestamp,
+    has_format_2_rules: bool,
     /// Number of the last feed message.
     pub feed_number: u64,
     /// The position and recent messages of the ITCH channel.
@@ -128,6 +130,13 @@ impl Ledger {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
+    }
+
+    /// Returns whether [`Command::StartFormat2`] has been applied. Until then, every command must
+    /// have the outcome that it had in format 1.
+    #[inline]
+    pub fn has_format_2_rules(&self) -> bool {
+        self.has_format_2_rules
     }
 
     /// Returns the listed instruments, by [`InstrumentIndex`].
@@ -183,6 +192,7 @@ impl Ledger {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
             }
+            Command::StartFormat2 => self.has_format_2_rules = true,
             Command::SetClusterId(cluster_id) => self.checkpoints.set_cluster_id(cluster_id),
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);

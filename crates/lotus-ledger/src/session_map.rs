@@ -155,9 +155,15 @@ impl<T: SessionKey + Serialize> Serialize for SessionMap<T> {
 
 impl<'de, T: SessionKey + Deserialize<'de>> Deserialize<'de> for SessionMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (records, mut map) = (Vec::<T>::deserialize(deserializer)?, Self::default());
+        Vec::<T>::deserialize(deserializer).map(Self::from_iter)
+    }
+}
+
+impl<T: SessionKey> FromIterator<T> for SessionMap<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(records: I) -> Self {
+        let mut map = Self::default();
         records.into_iter().for_each(|record| _ = map.get_or_insert(record));
-        Ok(map)
+        map
     }
 }
 

@@ -13,21 +13,21 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionRecord {
     pub session: SessionId,
-    firm: FirmId,
-    gateway: NodeId,
+    pub(crate) firm: FirmId,
+    pub(crate) gateway: NodeId,
     /// Number of different connections that have attached.
     pub epoch: u32,
-    login: Login,
-    highest_request_id: RequestId,
+    pub(crate) login: Login,
+    pub(crate) highest_request_id: RequestId,
     pub last_report_number: u64,
     /// [`RoutedReport::position`] of the last report, or 0.
     pub last_report_position: u64,
     pub open_order_count: u32,
-    cancel_on_disconnect: bool,
+    pub(crate) cancel_on_disconnect: bool,
     /// Whether an order was accepted since the last cancel on disconnect.
-    has_new_orders: bool,
+    pub(crate) has_new_orders: bool,
     /// Whether the session had no request before `login` attached, and was not revoked since.
-    is_first_use: bool,
+    pub(crate) is_first_use: bool,
 }
 
 impl SessionRecord {
@@ -55,11 +55,11 @@ impl SessionKey for SessionRecord {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct SessionTable {
-    records: SessionMap<SessionRecord>,
+    pub(crate) records: SessionMap<SessionRecord>,
     pub firms: FirmSessions,
-    gateways: Vec<GatewayState>,
-    report_count: u64,
-    labels: LabelTable,
+    pub(crate) gateways: Vec<GatewayState>,
+    pub(crate) report_count: u64,
+    pub(crate) labels: LabelTable,
 }
 
 impl SessionTable {

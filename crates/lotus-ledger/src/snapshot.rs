@@ -1,12 +1,10 @@
 //! A partition's whole state as one value, and its snapshot format.
 
 use crate::encoding::append_encoded;
-use crate::{Books, InstrumentIndex, Ledger, RequestCommand};
-use lotus_book::Book;
+use crate::{Books, InstrumentIndex, Ledger, RequestCommand, format1};
+use lotus_book::{Book, SNAPSHOT_VERSION};
 use lotus_types::Instrument;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-
-const SNAPSHOT_VERSION: u16 = 1;
 
 /// Books that no process owns.
 pub struct PlainBooks {
@@ -69,23 +67,36 @@ impl Replay {
         output
     }
 
-    /// Decodes what [`encode_snapshot`](Self::encode_snapshot) wrote.
+    /// Converts a snapshot of an earlier version to the current one, which it returns unchanged.
+    pub fn upgrade_snapshot(bytes: Vec<u8>) -> Result<Vec<u8>, String> {
+        if postcard::from_bytes(&bytes) == Ok(SNAPSHOT_VERSION) {
+            return Ok(bytes);
+        }
+        Ok(Self::decode_snapshot(&bytes, 0)?.encode_snapshot())
+    }
+
+    /// Decodes what [`encode_snapshot`](Self::encode_snapshot) wrote in this or an earlier version.
     pub fn decode_snapshot(bytes: &[u8], hash_seed: u64) -> Result<Self, String> {
         let describe = |error: postcard::Error| error.to_string();
         let (version, remaining) = postcard::take_from_bytes::<u16>(bytes).map_err(describe)?;
-        if version != SNAPSHOT_VERSION {
-            return Err(format!("snapshot version is {version}, expected {SNAPSHOT_VERSION}"));
-        }
-        let (mut ledger, mut remaining) =
-            postcard::take_from_bytes::<Ledger>(remaining).map_err(describe)?;
+        let decoded = match version {
+            1 => postcard::take_from_bytes::<format1::Ledger>(remaining)
+                .map(|(ledger, remaining)| (ledger.into(), remaining)),
+            SNAPSHOT_VERSION => postcard::take_from_bytes::<Ledger>(remaining),
+            _ => {
+                return Err(format!(
+                    "snapshot version is {version}, expected 1 to {SNAPSHOT_VERSION}"
+                ));
+            }
+        };
+        let (mut ledger, mut remaining) = decoded.map_err(describe)?;
         ledger.rebuild_indexes();
         let mut books = PlainBooks { books: Vec::new(), hash_seed };
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) = postcard::take_from_bytes(remaining).map_err(describe)?;
-            books
-                .books
-                .push(Book::decode(book_bytes, hash_seed).map_err(|error| error.to_string())?);
+            let book = Book::decode(book_bytes, version, hash_seed);
+            books.books.push(book.map_err(|error| error.to_string())?);
         }
         Ok(Self { ledger, books, snapshot_length: bytes.len() })
     }

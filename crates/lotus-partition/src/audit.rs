@@ -216,7 +216,8 @@ impl ClusterJournals {
                 result = claims.into_iter().try_for_each(|(replica, state)| {
                     let subject = if state.is_some() { "state" } else { "snapshot" };
                     let actual = state.map_or_else(|| replica.log.archive.read_snapshot(index), Ok);
-                    let is_equal = actual.map_err(|error| describe(replica, error))? == expected;
+                    let actual = actual.map_err(|error| describe(replica, error))?;
+                    let is_equal = Replay::upgrade_snapshot(actual).as_ref() == Ok(&expected);
                     is_equal.then_some(()).ok_or_else(|| create_divergence(replica, subject, index))
                 });
             }

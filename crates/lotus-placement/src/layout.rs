@@ -3,6 +3,7 @@
 use super::message::decode_value;
 use super::storage::Storage;
 use lotus_journal::StoreContents;
+use lotus_transport::handshake::SUPPORTED_VERSIONS;
 use lotus_transport::{GroupId, MAX_NODE_COUNT, NodeState, Placement, PlacementNode};
 use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -63,7 +64,7 @@ impl Layout {
     pub fn new(placement: Placement) -> Self {
         Self {
             version: 0,
-            protocol_version: 1,
+            protocol_version: SUPPORTED_VERSIONS.min,
             placement,
             joined_nodes: BTreeMap::new(),
             retiring_replicas: BTreeSet::new(),

@@ -12,20 +12,20 @@ use serde::{Deserialize, Serialize};
 pub(super) const BLOCK_ALIGNMENT: u64 = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Identifiers {
-    allocated_count: u64,
-    instruments: Vec<InstrumentIdentifiers>,
+pub(crate) struct Identifiers {
+    pub(crate) allocated_count: u64,
+    pub(crate) instruments: Vec<InstrumentIdentifiers>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct InstrumentIdentifiers {
+pub(crate) struct InstrumentIdentifiers {
     /// The last sequence number of earlier days.
-    previous_sequence: u64,
+    pub(crate) previous_sequence: u64,
     /// The references of the orders that rested at the start of the day, sorted.
-    carried_references: Vec<Sequence>,
-    first_carried_identifier: u64,
+    pub(crate) carried_references: Vec<Sequence>,
+    pub(crate) first_carried_identifier: u64,
     /// The first identifier of each block.
-    block_identifiers: Vec<u64>,
+    pub(crate) block_identifiers: Vec<u64>,
 }
 
 impl InstrumentIdentifiers {

@@ -5,7 +5,7 @@
 //! session. Without a reader the ledger only counts messages and does not create them.
 //! Reserved symbols do not appear.
 
-mod identifiers;
+pub(crate) mod identifiers;
 mod recorder;
 mod restatement;
 mod translation;
@@ -27,14 +27,14 @@ use translation::{Translator, create_system_event, has_message};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ItchState {
-    message_count: u64,
+    pub(crate) message_count: u64,
     #[serde(skip)]
-    recorder: Option<Box<Recorder>>,
+    pub(crate) recorder: Option<Box<Recorder>>,
     /// `message_count` at the end of each past session.
-    session_ends: Vec<u64>,
-    is_system_open: bool,
-    is_market_open: bool,
-    identifiers: Identifiers,
+    pub(crate) session_ends: Vec<u64>,
+    pub(crate) is_system_open: bool,
+    pub(crate) is_market_open: bool,
+    pub(crate) identifiers: Identifiers,
 }
 
 impl ItchState {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub struct ItchLease(Arc<()>);
 
 /// Keeps the last `capacity` messages whose positions are in `positions`.
-pub(super) struct Recorder {
+pub(crate) struct Recorder {
     pub channel: ItchChannel,
     pub lease: ItchLease,
     /// The first has the position `positions.start`.

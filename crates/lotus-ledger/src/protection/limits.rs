@@ -22,7 +22,7 @@ pub struct FirmRisk {
 pub struct RiskTable {
     pub default_limits: RiskLimits,
     /// Holds no default value, so a venue that uses none of this pays for no lookup.
-    firms: BTreeMap<FirmId, FirmRisk>,
+    pub(crate) firms: BTreeMap<FirmId, FirmRisk>,
 }
 
 impl RiskTable {

@@ -1,6 +1,6 @@
 //! The logged side of protection: limits, kill switches, mass cancels and order status.
 
-mod limits;
+pub(crate) mod limits;
 mod sweep;
 
 pub use limits::FirmRisk;
@@ -65,10 +65,10 @@ pub enum ProtectionCommand {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ProtectionState {
     pub risk: RiskTable,
-    reference_version: ([u8; 16], u64),
+    pub(crate) reference_version: ([u8; 16], u64),
     pub overridden_symbols: BTreeSet<Symbol>,
     /// The command id and the number of canceled orders, oldest first.
-    operator_results: VecDeque<(u64, u64)>,
+    pub(crate) operator_results: VecDeque<(u64, u64)>,
 }
 
 impl ProtectionState {

@@ -180,6 +180,9 @@ impl Applier {
         {
             self.call_sequencer(|sequencer| {
                 sequencer.set_term(term);
+                if !ledger.has_format_2_rules() {
+                    sequencer.append_command(&Command::StartFormat2);
+                }
                 if ledger.checkpoints.get_cluster_id() != Some(self.partition.cluster_id) {
                     sequencer.append_command(&Command::SetClusterId(self.partition.cluster_id));
                 }
