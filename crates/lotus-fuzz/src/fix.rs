@@ -31,7 +31,9 @@ impl Gateway {
                     self.close_connection();
                 }
             }
-            None => match Logon::decode(message, now, output.wall_time) {
+            None => match Logon::decode(message, now, output.wall_time)
+                .and_then(|logon| logon.check(&self.checkpoint, output.wall_time).map(|()| logon))
+            {
                 Ok(logon) => {
                     self.acceptor =
                         Some(Acceptor::new(logon, &self.checkpoint, 1, output).unwrap());

@@ -220,9 +220,7 @@ impl Member {
 
     #[inline]
     pub fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
-        // If the forwarder is down, its supervisor is about to end this session.
-        let _ = (self.gateway.forwarder)
-            .call(|forwarder, context| forwarder.append_item(partition, stream, item, context));
+        self.gateway.send_upstream(partition, stream, item);
     }
 
     fn request_replay(&mut self, partition: PartitionId, stream: Stream, generation: u32) {

@@ -72,6 +72,8 @@ pub struct Gateway {
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
+    /// The FIX connections whose `Logon` is being checked, by token. They are not in `directory`.
+    pending_logons: RefCell<FxHashMap<u64, Address<Session>>>,
 }
 
 #[derive(Default)]
@@ -124,6 +126,7 @@ impl Gateway {
             ended_sessions: RefCell::default(),
             spare_queues: RefCell::default(),
             fix_context: RefCell::default(),
+            pending_logons: RefCell::default(),
             peers,
             options,
             reference,

@@ -4,12 +4,12 @@
 //! A read fences earlier connections in a majority. It therefore finds every write that they saw
 //! complete, and they can complete no other.
 
-use super::member::Member;
+use crate::Gateway;
 use lotus_frames::Upstream;
-use lotus_ledger::{CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint};
+use lotus_ledger::{CheckpointReply, CheckpointRequest, Login, RegisterKind, StoredCheckpoint};
 use lotus_options::PlantedBug;
 use lotus_runtime::Time;
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, SessionId};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(super) enum Completion {
 
 /// Starts with a read. One operation is in progress at a time.
 pub(super) struct Register {
+    session: SessionId,
+    login: Login,
     kind: RegisterKind,
     copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT as usize]>,
     quorum_size: usize,
@@ -44,15 +46,22 @@ pub(super) struct Register {
 
 impl Register {
     /// The read also writes `initial_data`, unless that is empty.
-    pub fn new(member: &Member, kind: RegisterKind, initial_data: Box<[u8]>) -> Self {
-        let partition_count = member.gateway.get_partition_count();
-        let first = (member.session.0 % u32::from(partition_count)) as u16;
+    pub fn new(
+        gateway: &Gateway,
+        (session, login): (SessionId, Login),
+        kind: RegisterKind,
+        initial_data: Box<[u8]>,
+    ) -> Self {
+        let partition_count = gateway.get_partition_count();
+        let first = (session.0 % u32::from(partition_count)) as u16;
         // Partitions with adjacent numbers share their nodes, and so fail together.
         let stride = (partition_count / COPY_COUNT).max(1);
         let partitions =
             (first..partition_count).chain(0..first).step_by(stride.into()).take(COPY_COUNT.into());
-        let is_minority = member.gateway.options.has_bug(PlantedBug::CheckpointMinority);
+        let is_minority = gateway.options.has_bug(PlantedBug::CheckpointMinority);
         Self {
+            session,
+            login,
             kind,
             quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
@@ -62,6 +71,11 @@ impl Register {
         }
     }
 
+    /// Returns the login epoch of the connection that wrote what was read.
+    pub fn get_writer_epoch(&self) -> Option<u64> {
+        self.latest.version.map(|(epoch, _)| epoch)
+    }
+
     pub fn start_write(&mut self, data: Vec<u8>) {
         self.revision += 1;
         self.pending_data = Some(data.into());
@@ -69,14 +83,14 @@ impl Register {
     }
 
     /// Sends the operation wherever it may have been lost, and returns when to call it again.
-    pub fn poll(&mut self, member: &Member) -> Time {
+    pub fn poll(&mut self, gateway: &Gateway) -> Time {
         let Some(data) = &self.pending_data else { return Time::MAX };
         for (partition, state) in &mut self.copies {
-            if let Some(stream) = member.get_route(*partition).get_stream()
+            if let Some(stream) = gateway.routes[usize::from(partition.0)].get().get_stream()
                 && ![CopyState::Answered, CopyState::Sent(stream.nonce)].contains(state)
             {
                 *state = CopyState::Sent(stream.nonce);
-                let (session, login, revision) = (member.session, member.login, self.revision);
+                let (session, login, revision) = (self.session, self.login, self.revision);
                 let request = CheckpointRequest {
                     session,
                     kind: self.kind,
@@ -84,10 +98,10 @@ impl Register {
                     revision,
                     data: data.clone(),
                 };
-                member.send_upstream(*partition, stream, &Upstream::Checkpoint(request));
+                gateway.send_upstream(*partition, stream, &Upstream::Checkpoint(request));
             }
         }
-        member.get_time() + POLL_INTERVAL
+        gateway.system.get_time() + POLL_INTERVAL
     }
 
     pub fn handle_reply(

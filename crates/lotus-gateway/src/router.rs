@@ -10,6 +10,7 @@ use super::member::Member;
 use super::route::{Route, RouteState, Stream};
 use lotus_access::Logout;
 use lotus_frames::{Downstream, StreamId, Upstream, send_upstream};
+use lotus_ledger::RegisterKind;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_transport::GroupId;
@@ -103,6 +104,9 @@ impl Router {
                     ..route
                 });
                 self.handle_open(partition, is_complete);
+            }
+            Downstream::Checkpoint(reply) if reply.kind == RegisterKind::FixPreview => {
+                self.gateway.handle_checkpoint_preview(partition, reply);
             }
             Downstream::Checkpoint(reply) => {
                 self.visit_member(reply.session, |member| {
@@ -220,6 +224,13 @@ impl Router {
 }
 
 impl Gateway {
+    #[inline]
+    pub(crate) fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
+        // If the forwarder is down, its supervisor is about to end every session.
+        let _ = (self.forwarder)
+            .call(|forwarder, context| forwarder.append_item(partition, stream, item, context));
+    }
+
     /// Ends the partition's stream, so that the router fences it again.
     pub(super) fn close_route(&self, partition: PartitionId) {
         self.routes[usize::from(partition.0)]

@@ -32,7 +32,12 @@ impl Member {
         if self.gateway.get_partition_count() <= COPY_COUNT {
             return self.queue_attaches();
         }
-        let register = Register::new(self, RegisterKind::Usage, UsedPartitions::create_full().0);
+        let register = Register::new(
+            &self.gateway,
+            (self.session, self.login),
+            RegisterKind::Usage,
+            UsedPartitions::create_full().0,
+        );
         let open_deadline = self.get_time() + OPEN_TIMEOUT;
         self.usage = Some(Box::new(Usage { register, is_open: false, open_deadline }));
         self.poll_usage();
@@ -47,7 +52,7 @@ impl Member {
     /// Repeats an unfinished opening on the streams that have changed.
     pub fn poll_usage(&mut self) {
         let Some(mut usage) = self.usage.take_if(|usage| !usage.is_open) else { return };
-        let poll_time = usage.register.poll(self);
+        let poll_time = usage.register.poll(&self.gateway);
         self.request_timer(poll_time);
         if self.get_time() >= usage.open_deadline {
             usage.open_deadline = Time::MAX;
@@ -92,7 +97,7 @@ impl Member {
             !attachment.is_unused && (!has_bug || attachment.has_reports() || attachment.is_idle())
         });
         usage.register.start_write(UsedPartitions::from_iter(flags).0.into());
-        usage.register.poll(self);
+        usage.register.poll(&self.gateway);
     }
 
     fn queue_attaches(&self) {

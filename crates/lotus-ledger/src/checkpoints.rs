@@ -15,6 +15,8 @@ pub enum RegisterKind {
     Fix,
     /// Holds [`UsedPartitions`].
     Usage,
+    /// Reads [`Fix`](Self::Fix) and changes nothing, so it displaces no connection.
+    FixPreview,
 }
 
 /// A bitmap of partitions. An empty one has none; any other also has those beyond its end.
@@ -120,6 +122,12 @@ impl CheckpointTable {
         sink: &mut impl OutputSink,
     ) {
         let CheckpointRequest { session, kind, login, revision, data } = request;
+        if kind == RegisterKind::FixPreview {
+            let copy = self.copies.get(&(session, RegisterKind::Fix));
+            let stored = copy.map(|copy| copy.stored.clone()).unwrap_or_default();
+            let reply = CheckpointReply { session, kind, token: login.token, revision, stored };
+            return sink.handle_checkpoint(gateway, reply);
+        }
         let copy = self.copies.entry((session, kind)).or_insert_with(|| {
             let stored = match self.is_restored && kind == RegisterKind::Usage {
                 true => StoredCheckpoint {

@@ -1,9 +1,12 @@
 //! What a session keeps between connections, and how it advances. `journal/fix-recovery.md` has the
 //! reasons.
 
-use crate::{MILLISECOND, SECOND};
+use super::Logon;
+use crate::{Disconnect, MILLISECOND, SECOND};
+use lotus_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
+const DAY: u64 = 24 * 60 * 60 * SECOND;
 /// A checkpoint reserves this many outbound numbers, so they jump by at most this after a failure.
 pub(super) const RESERVED_NUMBER_COUNT: u32 = 100_000;
 /// A confirmation starts this long after the first message that it will cover.
@@ -39,8 +42,29 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Returns the state from which `logon` resumes. `bytes` is empty before the first connection.
+    pub fn decode(
+        bytes: &[u8],
+        logon: &Logon,
+        partition_count: u16,
+        wall_time: Timestamp,
+    ) -> Result<Self, Disconnect> {
+        let today = wall_time.0 / DAY;
+        let checkpoint = match bytes {
+            [] => Self::new(today, vec![0; partition_count.into()]),
+            _ => postcard::from_bytes(bytes).map_err(|error| {
+                Disconnect::Violation(format!("unreadable checkpoint: {error}"))
+            })?,
+        };
+        // Engines start each day at 1 without saying so.
+        Ok(match logon.is_reset || (logon.number == 1 && checkpoint.start_day < today) {
+            true => Self::new(today, checkpoint.confirmed.report_numbers),
+            false => checkpoint,
+        })
+    }
+
     /// Starts both directions at 1, with the reports after `report_numbers` still to be sent.
-    pub fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
+    fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
         Self {
             next_outbound: 1,
             start_day,

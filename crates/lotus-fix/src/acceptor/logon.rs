@@ -1,5 +1,6 @@
 //! The first message of a connection.
 
+use super::checkpoint::Checkpoint;
 use crate::{
     CompId, Disconnect, FieldError, FieldProblem, Link, Message, Output, ParseValue, SECOND,
     message_type, tag,
@@ -82,6 +83,20 @@ impl Logon {
         })
     }
 
+    /// Checks the sequence numbers against the session's latest `checkpoint`. Call it before
+    /// anything displaces the session's connection: [`Acceptor`](crate::Acceptor) refuses no `Logon`.
+    pub fn check(&self, checkpoint: &[u8], wall_time: Timestamp) -> Result<(), Disconnect> {
+        let Checkpoint { confirmed, next_outbound, .. } =
+            Checkpoint::decode(checkpoint, self, 0, wall_time)?;
+        if let Some(expected) = self.next_expected.filter(|&expected| expected > next_outbound) {
+            let text =
+                format!("NextExpectedMsgSeqNum {expected} is above the next one, {next_outbound}");
+            return Err(Disconnect::Violation(text));
+        }
+        Link::new(get_comp_ids(self.comp_id), confirmed.inbound_number, 1, 0, 0)
+            .handle_logon(self.number, self.arrival_time)
+    }
+
     /// Returns whether `message` is a `Logon` that restarts the sequence numbers.
     pub fn is_reset_request(message: &Message) -> bool {
         message.get_type() == message_type::LOGON
@@ -89,13 +104,22 @@ impl Logon {
             && message.get_flag(tag::POSS_DUP_FLAG) == Ok(false)
     }
 
-    /// Answers a `Logon` that is refused before the session's numbers are known, with a `Logout`
-    /// numbered 1. Any other `message` gets no answer.
+    /// Answers with a `Logout` numbered 1, which uses none of the session's numbers.
+    pub fn write_refusal(&self, output: &mut Output, explanation: impl Display) {
+        write_refusal(output, self.comp_id, explanation);
+    }
+
+    /// Like [`write_refusal`](Self::write_refusal), for a `Logon` that may be malformed. Any other
+    /// `message` gets no answer.
     pub fn refuse(output: &mut Output, message: &Message, explanation: impl Display) {
         if let (message_type::LOGON, Ok(id)) =
             (message.get_type(), message.get_field(tag::SENDER_COMP_ID))
         {
-            Link::new(get_comp_ids(id), 1, 1, 0, 0).send_logout(output, explanation);
+            write_refusal(output, id, explanation);
         }
     }
+}
+
+fn write_refusal(output: &mut Output, member_id: CompId, explanation: impl Display) {
+    Link::new(get_comp_ids(member_id), 1, 1, 0, 0).send_logout(output, explanation);
 }

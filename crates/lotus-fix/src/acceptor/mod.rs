@@ -29,7 +29,6 @@ use store::{MessageStore, StoredMessage};
 pub const REPLAY_COMPLETE_ID: &str = "ReplayComplete";
 /// How long the reply to a `Logout` waits for outcomes and for the member to confirm them.
 const LOGOUT_TIMEOUT: u64 = SECOND / 2;
-const DAY: u64 = 24 * 60 * 60 * SECOND;
 
 /// What the acceptors of one gateway share. The caller empties it after each call to one of them.
 #[derive(Default)]
@@ -81,21 +80,18 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// Resumes from the session's latest checkpoint, which is empty before its first connection.
+    /// `logon` must have passed [`Logon::check`].
     pub fn new(
         logon: Logon,
         checkpoint: &[u8],
         partition_count: u16,
         output: &Output,
-    ) -> postcard::Result<Self> {
-        let today = output.wall_time.0 / DAY;
-        let mut checkpoint = match checkpoint {
-            [] => Checkpoint::new(today, vec![0; partition_count.into()]),
-            bytes => postcard::from_bytes(bytes)?,
-        };
-        // Engines start each day at 1 without saying so.
-        if logon.is_reset || (logon.number == 1 && checkpoint.start_day < today) {
-            checkpoint = Checkpoint::new(today, checkpoint.confirmed.report_numbers);
-        }
+    ) -> Result<Self, Disconnect> {
+        let mut checkpoint =
+            Checkpoint::decode(checkpoint, &logon, partition_count, output.wall_time)?;
+        // The previous connection can store a checkpoint between the check and its displacement.
+        checkpoint.confirmed.inbound_number = checkpoint.confirmed.inbound_number.min(logon.number);
+        checkpoint.next_outbound = checkpoint.next_outbound.max(logon.next_expected.unwrap_or(1));
         let mut link = Link::new(
             logon::get_comp_ids(logon.comp_id),
             checkpoint.confirmed.inbound_number,
@@ -147,10 +143,6 @@ impl Acceptor {
             return Ok(());
         }
         let (logon, number) = (self.application.logon, self.link.get_next_outbound());
-        if let Some(expected) = logon.next_expected.filter(|&expected| expected > number) {
-            let text = format!("NextExpectedMsgSeqNum {expected} is above the next one, {number}");
-            return Err(Disconnect::Violation(text));
-        }
         self.link.handle_logon(logon.number, logon.arrival_time)?;
         let next_inbound = logon.next_expected.map(|_| self.link.get_next_inbound());
         self.link.send_message(&mut context.output, message_type::LOGON, |writer| {

@@ -29,6 +29,8 @@ pub struct Gateway {
     pub context: AcceptorContext,
     pub acceptor: Option<Acceptor>,
     checkpoint: Vec<u8>,
+    /// What a `Logon` is checked against, if not `checkpoint`.
+    pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
@@ -57,6 +59,10 @@ impl Gateway {
         let output = &mut self.context.output;
         output.bytes.clear();
         let logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
+        let checkpoint = self.previewed_checkpoint.as_ref().unwrap_or(&self.checkpoint);
+        if let Err(reason) = logon.check(checkpoint, output.wall_time) {
+            return logon.write_refusal(output, format_args!("{reason:?}"));
+        }
         self.acceptor =
             Some(Acceptor::new(logon, &self.checkpoint, self.partition_count, output).unwrap());
         self.run(|_, _| Ok(()));

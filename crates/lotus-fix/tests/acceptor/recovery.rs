@@ -238,3 +238,13 @@ fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
         gateway.expect_messages(&[expected]);
     }
 }
+
+#[test]
+fn accepts_a_checked_logon_although_the_previous_connection_has_advanced() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.previewed_checkpoint = Some(Vec::new());
+
+    gateway.log_on("34=2");
+
+    gateway.expect_messages(&["35=A|34=100004"]);
+}

@@ -1,17 +1,19 @@
 //! The front end for FIX 4.4. It moves data between the socket, a [`lotus_fix::Acceptor`], which
 //! holds the protocol, and the [`Member`].
 
+mod logon;
+
 use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
 use super::session::Session;
-use lotus_access::{Logout, check_credentials};
+use logon::PendingLogon;
+use lotus_access::Logout;
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH, Message,
     Output, split_frame,
 };
 use lotus_frames::DeclineReason;
-use lotus_ledger::RegisterKind;
 use lotus_options::PlantedBug;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
@@ -24,6 +26,7 @@ const OUTPUT_BYTES_PER_ACTIVATION: usize = 32 << 10;
 
 pub(super) enum FixState {
     AwaitingLogon,
+    CheckingLogon(Box<PendingLogon>),
     ReadingCheckpoint(Box<(Register, Logon)>),
     Open(Box<(Register, Acceptor)>),
 }
@@ -46,7 +49,7 @@ impl FixState {
     fn can_read(&self) -> bool {
         match self {
             Self::AwaitingLogon => true,
-            Self::ReadingCheckpoint(_) => false,
+            Self::CheckingLogon(_) | Self::ReadingCheckpoint(_) => false,
             Self::Open(open) => open.1.can_read(),
         }
     }
@@ -105,7 +108,6 @@ impl FixState {
         let (register, logon) = *reading;
         let acceptor =
             Acceptor::new(logon, checkpoint, member.gateway.get_partition_count(), output)
-                .map_err(|error| Disconnect::Violation(format!("unreadable checkpoint: {error}")))
                 .map_err(convert_disconnect)?;
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
@@ -115,8 +117,8 @@ impl FixState {
     fn poll(&mut self, member: &mut Member, shared: &mut AcceptorContext) -> Result<Time, Logout> {
         self.exchange_events(member, shared)?;
         Ok(match self {
-            Self::AwaitingLogon => Time::MAX,
-            Self::ReadingCheckpoint(reading) => reading.0.poll(member),
+            Self::AwaitingLogon | Self::CheckingLogon(_) => Time::MAX,
+            Self::ReadingCheckpoint(reading) => reading.0.poll(&member.gateway),
             Self::Open(open) => {
                 let (register, acceptor) = &mut **open;
                 let deadline = Time(
@@ -127,7 +129,7 @@ impl FixState {
                 if let Some(checkpoint) = acceptor.take_checkpoint() {
                     register.start_write(checkpoint);
                 }
-                let deadline = deadline.min(register.poll(member));
+                let deadline = deadline.min(register.poll(&member.gateway));
                 // A `ResendRequest` that had to wait can rewind the reports.
                 self.exchange_events(member, shared)?;
                 deadline
@@ -257,6 +259,7 @@ impl Session {
                 let text = "a reset needs the same SenderCompID and no unanswered request";
                 return Err(convert_disconnect(Disconnect::Violation(text.to_owned())));
             }
+            logon.check(&[], wall_time).map_err(convert_disconnect)?;
             // The session starts over as it would on a new connection.
             self.connection.restart_login(context.get_time());
             return self.log_on(logon, context);
@@ -267,43 +270,15 @@ impl Session {
             }
             state.exchange_events(member, shared)
         });
-        result.unwrap_or_else(|| {
-            let mut output = Output::default();
-            output.wall_time = Timestamp(self.gateway.system.get_wall_time());
-            let logon =
-                Logon::decode(message, arrival_time, output.wall_time).map_err(convert_disconnect);
-            logon.and_then(|logon| self.log_on(logon, context)).inspect_err(|logout| {
-                // Engines count a Logout as a message, so a condition that will pass gets none.
-                if logout.reason != LogoutReason::Move {
-                    Logon::refuse(&mut output, message, explain_logout(logout));
-                    flush_output(&mut output, &self.connection.socket);
-                }
-            })
-        })
-    }
-
-    fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
-        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
-        // FIX keeps the first of two connections. Between gateways the later one must win.
-        let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
-            session.fix.as_ref().is_some_and(FixState::is_logged_on)
-                && !session.connection.socket.is_closed()
-        };
-        let previous = self.gateway.find_session(logon.session);
-        if previous.is_some_and(|previous| previous.call(is_logged_on) == Ok(true)) {
-            return Err(LogoutReason::Move.into());
-        }
-        let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
-        member.adapter = Some(Box::default());
-        let register = Register::new(&member, RegisterKind::Fix, Box::default());
-        self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));
-        self.member = Some(member);
-        Ok(())
+        result.unwrap_or_else(|| self.handle_first_message(message, arrival_time, context))
     }
 
     /// Sends what the member has produced and what is due, and sets the timer.
     #[inline(never)]
     pub fn poll_fix(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
+        if let Some(FixState::CheckingLogon(pending)) = &mut self.fix {
+            context.set_timer(pending.register.poll(&self.gateway));
+        }
         let result = self.run_fix(|state, member, shared| {
             let could_read = state.can_read();
             context.set_timer(state.poll(member, shared)?);
@@ -325,7 +300,7 @@ impl Session {
             let explanation = logout.as_ref().map(explain_logout);
             if let Some(checkpoint) = acceptor.close(&mut shared.output, explanation.as_deref()) {
                 register.start_write(checkpoint);
-                register.poll(member);
+                register.poll(&member.gateway);
             }
         });
         ExitReason::Normal

@@ -16,12 +16,17 @@ pub struct RawSession {
 }
 
 impl RawSession {
-    /// Connects as `session`, and sends a `Logon` with the secret of `secret_owner`.
-    pub fn log_on(
+    /// Connects as `sessions[0]`, and sends a `Logon` with the secret of `sessions[1]`.
+    pub fn log_on(venue: &Venue, node: usize, sessions: [usize; 2], number: u32) -> Self {
+        Self::log_on_with_fields(venue, node, sessions, number, "")
+    }
+
+    fn log_on_with_fields(
         venue: &Venue,
         node: usize,
         [session, secret_owner]: [usize; 2],
         number: u32,
+        fields: &str,
     ) -> Self {
         // Two logons must differ in their SendingTime.
         std::thread::sleep(Duration::from_millis(2));
@@ -32,7 +37,7 @@ impl RawSession {
         let mut client =
             Self { stream, link: Link::new(ids, 1, number, 300, 0), input: Vec::new() };
         let secret = venue.get_credentials(secret_owner).secret.expose_hex();
-        client.send("A", &format!("98=0|108=300|554={secret}"));
+        client.send("A", &format!("98=0|108=300|554={secret}|{fields}"));
         client
     }
 
@@ -63,6 +68,10 @@ impl RawSession {
 
     /// Returns the next message other than a `TestRequest`, or `None` once the connection is closed.
     pub fn receive_message(&mut self) -> Option<String> {
+        std::iter::from_fn(|| self.receive_any_message()).find(|text| !text.contains("|35=1|"))
+    }
+
+    fn receive_any_message(&mut self) -> Option<String> {
         loop {
             let length = match split_frame(&self.input) {
                 Frame::Message(message) => message.get_bytes().len(),
@@ -74,7 +83,7 @@ impl RawSession {
                 let count =
                     Some(self.stream.read(&mut buffer).unwrap()).filter(|&count| count > 0)?;
                 self.input.extend(&buffer[..count]);
-            } else if !text.contains("\x0135=1\x01") {
+            } else {
                 return Some(text.replace('\x01', "|"));
             }
         }
@@ -111,6 +120,49 @@ fn refuses_a_wrong_secret_and_a_second_logon_and_hides_orders_from_other_firms()
 
     owner.send("H", "11=resting|55=AAPL|54=1");
     owner.expect_messages(&["34=3|150=I|151=9"]);
+}
+
+#[test]
+fn keeps_the_live_connection_and_the_numbers_when_a_logon_is_refused_for_its_numbers() {
+    let venue = Venue::start();
+    let send_refused_logons = |node| {
+        for (number, fields, expected) in
+            [(1, "", "MsgSeqNum too low"), (9, "789=900000", "NextExpectedMsgSeqNum 900000")]
+        {
+            let mut refused = RawSession::log_on_with_fields(&venue, node, [0, 0], number, fields);
+            let actual = refused.receive_message().unwrap();
+            assert!(actual.contains("|35=5|") && actual.contains(expected), "{actual}");
+            assert_eq!(refused.receive_message(), None);
+        }
+    };
+    let mut live = RawSession::log_on(&venue, 0, [0, 0], 1);
+    live.expect_messages(&["35=A"]);
+    live.send("D", ORDER);
+    live.expect_messages(&["150=0"]);
+    assert!(live.receive_any_message().unwrap().contains("|112=3|"));
+    live.send("0", "112=3");
+    live.send("1", "112=confirmed");
+    live.expect_messages(&["35=0|34=4"]);
+    // This commits after the confirmed position in every partition.
+    live.send("q", "11=barrier|530=7|54=2");
+    live.expect_messages(&["35=r|533=0"]);
+
+    send_refused_logons(1);
+
+    live.send("H", "11=resting|55=AAPL|54=1");
+    live.expect_messages(&["150=I|151=9"]);
+    live.send("5", "");
+    let logout = live.receive_message().unwrap();
+    let number = logout.split('|').find_map(|field| field.strip_prefix("34=")?.parse::<u32>().ok());
+    let mut native = venue.connect_client(0, 1);
+    submit_action(&mut native, create_order(1, Side::Buy, 1, "99"));
+
+    send_refused_logons(1);
+
+    submit_action(&mut native, create_order(2, Side::Buy, 1, "99"));
+    native.log_out().unwrap();
+    RawSession::log_on(&venue, 2, [0, 0], 8)
+        .expect_messages(&[&format!("35=A|34={}", number.unwrap() + 1)]);
 }
 
 #[test]

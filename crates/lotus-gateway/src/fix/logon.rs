@@ -1,0 +1,128 @@
+//! Decides a `Logon` before it has any effect.
+//!
+//! Its sequence numbers are checked against a read of the checkpoint that fences nobody. Only a
+//! `Logon` that passes gets a [`Member`](crate::member::Member). A refused one therefore displaces
+//! no connection, attaches nowhere, stores nothing and does not count as presence.
+
+use super::{FixState, convert_disconnect, explain_logout, flush_output};
+use crate::Gateway;
+use crate::register::{Completion, Register};
+use crate::session::Session;
+use lotus_access::{Logout, check_credentials};
+use lotus_fix::{Logon, Message, Output};
+use lotus_ledger::{CheckpointReply, Login, RegisterKind};
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{Context, ExitReason};
+use lotus_types::{FirmId, PartitionId, Timestamp};
+use std::rc::Rc;
+
+/// An authenticated `Logon` that waits for the checkpoint. It is in `Gateway::pending_logons`.
+pub(crate) struct PendingLogon {
+    pub register: Register,
+    logon: Logon,
+    token: u64,
+    gateway: Rc<Gateway>,
+}
+
+impl Drop for PendingLogon {
+    fn drop(&mut self) {
+        self.gateway.pending_logons.borrow_mut().remove(&self.token);
+    }
+}
+
+impl Gateway {
+    pub(crate) fn handle_checkpoint_preview(&self, partition: PartitionId, reply: CheckpointReply) {
+        let Some(address) = self.pending_logons.borrow().get(&reply.token).cloned() else { return };
+        let _ = address.call(|session, context| session.decide_logon(partition, reply, context));
+    }
+}
+
+impl Session {
+    pub(super) fn handle_first_message(
+        &mut self,
+        message: &Message,
+        arrival_time: u64,
+        context: &Context<Self>,
+    ) -> Result<(), Logout> {
+        let wall_time = Timestamp(self.gateway.system.get_wall_time());
+        let logon = Logon::decode(message, arrival_time, wall_time).map_err(convert_disconnect);
+        logon.and_then(|logon| self.start_logon_check(logon, context)).inspect_err(|logout| {
+            self.send_refusal(logout, |output, text| Logon::refuse(output, message, text));
+        })
+    }
+
+    fn start_logon_check(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
+        self.authorize_logon(&logon)?;
+        self.connection.socket.set_authenticated(logon.session.0);
+        let (gateway, token) = (self.gateway.clone(), self.gateway.system.generate_random());
+        let reader = (logon.session, Login { epoch: logon.epoch, token });
+        let register = Register::new(&gateway, reader, RegisterKind::FixPreview, Box::default());
+        gateway.pending_logons.borrow_mut().insert(token, context.get_address().clone());
+        let pending = PendingLogon { register, logon, token, gateway };
+        self.fix = Some(FixState::CheckingLogon(Box::new(pending)));
+        Ok(())
+    }
+
+    fn decide_logon(
+        &mut self,
+        partition: PartitionId,
+        reply: CheckpointReply,
+        context: &mut Context<Self>,
+    ) {
+        let Some(FixState::CheckingLogon(pending)) = &mut self.fix else { return };
+        let Some(Completion::Read(checkpoint)) = pending.register.handle_reply(partition, reply)
+        else {
+            return;
+        };
+        let (logon, wall_time) = (pending.logon, Timestamp(self.gateway.system.get_wall_time()));
+        let result = match pending.register.get_writer_epoch() >= Some(logon.epoch) {
+            true => Err(LogoutReason::Move.into()),
+            false => logon.check(&checkpoint, wall_time).map_err(convert_disconnect),
+        };
+        match result.and_then(|()| self.log_on(logon, context)) {
+            Ok(()) => self.run_as_member(context, |_| Ok(())),
+            Err(logout) => {
+                self.send_refusal(&logout, |output, text| logon.write_refusal(output, text));
+                context.get_address().exit(ExitReason::Normal);
+            }
+        }
+    }
+
+    /// Returns the session's firm, unless the secret is wrong or the session is logged on here.
+    fn authorize_logon(&self, logon: &Logon) -> Result<FirmId, Logout> {
+        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
+        // FIX keeps the first of two connections. Between gateways the later one must win.
+        let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
+            session.fix.as_ref().is_some_and(FixState::is_logged_on)
+                && !session.connection.socket.is_closed()
+        };
+        let previous = self.gateway.find_session(logon.session);
+        match previous.is_some_and(|previous| previous.call(is_logged_on) == Ok(true)) {
+            true => Err(LogoutReason::Move.into()),
+            false => Ok(firm),
+        }
+    }
+
+    /// Makes this the session's connection, which displaces any other.
+    pub(super) fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
+        // The login can have been revoked or used since its first check.
+        let firm = self.authorize_logon(&logon)?;
+        let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
+        member.adapter = Some(Box::default());
+        let owner = (member.session, member.login);
+        let register = Register::new(&self.gateway, owner, RegisterKind::Fix, Box::default());
+        self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));
+        self.member = Some(member);
+        Ok(())
+    }
+
+    fn send_refusal(&self, logout: &Logout, write_logout: impl FnOnce(&mut Output, String)) {
+        // Engines count a Logout as a message, so a condition that will pass gets none.
+        if logout.reason != LogoutReason::Move {
+            let mut output = Output::default();
+            output.wall_time = Timestamp(self.gateway.system.get_wall_time());
+            write_logout(&mut output, explain_logout(logout));
+            flush_output(&mut output, &self.connection.socket);
+        }
+    }
+}
