@@ -44,6 +44,7 @@ impl Book {
                 self.continue_phase_change(&mut change, usize::MAX, events);
             }
             BookControl::PublishImbalance => self.publish_imbalance(events),
+            BookControl::StartGeneration(generation) => self.state.last_sequence.0 = generation,
             BookControl::EndDay => {
                 let event = FeedEvent::DayEnded { closing_price: self.state.last_price };
                 self.emit_event(EventKind::Public(event), events);

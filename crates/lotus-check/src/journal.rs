@@ -27,6 +27,7 @@ pub(crate) struct JournalModel {
 /// Output of the reference books that the journal has not shown yet.
 #[derive(Default)]
 pub(crate) struct ExpectedOutput {
+    generation: u64,
     last_feed_number: u64,
     last_report_numbers: FxHashMap<SessionId, u64>,
     reports: VecDeque<(SessionId, Report)>,
@@ -42,7 +43,7 @@ impl ExpectedOutput {
         kind: ReportKind,
     ) {
         let number = self.last_report_numbers.entry(session).or_default();
-        *number += 1;
+        *number = self.generation.max(*number) + 1;
         self.reports.push_back((session, Report { number: *number, timestamp, symbol, kind }));
     }
 
@@ -152,6 +153,9 @@ impl JournalModel {
         };
         if let Some(cause) = self.day.check_control(symbol, control, book) {
             add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
+        }
+        if let BookControl::StartGeneration(generation) = control {
+            (self.output.generation, self.output.last_feed_number) = (generation, generation);
         }
         for event in book.apply_control(control) {
             self.output.add_event(timestamp, symbol, event);

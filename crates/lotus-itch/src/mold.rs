@@ -45,6 +45,13 @@ impl Header {
     }
 }
 
+/// Returns the packet which says that a fork has truncated `session`: its end, with sequence 0.
+pub fn encode_truncation(session: SessionName) -> Vec<u8> {
+    let mut packet = Vec::new();
+    Header { session, sequence: 0, count: END_OF_SESSION }.encode(&mut packet);
+    packet
+}
+
 /// A downstream packet whose message blocks are complete.
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<'a> {

@@ -73,3 +73,7 @@ impl Field for SessionName {
         Self::parse(&<[u8; 10]>::read(input)?).ok_or(DecodeError::InvalidField("session name"))
     }
 }
+
+/// The text of the SoupBinTCP debug packet that precedes the refusal of a position at or after a fork.
+pub const HISTORY_CHANGED_TEXT: &str =
+    "history changed: a restore or a forced recovery has truncated this session";

@@ -40,5 +40,5 @@ pub use state_file::StateFile;
 pub use store::{Store, StoreContents, create_store, open_store, read_store};
 pub use types::{
     ClusterId, Configuration, Durability, Entry, GroupId, HardState, Identity, LogPosition,
-    StoredGroup, Ticket,
+    StoredGroup, Ticket, get_fork_count, get_next_fork_term,
 };

@@ -84,6 +84,20 @@ pub struct HardState {
     pub commit: u64,
 }
 
+/// The bits of a term above this one count the forks of its log.
+const FORK_SHIFT: u32 = 32;
+
+/// Returns a count that every restore and operator override raises, because each may have discarded
+/// committed entries. Every later leader has a term at least as high, and so learns of them.
+pub const fn get_fork_count(term: u64) -> u64 {
+    term >> FORK_SHIFT
+}
+
+/// Returns the lowest term whose [fork count](get_fork_count) is above that of `term`.
+pub const fn get_next_fork_term(term: u64) -> u64 {
+    (get_fork_count(term) + 1) << FORK_SHIFT
+}
+
 /// A position in a log, ordered by term and then index. The default precedes the first entry.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -112,6 +112,8 @@ pub enum BookControl {
     PublishImbalance,
     /// Publishes the closing price. The day orders have already expired.
     EndDay,
+    /// Skips the sequence numbers up to this [generation](crate::Fork).
+    StartGeneration(u64),
 }
 
 /// Where a trading day ends in a partition's history.

@@ -36,6 +36,7 @@ impl ReferenceBook {
             BookControl::SetRules(rules) => self.rules = rules,
             BookControl::SetPhase(phase) => self.set_phase(phase),
             BookControl::PublishImbalance => self.publish_imbalance(),
+            BookControl::StartGeneration(generation) => self.last_sequence.0 = generation,
             BookControl::EndDay => {
                 let event = FeedEvent::DayEnded { closing_price: self.last_price };
                 self.emit_event(event, [None, None]);

@@ -1,6 +1,7 @@
-//! The operator's overrides. Each can lose acknowledged entries.
+//! The operator's overrides. Each can lose acknowledged entries, so each raises the term's
+//! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
-use lotus_journal::Configuration;
+use lotus_journal::{Configuration, get_next_fork_term};
 use lotus_runtime::Time;
 
 use super::Consensus;
@@ -10,7 +11,7 @@ use crate::planted_bug::is_planted;
 use lotus_types::NodeId;
 
 /// Makes a forced log more up to date than any that the lost voters can have written meanwhile.
-const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+const FORCED_TERM_INCREMENT: u64 = 256 * get_next_fork_term(0);
 
 impl Consensus {
     /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
@@ -41,6 +42,7 @@ impl Consensus {
             self.collect_raft_output();
         }
         self.complete_round(summary.configuration);
+        self.become_follower(get_next_fork_term(self.raft.term));
         true
     }
 
