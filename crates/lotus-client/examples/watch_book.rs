@@ -53,10 +53,14 @@ pub fn watch_book(
             )?;
         }
         previous_quote = Some(quote);
-        if let Some(SubscriberEvent::Message { message, .. }) = subscriber.receive(timeout)?
-            && message.symbol == symbol
-        {
-            book.apply(&message)?;
+        match subscriber.receive(timeout)? {
+            Some(SubscriberEvent::Message { message, .. }) if message.symbol == symbol => {
+                book.apply(&message)?
+            }
+            Some(SubscriberEvent::GenerationStarted { fork, .. }) => {
+                book.start_generation(fork.generation)
+            }
+            _ => {}
         }
     }
 }

@@ -100,6 +100,11 @@ impl OrderBook {
         Ok(())
     }
 
+    /// Makes `generation + 1` the next sequence number. The orders stay.
+    pub fn start_generation(&mut self, generation: u64) {
+        self.last_sequence = Sequence(generation);
+    }
+
     /// Returns the sequence number of the last event applied, or 0.
     pub fn get_last_sequence(&self) -> Sequence {
         self.last_sequence

@@ -111,13 +111,20 @@ pub enum DisconnectReason {
     /// session's requests in doubt. Those requests get no outcome.
     #[error("the venue no longer retains the messages that are missing from partition {0}")]
     Expired(lotus_types::PartitionId),
+    /// A subscriber has messages that a restore or a forced recovery has discarded.
+    #[error(
+        "the position in partition {0} is in a history that the venue has lost; discard it and start again"
+    )]
+    HistoryLost(lotus_types::PartitionId),
 }
 
 impl DisconnectReason {
     /// Returns whether another node would end the connection for the same reason.
     pub(crate) fn is_permanent(&self) -> bool {
         use LogoutReason::*;
-        let Self::Logout { reason, .. } = self else { return matches!(self, Self::Expired(_)) };
+        let Self::Logout { reason, .. } = self else {
+            return matches!(self, Self::Expired(_) | Self::HistoryLost(_));
+        };
         match reason {
             BadCredentials | UnsupportedVersion | ProtocolError | Superseded | InvalidEpoch
             | InvalidReportNumber | Revoked => true,

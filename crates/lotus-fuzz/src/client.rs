@@ -97,6 +97,12 @@ pub fn check_session(input: &[u8]) -> bool {
                 assert!(outstanding.remove(&request_id), "{event:?} resolves nothing");
                 has_outcome = true;
             }
+            if let SessionEvent::GenerationStarted { partition, fork } = event {
+                assert_eq!(
+                    last_numbers.insert(partition, fork.generation).unwrap_or(0),
+                    fork.last_number
+                );
+            }
             if let SessionEvent::Report { partition, report, .. } = event {
                 assert_eq!(
                     last_numbers.insert(partition, report.number).unwrap_or(0) + 1,
@@ -129,6 +135,9 @@ pub fn check_subscriber(input: &[u8]) -> bool {
                 SubscriberEvent::Snapshot(snapshot) => {
                     next_number = Some(snapshot.next_number);
                     book = snapshot.instruments.first().map_or(book, OrderBook::from_snapshot);
+                }
+                SubscriberEvent::GenerationStarted { fork, .. } => {
+                    next_number = fork.generation.checked_add(1)
                 }
                 SubscriberEvent::Message { message, .. } => {
                     assert_eq!(message.number, next_number.unwrap_or(message.number));

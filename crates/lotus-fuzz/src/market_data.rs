@@ -56,6 +56,7 @@ fn check_events(events: &[StreamEvent]) -> bool {
             }
             StreamEvent::Snapshot { .. }
             | StreamEvent::Warning(..)
+            | StreamEvent::HistoryChanged(_)
             | StreamEvent::NotAuthorized => {}
         }
     }

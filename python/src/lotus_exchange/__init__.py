@@ -9,6 +9,7 @@ from .connection import ConnectionOptions, Credentials
 from .drop_copy import DropCopyReport, DropCopySubscriber
 from .errors import (
     ExpiredError,
+    HistoryLostError,
     InDoubtError,
     LoggedOutError,
     LotusError,
@@ -30,6 +31,7 @@ __all__ = [
     "DropCopySubscriber",
     "ExpiredError",
     "FeedSubscriber",
+    "HistoryLostError",
     "InDoubtError",
     "Level",
     "LoggedIn",

@@ -14,7 +14,7 @@ from ipaddress import IPv6Address
 from .client import Client, Event
 from .codec import Message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
-from .errors import ExpiredError
+from .errors import ExpiredError, HistoryLostError
 from .messages import (
     PROTOCOL_VERSION,
     ChannelHeartbeat,
@@ -23,6 +23,7 @@ from .messages import (
     DropCopyLogin,
     FeedLogin,
     FeedLoginAccepted,
+    GenerationStarted,
     Heartbeat,
     Subscribe,
     Subscribed,
@@ -80,6 +81,9 @@ class ChannelSubscriber(Client[Event]):
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
         """Handles a message that is not about the state of a subscription."""
         raise NotImplementedError
+
+    def _handle_generation(self, message: GenerationStarted) -> None:
+        """Handles the start of a generation in a channel that has lost no message."""
 
     def _create_request(self, channel: Channel) -> Message:
         return Subscribe(partition=channel.partition, from_number=channel.next_number, count=0)
@@ -193,6 +197,14 @@ class ChannelSubscriber(Client[Event]):
         match message := await connection.receive_message():
             case SubscribeRejected(reason=SubscribeRejectReason.EXPIRED):
                 raise ExpiredError(f"the next message of channel {message.partition} has expired")
+            case SubscribeRejected(reason=SubscribeRejectReason.HISTORY_LOST):
+                raise HistoryLostError(
+                    f"the position in channel {message.partition} is in a lost history"
+                )
+            case GenerationStarted():
+                if self._advance_channel(address, message.partition, message.last_number + 1):
+                    self._channels[message.partition].next_number = message.generation + 1
+                    self._handle_generation(message)
             case SubscribeRejected() | ChannelHeartbeat(is_current=False):
                 if getattr(message, "reason", None) is SubscribeRejectReason.NOT_HOSTED:
                     self._refresh_replicas()

@@ -33,3 +33,7 @@ class InDoubtError(LotusError):
 
 class ExpiredError(LotusError):
     """The venue no longer retains the next message of a subscription."""
+
+
+class HistoryLostError(LotusError):
+    """A restore or a forced recovery has discarded messages that the subscriber has received."""

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .messages import Invalid, Refused, ReplayComplete, Report, ReportsExpired
+from .messages import GenerationStarted, Invalid, Refused, ReplayComplete, Report, ReportsExpired
 
 
 @dataclass(frozen=True)
@@ -43,4 +43,6 @@ class SessionPosition:
 Outcome = Report | Refused | Invalid | Voided
 """The one answer to a request. Only a report means that the request was journaled."""
 
-SessionEvent = Report | ReplayComplete | ReportsExpired | LoggedIn | Disconnected
+SessionEvent = (
+    Report | ReplayComplete | ReportsExpired | GenerationStarted | LoggedIn | Disconnected
+)

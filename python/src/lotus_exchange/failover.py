@@ -16,6 +16,7 @@ from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPositi
 from .ledger import Ledger
 from .messages import (
     PROTOCOL_VERSION,
+    GenerationStarted,
     Heartbeat,
     Login,
     LoginAccepted,
@@ -94,6 +95,8 @@ class FailoverSession(Client[SessionEvent]):
             self._delivered_numbers[self._ledger.get_partition(event.symbol)] = event.number
         elif isinstance(event, ReportsExpired):
             self._delivered_numbers[event.partition] = event.last_report_number
+        elif isinstance(event, GenerationStarted):
+            self._delivered_numbers[event.partition] = event.generation
 
     def _stop(self, cause: Exception) -> None:
         super()._stop(cause)

@@ -12,6 +12,7 @@ from .errors import LotusError, ProtocolError
 from .messages import (
     FeedLogin,
     FeedMessage,
+    GenerationStarted,
     SnapshotComplete,
     SnapshotInstrument,
     SnapshotOrder,
@@ -56,6 +57,8 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         self._first_number = 1 if is_from_start else UNKNOWN_NUMBER
         # The incomplete snapshot of each partition.
         self._snapshots: defaultdict[int, list[Snapshot]] = defaultdict(list)
+        # The generations that each partition has entered during the subscription.
+        self._generations: defaultdict[int, set[int]] = defaultdict(set)
 
     def _get_partition(self, symbol: str) -> int:
         return get_partition(symbol, len(self._replicas))
@@ -89,6 +92,9 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         else:
             raise ProtocolError(f"unexpected {message}")
 
+    def _handle_generation(self, message: GenerationStarted) -> None:
+        self._generations[message.partition].add(message.generation)
+
     def _complete_snapshot(self, connection: Connection, message: SnapshotComplete) -> None:
         channel = self._channels[message.partition]
         snapshots = self._snapshots.pop(channel.partition, [])
@@ -112,4 +118,7 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
             return
         if symbol not in self.books:
             self.books[symbol] = OrderBook(symbol)
+        previous = event.sequence - 1
+        if self._generations and previous in self._generations[self._get_partition(symbol)]:
+            self.books[symbol].last_sequence = previous
         self.books[symbol].apply_message(event)

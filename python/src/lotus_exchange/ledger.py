@@ -10,8 +10,17 @@ from dataclasses import dataclass
 
 from .codec import Message
 from .errors import InDoubtError, ProtocolError
-from .events import Outcome, SessionPosition, Voided
-from .messages import Invalid, LoginEntry, Pending, Refused, ReplayComplete, Report, ReportsExpired
+from .events import Outcome, SessionEvent, SessionPosition, Voided
+from .messages import (
+    GenerationStarted,
+    Invalid,
+    LoginEntry,
+    Pending,
+    Refused,
+    ReplayComplete,
+    Report,
+    ReportsExpired,
+)
 from .values import get_partition
 
 
@@ -67,7 +76,7 @@ class Ledger:
         self.last_request_id = request_id
         self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
 
-    def handle_message(self, message: Message) -> Report | ReplayComplete | ReportsExpired | None:
+    def handle_message(self, message: Message) -> SessionEvent | None:
         """Applies `message`, and returns it if it is an event for the application."""
         if isinstance(message, Report):
             self._handle_report(message)
@@ -77,6 +86,9 @@ class Ledger:
             return message
         if isinstance(message, ReportsExpired):
             self._skip_reports(message)
+            return message
+        if isinstance(message, GenerationStarted):
+            self._start_generation(message)
             return message
         if isinstance(message, Refused | Invalid) and message.request_id in self._requests:
             self._resolve_request(message.request_id, message)
@@ -120,6 +132,12 @@ class Ledger:
                 del self._requests[request_id]
                 if not request.outcome.done():
                     request.outcome.set_exception(InDoubtError(request_id))
+
+    def _start_generation(self, message: GenerationStarted) -> None:
+        partition, numbers = message.partition, self.last_report_numbers
+        if partition >= len(numbers) or numbers[partition] != message.last_number:
+            raise ProtocolError(f"unexpected {message}")
+        numbers[partition] = message.generation
 
     def _complete_replay(self, message: ReplayComplete) -> None:
         partition, numbers = message.partition, self.last_report_numbers

@@ -92,6 +92,7 @@ impl Worker for Subscriber {
             SubscriberEvent::Ready { .. }
             | SubscriberEvent::Snapshot(_)
             | SubscriberEvent::Completed(_)
+            | SubscriberEvent::GenerationStarted { .. }
             | SubscriberEvent::DropCopy { .. } => {}
         })?;
         Ok(())

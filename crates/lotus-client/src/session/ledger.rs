@@ -132,6 +132,15 @@ impl Ledger {
                 *last_number = last_report_number.max(*last_number);
                 Ok(SessionEvent::ReportsExpired { partition, last_report_number })
             }
+            ServerMessage::GenerationStarted { partition, fork }
+                if self.is_replayed.get(usize::from(partition.0)) == Some(&false)
+                    && self.position.last_report_numbers[usize::from(partition.0)]
+                        == fork.last_number
+                    && fork.generation > fork.last_number =>
+            {
+                self.position.last_report_numbers[usize::from(partition.0)] = fork.generation;
+                Ok(SessionEvent::GenerationStarted { partition, fork })
+            }
             _ => return Err(DisconnectReason::UnexpectedMessage(message.get_name())),
         };
         events.push(event.unwrap_or_else(SessionEvent::Anomaly));

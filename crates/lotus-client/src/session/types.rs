@@ -1,7 +1,7 @@
 //! Options, events and errors of a session.
 
 use crate::{Credentials, DisconnectReason, TlsOptions};
-use lotus_types::{FirmId, PartitionId, RefuseReason, RejectReason, Report, RequestId};
+use lotus_types::{FirmId, Fork, PartitionId, RefuseReason, RejectReason, Report, RequestId};
 use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -186,6 +186,14 @@ pub enum SessionEvent {
         partition: PartitionId,
         /// The replay continues after this number.
         last_report_number: u64,
+    },
+    /// The reports continue in a generation that a restore or a forced recovery has started. Those
+    /// passed on so far remain valid; a session that has a discarded one is stopped instead.
+    GenerationStarted {
+        /// The partition.
+        partition: PartitionId,
+        /// The report numbers between which the session jumps.
+        fork: Fork,
     },
     /// The gateway broke the protocol. A correct venue never causes this.
     Anomaly(SessionAnomaly),

@@ -53,4 +53,7 @@ pub enum StreamEvent {
     Warning(SocketAddr, String),
     /// The venue rejected the credentials, and the receiver has stopped.
     NotAuthorized,
+    /// A restore or a forced recovery has truncated the session, and the receiver has stopped. Its
+    /// last messages may be void. Start again in the current session, with empty books.
+    HistoryChanged(SessionName),
 }

@@ -3,7 +3,7 @@
 use super::{StreamEvent, StreamPosition};
 use crate::machine::MILLISECOND;
 use lotus_itch::SessionName;
-use lotus_itch::mold::{END_OF_SESSION, Header, Packet};
+use lotus_itch::mold::{END_OF_SESSION, Header, Packet, encode_truncation};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -31,6 +31,8 @@ pub struct MoldReceiver {
     request_time: Option<u64>,
     /// The timeout of the request that is in flight.
     request_timeout: Option<u64>,
+    /// Whether a fork has truncated the session.
+    is_stopped: bool,
 }
 
 impl MoldReceiver {
@@ -44,6 +46,7 @@ impl MoldReceiver {
             progress_time: 0,
             request_time: None,
             request_timeout: None,
+            is_stopped: false,
         }
     }
 
@@ -56,7 +59,16 @@ impl MoldReceiver {
         datagram: &[u8],
         events: &mut Vec<StreamEvent>,
     ) {
-        let Ok(packet) = Packet::decode(datagram) else { return };
+        if self.is_stopped {
+            return;
+        }
+        let Ok(packet) = Packet::decode(datagram) else {
+            if datagram == encode_truncation(self.next_position.session) {
+                (self.is_stopped, self.request_time) = (true, None);
+                events.push(StreamEvent::HistoryChanged(self.next_position.session));
+            }
+            return;
+        };
         let Header { session, sequence, count } = packet.header;
         if session != (SessionName { day: session.day, ..self.next_position.session })
             || (self.live_position.is_none() && !self.start_stream(packet.header, source, events))
@@ -91,6 +103,8 @@ impl MoldReceiver {
         let is_answered =
             self.next_position > previous_position && self.request_timeout.take().is_some();
         self.request_time = match self.request_time {
+            // A later generation can have a lower session number. A re-request finds out.
+            time if session.day + 1 < self.next_position.session.day => time.or(Some(now)),
             _ if self.live_position <= Some(self.next_position) => None,
             _ if is_answered => Some(now),
             time => time.or(Some(now + ARBITRATION_DELAY)),

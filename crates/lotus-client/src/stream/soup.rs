@@ -5,7 +5,7 @@ use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
 use crate::{Command, ConnectionId, Credentials, StateMachine, TlsOptions};
 use lotus_itch::soup::{ClientPacket, Login, Password, RejectReason, ServerPacket, Username};
-use lotus_itch::{Content, Message, SessionName, SnapshotEnd};
+use lotus_itch::{Content, HISTORY_CHANGED_TEXT, Message, SessionName, SnapshotEnd};
 use rand::SeedableRng;
 use std::io;
 use std::net::SocketAddr;
@@ -72,7 +72,8 @@ enum LinkEnd {
     /// The session or snapshot is complete, and the same node has what follows.
     Completed,
     Failed,
-    NotAuthorized,
+    /// Every other node would refuse too.
+    Refused,
 }
 
 /// One channel's receiver.
@@ -132,7 +133,7 @@ impl SoupReceiver {
             unreachable!("the caller has found the link");
         };
         self.commands.close(link.id);
-        if end == LinkEnd::NotAuthorized {
+        if end == LinkEnd::Refused {
             self.phase = Phase::Stopped;
         } else if end == LinkEnd::Failed {
             // The day of an interrupted snapshot can end before the next attempt.
@@ -169,6 +170,10 @@ impl SoupReceiver {
         while let Some(packet) = ServerPacket::decode(input).map_err(|_| LinkEnd::Failed)? {
             match (link.is_accepted, packet) {
                 (_, ServerPacket::Heartbeat) => {}
+                (_, ServerPacket::Debug(text)) if text == HISTORY_CHANGED_TEXT.as_bytes() => {
+                    events.push(StreamEvent::HistoryChanged(next_position.session));
+                    return Err(LinkEnd::Refused);
+                }
                 (_, ServerPacket::Debug(text)) => {
                     events.push(StreamEvent::Warning(address, text.escape_ascii().to_string()));
                 }
@@ -181,7 +186,7 @@ impl SoupReceiver {
                 }
                 (false, ServerPacket::LoginRejected(RejectReason::NotAuthorized)) => {
                     events.push(StreamEvent::NotAuthorized);
-                    return Err(LinkEnd::NotAuthorized);
+                    return Err(LinkEnd::Refused);
                 }
                 (true, ServerPacket::Sequenced(bytes)) if is_snapshot => {
                     if let Ok(SnapshotEnd { next_sequence }) = SnapshotEnd::decode(bytes) {

@@ -89,9 +89,9 @@ impl StreamSubscriber {
                         starts.push(next_position);
                         handle_event(time, event);
                     }
-                    StreamEvent::Warning(..) | StreamEvent::NotAuthorized => {
-                        handle_event(time, event)
-                    }
+                    StreamEvent::Warning(..)
+                    | StreamEvent::NotAuthorized
+                    | StreamEvent::HistoryChanged(_) => handle_event(time, event),
                     _ => {}
                 })?;
                 self.missing_snapshot_count -= starts.len();

@@ -167,6 +167,16 @@ impl Channel {
                 let copy = DropCopy { number, session, report };
                 (number, Some(SubscriberEvent::DropCopy { partition, copy }))
             }
+            ServerMessage::GenerationStarted { fork, .. } if assignment.is_streaming => {
+                if fork.generation <= fork.last_number
+                    || subscription.start != Start::Number(fork.last_number + 1)
+                {
+                    return Reaction::Disconnect;
+                }
+                subscription.start = Start::Number(fork.generation.saturating_add(1));
+                events.push(SubscriberEvent::GenerationStarted { partition, fork });
+                return Reaction::None;
+            }
             ServerMessage::ChannelHeartbeat { is_current, .. } if assignment.is_streaming => {
                 if !is_current {
                     return Reaction::Move;

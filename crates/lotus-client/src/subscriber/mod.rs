@@ -16,7 +16,7 @@ use crate::{
 };
 use channel::{Channel, Reaction};
 use link::Link;
-use lotus_protocol::{DAY_START_NUMBER, MAX_PARTITION_COUNT, ServerMessage};
+use lotus_protocol::{DAY_START_NUMBER, MAX_PARTITION_COUNT, ServerMessage, SubscribeRejectReason};
 use lotus_types::PartitionId;
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
@@ -237,6 +237,7 @@ impl SubscriberState {
             ServerMessage::Subscribed { partition, .. }
             | ServerMessage::SubscribeRejected { partition, .. }
             | ServerMessage::SnapshotComplete { partition, .. }
+            | ServerMessage::GenerationStarted { partition, .. }
             | ServerMessage::ChannelHeartbeat { partition, .. } => partition,
             _ => return Err(unexpected),
         };
@@ -249,12 +250,16 @@ impl SubscriberState {
             return Ok(());
         }
         if channel.get_link_index() == Some(link_index) {
-            if let ServerMessage::SubscribeRejected {
-                reason: lotus_protocol::SubscribeRejectReason::Expired,
-                ..
-            } = message
-            {
-                return Err(DisconnectReason::Expired(partition));
+            if let ServerMessage::SubscribeRejected { reason, .. } = message {
+                match reason {
+                    SubscribeRejectReason::Expired => {
+                        return Err(DisconnectReason::Expired(partition));
+                    }
+                    SubscribeRejectReason::HistoryLost => {
+                        return Err(DisconnectReason::HistoryLost(partition));
+                    }
+                    SubscribeRejectReason::NotHosted | SubscribeRejectReason::Unavailable => {}
+                }
             }
             let address = self.links[link_index].address;
             match channel.handle_message(address, &message, copy_header, events) {

@@ -1,7 +1,7 @@
 //! Options, events and errors of a subscriber.
 
 use crate::{Credentials, DisconnectReason, InstrumentSnapshot, TlsOptions};
-use lotus_types::{DropCopy, FeedMessage, PartitionId, Symbol};
+use lotus_types::{DropCopy, FeedMessage, Fork, PartitionId, Symbol};
 use std::{net::SocketAddr, time::Duration};
 
 /// Settings of a [`SubscriberState`](crate::SubscriberState).
@@ -137,6 +137,15 @@ pub enum SubscriberEvent {
         partition: PartitionId,
         /// The report and its session.
         copy: DropCopy,
+    },
+    /// The channel continues in a generation that a restore or a forced recovery has started. Call
+    /// [`OrderBook::start_generation`](crate::OrderBook::start_generation) on each of its books. A
+    /// subscriber that has a discarded message is stopped instead.
+    GenerationStarted {
+        /// The channel.
+        partition: PartitionId,
+        /// The numbers between which the channel jumps.
+        fork: Fork,
     },
     /// A subscription with a `count` has delivered everything.
     Completed(PartitionId),

@@ -54,6 +54,10 @@ impl StreamArguments {
                 Some(SubscriberEvent::Disconnected { address, reason }) => {
                     eprintln!("warning: {address}: {reason}");
                 }
+                Some(SubscriberEvent::GenerationStarted { partition, fork }) => eprintln!(
+                    "warning: channel {partition} was restored or recovered after message {}",
+                    fork.last_number
+                ),
                 Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
                 Some(event) => {
                     if let Some(written) = write_event(&mut output, event) {

@@ -276,6 +276,9 @@ impl<'a> MessageWriter<'a> {
             }
             StreamEvent::Warning(address, text) => eprintln!("warning: {address}: {text}"),
             StreamEvent::NotAuthorized => bail!("the venue rejected the username or password"),
+            StreamEvent::HistoryChanged(session) => {
+                bail!("{session}: {}", lotus_itch::HISTORY_CHANGED_TEXT)
+            }
             StreamEvent::Started(..) | StreamEvent::SessionEnded(_) => {}
         }
         Ok(())

@@ -71,6 +71,10 @@ fn rebuild_book(
             {
                 instrument = Some(listed);
             }
+            JournalRecord::Control {
+                control: lotus_types::BookControl::StartGeneration(generation),
+                ..
+            } if generation < last_sequence => book.start_generation(generation),
             JournalRecord::Feed(message) if message.symbol == symbol && is_incomplete => {
                 result = book.apply(&message);
             }
