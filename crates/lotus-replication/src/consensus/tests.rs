@@ -379,6 +379,8 @@ check_rules! {
 
         assert!(fixture.consensus.force_recovery(fixture.now));
         fixture.request_vote(1, LogPosition::default());
+        assert!(!fixture.has_granted_vote(), "a leader of that term would not know of the fork");
+        fixture.request_vote(lotus_journal::get_next_fork_term(0) + 1, LogPosition::default());
         assert!(fixture.has_granted_vote());
     }
 
