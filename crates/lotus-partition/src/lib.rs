@@ -199,10 +199,10 @@ impl Partition {
         self.applier.call(|applier, _| applier.get_phase()).unwrap_or(PartitionPhase::Rebuilding)
     }
 
-    /// Returns whether this replica follows a live leader and has applied what it committed.
+    /// Returns whether this replica publishes what a live leader has recently committed.
     pub fn is_current(&self) -> bool {
         matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
-            && !self.group.is_recovering()
+            && self.group.is_current(self.system.get_time())
             && self.group.get_leader().is_some_and(|leader| !self.peers.is_suspected(leader))
     }
 

@@ -68,7 +68,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         RaftBody::Append { previous, commit: 7, entries: entries.clone() },
         RaftBody::AppendAccepted { index: 9 },
         RaftBody::AppendRejected { index: 9, hint: previous },
-        RaftBody::Heartbeat { commit: 7, needs_response: false },
+        RaftBody::Heartbeat { commit: 7, needs_response: false, is_behind: true },
         RaftBody::HeartbeatResponse,
         RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, last }),
         RaftBody::VoteResponse { is_pre_vote: true, is_granted: true },

@@ -105,6 +105,11 @@ impl Group {
         self.get_consensus().is_recovering()
     }
 
+    /// Returns whether this replica is a voter with recent evidence that it lacks no committed entry.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.get_consensus().is_current(now)
+    }
+
     /// Appends an entry and returns its index. It is sent and written in the current turn.
     ///
     /// The proposal has committed if the committed entry at that index has the serving term.

@@ -100,6 +100,8 @@ pub(super) enum RaftBody {
     Heartbeat {
         commit: u64,
         needs_response: bool,
+        /// Whether the leader's commit index is above `commit`.
+        is_behind: bool,
     },
     HeartbeatResponse,
     VoteRequest(VoteRequest),
@@ -225,7 +227,7 @@ impl RaftBody {
             },
             MessageType::MsgAppendResponse => Self::AppendAccepted { index: message.index },
             MessageType::MsgHeartbeat => {
-                Self::Heartbeat { commit: message.commit, needs_response: true }
+                Self::Heartbeat { commit: message.commit, needs_response: true, is_behind: true }
             }
             MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse,
             MessageType::MsgRequestPreVote => create_request(VoteKind::PreVote),

@@ -12,6 +12,7 @@ mod catch_up;
 mod copy;
 mod election;
 mod forcing;
+mod freshness;
 mod handover;
 mod membership;
 mod peer;
@@ -104,6 +105,8 @@ pub(super) struct Consensus {
     /// The peer of each `ReadChunk` effect that has not ended.
     chunk_readers: Vec<NodeId>,
     commit_notice_deadline: Option<Time>,
+    /// When the evidence expires that this replica has reached its leader's commit index.
+    current_until: Time,
     announced_readiness: Readiness,
     /// Whether the disk was empty or damaged and the log has not reached a floor since.
     has_lost_data: bool,
@@ -208,6 +211,7 @@ impl Consensus {
             pending_update_count: 0,
             chunk_readers: Vec::new(),
             commit_notice_deadline: None,
+            current_until: Time::ZERO,
             announced_readiness: Readiness::Unavailable,
             has_lost_data: false,
             has_diverged: false,

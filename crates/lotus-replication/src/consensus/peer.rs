@@ -62,6 +62,8 @@ pub(super) struct Peer {
 #[derive(Default)]
 pub(super) struct Standby {
     pub silent_ticks: u32,
+    /// When the evidence expires that the peer follows this leader.
+    pub follows_until: Time,
     /// The highest commit index that the peer has been sent.
     pub sent_commit: u64,
     /// An index whose acknowledgement is being timed, and when the timing started.

@@ -74,18 +74,26 @@ impl Consensus {
     pub(super) fn step_raft(&mut self, from: NodeId, term: u64, body: RaftBody) {
         if self.is_standby(from) && term == self.raft.term {
             self.get_peer_mut(from).standby.silent_ticks = 0;
+            self.get_peer_mut(from).standby.follows_until = self.get_evidence_deadline();
             if let RaftBody::AppendRejected { index, .. } = body {
                 self.resume_probing(from, index);
             }
             self.open_window(from, Some(&body));
         }
         let is_notice = matches!(body, RaftBody::Heartbeat { needs_response: false, .. });
-        let is_from_leader = matches!(body, RaftBody::Append { .. } | RaftBody::Heartbeat { .. });
+        let leader_commit = match body {
+            RaftBody::Heartbeat { is_behind: true, .. } => Some(u64::MAX),
+            RaftBody::Append { commit, .. } | RaftBody::Heartbeat { commit, .. } => Some(commit),
+            _ => None,
+        };
         self.raft.step(body.convert_to_raft(from, term)).expect("only proposals can be refused");
         if is_notice {
             self.raft.msgs.clear();
         }
-        if is_from_leader && term == self.raft.term {
+        if let Some(commit) = leader_commit.filter(|_| term == self.raft.term) {
+            if self.raft.raft_log.committed >= commit {
+                self.current_until = self.get_evidence_deadline();
+            }
             self.election.silent_ticks = 0;
         }
         self.collect_raft_output();
@@ -257,7 +265,9 @@ impl Consensus {
     }
 
     pub(super) fn send_heartbeat(&mut self, node: NodeId, needs_response: bool) {
-        let body = RaftBody::Heartbeat { commit: self.get_safe_commit(node), needs_response };
+        let commit = self.get_safe_commit(node);
+        let is_behind = commit < self.raft.raft_log.committed;
+        let body = RaftBody::Heartbeat { commit, needs_response, is_behind };
         self.send_raft_message(node, self.raft.term, body);
     }
 
