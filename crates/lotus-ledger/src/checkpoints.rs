@@ -84,20 +84,20 @@ pub struct CheckpointReply {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RegisterCopy {
+pub(crate) struct RegisterCopy {
     /// The latest connection, and its gateway.
-    owner: Login,
-    gateway: NodeId,
-    stored: StoredCheckpoint,
+    pub(crate) owner: Login,
+    pub(crate) gateway: NodeId,
+    pub(crate) stored: StoredCheckpoint,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct CheckpointTable {
-    copies: BTreeMap<(SessionId, RegisterKind), RegisterCopy>,
+    pub(crate) copies: BTreeMap<(SessionId, RegisterKind), RegisterCopy>,
     /// The cluster that has written the end of the log.
-    cluster_id: Option<[u8; 16]>,
+    pub(crate) cluster_id: Option<[u8; 16]>,
     /// Whether the log began in another cluster.
-    is_restored: bool,
+    pub(crate) is_restored: bool,
 }
 
 impl CheckpointTable {

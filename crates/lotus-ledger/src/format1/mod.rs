@@ -8,6 +8,7 @@
 //! Types that logged commands also contain need no copy, because their encoding cannot change.
 //! [`lotus_book::format1`] has the layouts of a book.
 
+mod checkpoints;
 mod itch;
 mod labels;
 mod protection;
@@ -29,7 +30,7 @@ pub(crate) struct Ledger {
     feed_number: u64,
     itch: itch::ItchState,
     sessions: sessions::SessionTable,
-    checkpoints: crate::checkpoints::CheckpointTable,
+    checkpoints: checkpoints::CheckpointTable,
     protection: protection::ProtectionState,
     trading_day: trading_day::TradingDay,
     instruments: Vec<Instrument>,
@@ -45,7 +46,7 @@ impl From<Ledger> for crate::Ledger {
             feed_number: old.feed_number,
             itch: old.itch.into(),
             sessions: old.sessions.into(),
-            checkpoints: old.checkpoints,
+            checkpoints: old.checkpoints.into(),
             protection: old.protection.into(),
             trading_day: old.trading_day.into(),
             instruments: old.instruments,

@@ -1,0 +1,49 @@
+//! The sessions' registers in format 1.
+
+use super::convert_values;
+use crate::{Login, RegisterKind, checkpoints};
+use lotus_types::{NodeId, SessionId};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+
+#[derive(Deserialize)]
+pub(super) struct CheckpointTable {
+    copies: BTreeMap<(SessionId, RegisterKind), RegisterCopy>,
+    cluster_id: Option<[u8; 16]>,
+    is_restored: bool,
+}
+
+impl From<CheckpointTable> for checkpoints::CheckpointTable {
+    fn from(old: CheckpointTable) -> Self {
+        Self {
+            copies: convert_values(old.copies),
+            cluster_id: old.cluster_id,
+            is_restored: old.is_restored,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct RegisterCopy {
+    owner: Login,
+    gateway: NodeId,
+    stored: StoredCheckpoint,
+}
+
+impl From<RegisterCopy> for checkpoints::RegisterCopy {
+    fn from(old: RegisterCopy) -> Self {
+        Self { owner: old.owner, gateway: old.gateway, stored: old.stored.into() }
+    }
+}
+
+#[derive(Deserialize)]
+struct StoredCheckpoint {
+    version: Option<(u64, u32)>,
+    data: Box<[u8]>,
+}
+
+impl From<StoredCheckpoint> for checkpoints::StoredCheckpoint {
+    fn from(old: StoredCheckpoint) -> Self {
+        Self { version: old.version, data: old.data }
+    }
+}
