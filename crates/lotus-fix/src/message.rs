@@ -1,7 +1,9 @@
 //! Finds messages in a byte stream and reads their fields.
 
 use crate::{ParseValue, tag};
-use ironfix_tagvalue::{Decoder, RawMessage, SOH};
+use ironfix_tagvalue::checksum::parse_checksum;
+use ironfix_tagvalue::{Decoder, SOH, calculate_checksum};
+use smallvec::SmallVec;
 
 /// The highest accepted `BodyLength`.
 pub const MAX_BODY_LENGTH: usize = 8192;
@@ -10,6 +12,8 @@ const FRAME_START: &[u8] = b"8=FIX";
 const MAX_PREFIX_LENGTH: usize = 32;
 /// `10=nnn` and its delimiter.
 const TRAILER_LENGTH: usize = 7;
+/// How much of a message above [`MAX_BODY_LENGTH`] is searched for its `MsgSeqNum`.
+const MAX_HEADER_LENGTH: usize = 512;
 
 /// What a byte stream starts with.
 #[derive(Debug)]
@@ -19,9 +23,10 @@ pub enum Frame<'a> {
     Incomplete,
     /// This many bytes that are no valid message. FIX ignores them.
     Garbled(usize),
-    /// A message whose `BodyLength` is above [`MAX_BODY_LENGTH`].
+    /// A `BodyLength` above [`MAX_BODY_LENGTH`], without a `MsgSeqNum` that a `Reject` could name.
     TooLong,
-    /// A message with a correct length and checksum.
+    /// A message with a correct length and checksum, or the header of one that is too long. If its
+    /// fields are malformed it is rejected, not ignored: its resend would be identical.
     Message(Message<'a>),
 }
 
@@ -45,25 +50,45 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     };
     let body_length = match length.strip_prefix(b"9=").map(u64::parse_value) {
         Some(Ok(body_length)) if body_length <= MAX_BODY_LENGTH as u64 => body_length as usize,
-        Some(Ok(_)) => return Frame::TooLong,
+        Some(Ok(_)) => return split_oversized_header(bytes).map_or(Frame::TooLong, Frame::Message),
         _ => return skip_to_next_start(),
     };
     let trailer_start = version.len() + length.len() + 2 + body_length;
     let Some(frame) = bytes.get(..trailer_start + TRAILER_LENGTH) else { return Frame::Incomplete };
-    if !frame[trailer_start..].starts_with(b"10=") || frame.last() != Some(&SOH) {
+    if !frame[trailer_start - 1..].starts_with(b"\x0110=") || frame.last() != Some(&SOH) {
         return skip_to_next_start();
     }
     // Skipping the whole frame keeps the work linear when frames are nested.
-    let decoded = Decoder::new(frame).decode();
-    decoded.map_or(Frame::Garbled(frame.len()), |raw| {
-        let message_type = raw.get_field_str(tag::MSG_TYPE).expect("the decoder has validated it");
-        Frame::Message(Message { raw, message_type })
-    })
+    let (content, trailer) = frame.split_at(trailer_start);
+    match parse_checksum(&trailer[3..6]) == Some(calculate_checksum(content)) {
+        true => Frame::Message(Message::decode(frame, content)),
+        false => Frame::Garbled(frame.len()),
+    }
+}
+
+/// Returns the fields up to `MsgSeqNum`. The remainder is then skipped as garbled, without a buffer.
+#[cold]
+fn split_oversized_header(bytes: &[u8]) -> Option<Message<'_>> {
+    let bytes = &bytes[..bytes.len().min(MAX_HEADER_LENGTH)];
+    let start = memchr::memmem::find(bytes, b"\x0134=")? + 1;
+    let header = &bytes[..=start + memchr::memchr(SOH, &bytes[start..])?];
+    let error =
+        FieldError { tag: tag::BODY_LENGTH, problem: FieldProblem::TooHigh(MAX_BODY_LENGTH) };
+    Some(Message { syntax_error: Some(error), ..Message::decode(header, header) })
 }
 
 /// What is wrong with a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FieldProblem {
+    /// The next field is not of the form `tag=value`.
+    #[error("is followed by a field without a valid tag")]
+    InvalidNextTag,
+    /// The value is above this limit.
+    #[error("is above {0}")]
+    TooHigh(usize),
+    /// The length of a data field differs from the value of this, its length field.
+    #[error("is not the length in bytes of the data field after it")]
+    WrongDataLength,
     /// A required field is absent.
     #[error("is missing")]
     Missing,
@@ -103,11 +128,12 @@ impl FieldProblem {
     /// Returns the `SessionRejectReason`.
     pub(crate) fn get_code(self) -> u32 {
         match self {
+            Self::InvalidNextTag => 0,
             Self::Missing => 1,
             Self::Unsupported => 2,
             Self::Empty => 4,
-            Self::OutOfRange | Self::TooLong(_) | Self::TooPrecise(_) => 5,
-            Self::Malformed => 6,
+            Self::OutOfRange | Self::TooHigh(_) | Self::TooLong(_) | Self::TooPrecise(_) => 5,
+            Self::Malformed | Self::WrongDataLength => 6,
             Self::WrongCompId => 9,
             Self::WrongTime => 10,
             Self::UnknownType => 11,
@@ -130,24 +156,79 @@ pub struct FieldError {
 /// are ignored.
 #[derive(Debug)]
 pub struct Message<'a> {
-    raw: RawMessage<'a>,
+    bytes: &'a [u8],
+    fields: SmallVec<[(u32, &'a [u8]); 32]>,
     message_type: &'a str,
+    syntax_error: Option<FieldError>,
+}
+
+/// Returns the tag and value of `field`, which has no delimiter.
+fn split_field(field: &[u8]) -> Option<(u32, &[u8])> {
+    let index = memchr::memchr(b'=', field).filter(|&index| index > 0)?;
+    Some((u32::parse_value(&field[..index]).ok()?, &field[index + 1..]))
 }
 
 impl<'a> Message<'a> {
-    /// Returns the whole frame.
-    pub fn get_bytes(&self) -> &'a [u8] {
-        self.raw.buffer()
+    /// `content` is `bytes` without the checksum.
+    fn decode(bytes: &'a [u8], content: &'a [u8]) -> Self {
+        let mut message =
+            Self { bytes, fields: SmallVec::new(), message_type: "", syntax_error: None };
+        let mut decoder = Decoder::new(content);
+        loop {
+            let remainder = decoder.remaining();
+            match decoder.next_field() {
+                Ok(Some(field)) => message.fields.push((field.tag, field.value)),
+                Ok(None) => break,
+                Err(_) => break message.decode_malformed_remainder(remainder),
+            }
+        }
+        match message.get_field(tag::MSG_TYPE) {
+            Ok(message_type) => message.message_type = message_type,
+            Err(error) => _ = message.syntax_error.get_or_insert(error),
+        }
+        message
     }
 
-    /// Returns `MsgType`.
+    /// Records why the first field of `remainder` is malformed, and finds the later fields that a
+    /// `Reject` or `Logout` needs.
+    #[cold]
+    fn decode_malformed_remainder(&mut self, remainder: &'a [u8]) {
+        let previous_tag = self.fields.last().map_or(tag::BEGIN_STRING, |field| field.0);
+        let mut fields = remainder.split(|&byte| byte == SOH).map(split_field);
+        // A new decoder has seen no length field, so it reads a data field as an ordinary one.
+        let is_data = Decoder::new(remainder).next_field().is_ok();
+        self.syntax_error = Some(match fields.next().flatten() {
+            _ if is_data => {
+                FieldError { tag: previous_tag, problem: FieldProblem::WrongDataLength }
+            }
+            Some((tag, _)) => FieldError { tag, problem: FieldProblem::Malformed },
+            None => FieldError { tag: previous_tag, problem: FieldProblem::InvalidNextTag },
+        });
+        for tag in [tag::MSG_SEQ_NUM, tag::SENDER_COMP_ID] {
+            if self.find_bytes(tag) == Ok(None) {
+                self.fields.extend(fields.clone().flatten().find(|field| field.0 == tag));
+            }
+        }
+    }
+
+    /// Fails if the message cannot be split into fields, or has no `MsgType`.
+    pub fn check_syntax(&self) -> Result<(), FieldError> {
+        self.syntax_error.map_or(Ok(()), Err)
+    }
+
+    /// Returns the whole frame.
+    pub fn get_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Returns `MsgType`, which is empty only if [`check_syntax`](Self::check_syntax) fails.
     pub fn get_type(&self) -> &'a str {
         self.message_type
     }
 
     /// Returns the tag and value of every field except the checksum.
     pub fn iterate_fields(&self) -> impl Iterator<Item = (u32, &'a [u8])> {
-        self.raw.fields().map(|field| (field.tag, field.value))
+        self.fields.iter().copied()
     }
 
     fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {

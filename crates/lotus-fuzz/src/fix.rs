@@ -120,6 +120,7 @@ pub fn check_session(input: &[u8]) -> bool {
         let mut output = &std::mem::take(&mut gateway.context.output.bytes)[..];
         while !output.is_empty() {
             let Frame::Message(message) = split_frame(output) else { panic!("sent {output:?}") };
+            assert_eq!(message.check_syntax(), Ok(()), "sent {output:?}");
             output = &output[message.get_bytes().len()..];
         }
     }

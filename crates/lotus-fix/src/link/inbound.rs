@@ -93,6 +93,7 @@ impl Link {
         message: &Message,
         now: Timestamp,
     ) -> Result<bool, FieldError> {
+        message.check_syntax()?;
         let require = |is_valid: bool, tag, problem| {
             is_valid.then_some(()).ok_or(FieldError { tag, problem })
         };
@@ -263,9 +264,9 @@ impl Link {
     /// expected number past its `NewSeqNo` while it is queued.
     fn apply_sequence_reset(&mut self, message: &Message, number: u32) -> Result<(), FieldError> {
         let next_number: u32 = message.get_field(tag::NEW_SEQ_NO)?;
-        let is_in_range = match message.get_flag(tag::GAP_FILL_FLAG) {
-            Ok(true) => next_number > number,
-            _ => next_number >= self.inbound.next_number,
+        let is_in_range = match message.get_flag(tag::GAP_FILL_FLAG)? {
+            true => next_number > number,
+            false => next_number >= self.inbound.next_number,
         };
         if !is_in_range {
             return Err(FieldError { tag: tag::NEW_SEQ_NO, problem: FieldProblem::OutOfRange });

@@ -16,6 +16,8 @@ use std::ops::Range;
 /// together with the other messages that a gap fill covered.
 const RESEND_INTERVAL: u64 = SECOND;
 const MAX_RESEND_ATTEMPT_COUNT: u32 = 10;
+/// A `Reject` omits a longer `MsgType`, which could make it too long itself.
+const MAX_ECHOED_TYPE_LENGTH: usize = 32;
 
 /// The name of one side of a session.
 pub type CompId = ArrayString<32>;
@@ -198,7 +200,9 @@ impl Link {
     ) {
         let frame = self.send_message(output, message_type::REJECT, |writer| {
             writer.put_value(tag::REF_SEQ_NUM, number).put_value(tag::REF_TAG_ID, error.tag);
-            writer.put_text(tag::REF_MSG_TYPE, message.get_type());
+            if (1..=MAX_ECHOED_TYPE_LENGTH).contains(&message.get_type().len()) {
+                writer.put_text(tag::REF_MSG_TYPE, message.get_type());
+            }
             writer
                 .put_value(tag::SESSION_REJECT_REASON, error.problem.get_code())
                 .put_explanation(error);

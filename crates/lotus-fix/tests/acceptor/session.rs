@@ -54,6 +54,19 @@ fn rejects_an_invalid_message_and_continues() {
         (format!("{order}|38=5"), "371=38|373=13"),
         ("35=4|34=2|123=Y|36=2".to_owned(), "371=36|373=5"),
         ("35=2|34=2|7=3|16=2".to_owned(), "371=7|373=5"),
+        ("35=4|34=2|123=X|36=9".to_owned(), "371=123|373=5"),
+        (format!("{order}|354=4|355=café"), "372=D|371=354|373=6"),
+        (format!("{order}|354=999|355=a"), "371=354|373=6"),
+        (format!("{order}|354=x|355=a"), "371=354|373=6"),
+        (format!("{order}|354=|355=a"), "371=354|373=6"),
+        (format!("{order}|58=a|b"), "371=58|373=0"),
+        (format!("{order}|x=1"), "371=44|373=0"),
+        (format!("{order}|"), "371=44|373=0"),
+        (order.replace("|34=", "|90=1|91=ab|34="), "371=90|373=6"),
+        (order.replace("35=D", "35="), "371=35|373=4"),
+        (order.replace("35=D", "35=é"), "371=35|373=6"),
+        (order.replace("35=D|", ""), "371=35|373=1"),
+        (format!("{order}|58={}", "a".repeat(9000)), "372=D|371=9|373=5"),
     ] {
         let mut gateway = Gateway::start();
         gateway.send(&fields);
@@ -62,6 +75,24 @@ fn rejects_an_invalid_message_and_continues() {
         gateway.expect_messages(&[&format!("35=3|45=2|{expected}")]);
         assert_eq!(take_names(&mut gateway), ["next"]);
     }
+}
+
+#[test]
+fn accepts_a_data_field_with_a_delimiter_and_a_length_in_bytes() {
+    let mut gateway = Gateway::start();
+    gateway.send(&format!("{}|354=10|355=café|38=1", create_order(2, "a")));
+
+    assert_eq!(take_names(&mut gateway), ["a"]);
+}
+
+#[test]
+fn closes_a_gap_with_a_malformed_message_and_executes_the_cancel_after_it() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=F|34=3|11=cancel|41=a|55=AAPL|54=1");
+    gateway.resend(&format!("{}|354=4|355=café", create_order(2, "b")));
+
+    gateway.expect_messages(&["35=2|7=2", "35=3|45=2|371=354"]);
+    assert_eq!(take_names(&mut gateway), ["cancel"]);
 }
 
 #[test]
