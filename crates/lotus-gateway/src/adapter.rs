@@ -104,12 +104,13 @@ impl Member {
         (symbol, action, label): (Symbol, Action, RequestLabel),
         min_request_id: RequestId,
         arrival_time: Time,
+        expiry: Time,
     ) {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
         let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
         let request_id = min_request_id.max(RequestId(last_id.0.saturating_add(1)));
         self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, label));
-        self.handle_request(Request { request_id, symbol, action }, arrival_time, None);
+        self.handle_request(Request { request_id, symbol, action }, arrival_time, Some(expiry));
     }
 
     /// Records a request that the front end has refused. It takes no request id of its own:

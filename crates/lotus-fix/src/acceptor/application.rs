@@ -2,6 +2,7 @@
 
 use super::checkpoint::{Checkpoint, Confirmation};
 use super::in_doubt::{InDoubt, RequestKey};
+use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::outcomes::MassCancel;
 use super::report_log::ReportLog;
 use super::requests::{DecodedRequest, decode_request};
@@ -11,10 +12,15 @@ use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, S
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
-use crate::{Disconnect, FieldError, Received, Writer, tag};
-use lotus_types::{PartitionId, RefuseReason, RequestId, Symbol};
+use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
+use lotus_types::{PartitionId, RefuseReason, RequestId, Symbol, Timestamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// Starts the `TestReqID` of a probe of the member's clock.
+const PROBE_ID_PREFIX: &str = "Clock-";
+/// The assumed bound on the member's clock error, for an order that was delayed with its `Logon`.
+const MAX_UNMEASURED_SKEW: u64 = SECOND;
 
 /// How a response relates to what the member may already have.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +41,8 @@ pub(super) struct PartitionProgress {
 #[derive(Debug)]
 pub(super) struct Application {
     pub logon: Logon,
+    pub logon_reply_time: u64,
+    clock: MemberClock,
     pub checkpoint: Checkpoint,
     /// Whether `checkpoint.confirmed` has yet to be stored.
     pub has_new_position: bool,
@@ -60,12 +68,15 @@ pub(super) struct Application {
 }
 
 impl Application {
-    pub fn new(logon: Logon, checkpoint: Checkpoint) -> Self {
+    pub fn new(logon: Logon, checkpoint: Checkpoint, output: &Output) -> Self {
+        let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =
             |&number| PartitionProgress { highest_number: number, is_replayed: false };
         Self {
             logon,
+            logon_reply_time: 0,
+            clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
             has_new_position: true,
             confirmation: Confirmation::default(),
             report_numbers: confirmed.report_numbers.clone(),
@@ -108,8 +119,14 @@ impl Application {
         received: Received,
     ) -> Result<(), FieldError> {
         let message = received.message;
+        let (sending_time, now) = (message.get_field(tag::SENDING_TIME)?, sender.output.now);
+        self.clock.add_sample(sending_time, now);
         match message.get_type() {
             HEARTBEAT => {
+                let text = message.get_field(tag::TEST_REQ_ID).unwrap_or("");
+                if let Some(Ok(probe_time)) = text.strip_prefix(PROBE_ID_PREFIX).map(str::parse) {
+                    self.clock.handle_probe_reply(probe_time, sending_time, now);
+                }
                 let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
@@ -124,7 +141,7 @@ impl Application {
             RESEND_REQUEST => self.queue_resend(sender, sender.link.get_resend_range(message)?),
             LOGOUT => _ = self.logout_deadline.get_or_insert(sender.output.now + LOGOUT_TIMEOUT),
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
-            _ => self.handle_request(sender, received)?,
+            _ => self.handle_request(sender, received, sending_time)?,
         }
         Ok(())
     }
@@ -134,10 +151,33 @@ impl Application {
         is_replayed(&self.partitions, partition)
     }
 
+    /// Returns the latest time at which the member can have sent an order, and probes the member's
+    /// clock if that is long ago.
+    fn estimate_send_time(
+        &mut self,
+        sender: &mut Sender,
+        sending_time: Timestamp,
+        arrival_time: u64,
+    ) -> u64 {
+        let Output { now, wall_time, .. } = *sender.output;
+        let send_time = self.clock.convert_time(sending_time, now);
+        if arrival_time > send_time + MIN_ORDER_LIFETIME / 2 && self.clock.try_start_probe(now) {
+            sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
+                writer.put_text(tag::TEST_REQ_ID, format!("{PROBE_ID_PREFIX}{now}"));
+            });
+        }
+        if arrival_time > self.logon_reply_time {
+            return send_time;
+        }
+        let min_age = wall_time.0.saturating_sub(sending_time.0 + MAX_UNMEASURED_SKEW);
+        send_time.min(now.saturating_sub(min_age))
+    }
+
     fn handle_request(
         &mut self,
         sender: &mut Sender,
         received: Received,
+        sending_time: Timestamp,
     ) -> Result<(), FieldError> {
         let Received { message, number, arrival_time } = received;
         self.confirmation.count_message();
@@ -171,6 +211,17 @@ impl Application {
             self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
             sender.effects.extend(symbol.map(|symbol| Effect::RecordRefusal(symbol, action)));
         } else {
+            let send_time = if action.is_cancel() {
+                arrival_time
+            } else if message.get_flag(tag::POSS_DUP_FLAG)? {
+                self.estimate_send_time(
+                    sender,
+                    message.get_field(tag::ORIG_SENDING_TIME)?,
+                    arrival_time,
+                )
+            } else {
+                self.estimate_send_time(sender, sending_time, arrival_time)
+            };
             let min_request_id =
                 RequestId(self.logon.epoch + u64::from(number - self.logon.number));
             sender.effects.extend(partitions.map(|partition| {
@@ -181,6 +232,7 @@ impl Application {
                     label,
                     min_request_id,
                     arrival_time,
+                    send_time,
                 })
             }));
         }

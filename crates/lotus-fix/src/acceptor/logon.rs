@@ -24,6 +24,9 @@ pub struct Logon {
     pub(super) comp_id: CompId,
     pub(super) number: u32,
     pub(super) arrival_time: u64,
+    pub(super) sending_time: Timestamp,
+    /// The Unix time at which the gateway read it.
+    pub(super) read_time: Timestamp,
     pub(super) heartbeat_seconds: u32,
     pub(super) is_reset: bool,
     pub(super) next_expected: Option<u32>,
@@ -77,6 +80,8 @@ impl Logon {
             comp_id,
             number,
             arrival_time,
+            sending_time: message.get_field(tag::SENDING_TIME)?,
+            read_time: wall_time,
             heartbeat_seconds,
             is_reset,
             next_expected: message.find_field(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,

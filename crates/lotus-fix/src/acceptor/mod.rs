@@ -4,6 +4,7 @@ mod application;
 mod checkpoint;
 mod in_doubt;
 mod logon;
+mod member_clock;
 mod outcomes;
 mod report_log;
 mod requests;
@@ -12,6 +13,7 @@ mod responses;
 mod store;
 
 pub use logon::{Logon, VENUE_COMP_ID};
+pub use member_clock::MIN_ORDER_LIFETIME;
 pub use outcomes::Decline;
 
 use crate::{
@@ -54,6 +56,8 @@ pub struct LabeledRequest {
     pub min_request_id: RequestId,
     /// The time from which its deadline counts.
     pub arrival_time: u64,
+    /// The latest time at which the member can have sent it, from which its lifetime counts.
+    pub send_time: u64,
 }
 
 /// Work for the venue.
@@ -100,7 +104,7 @@ impl Acceptor {
             output.now,
         );
         link.set_outbound_limit(0);
-        let application = Application::new(logon, checkpoint);
+        let application = Application::new(logon, checkpoint, output);
         Ok(Self { link, application, is_logged_on: false, is_storing: false })
     }
 
@@ -142,6 +146,7 @@ impl Acceptor {
         if std::mem::replace(&mut self.is_logged_on, true) {
             return Ok(());
         }
+        self.application.logon_reply_time = context.output.now;
         let (logon, number) = (self.application.logon, self.link.get_next_outbound());
         self.link.handle_logon(logon.number, logon.arrival_time)?;
         let next_inbound = logon.next_expected.map(|_| self.link.get_next_inbound());

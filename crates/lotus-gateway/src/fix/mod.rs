@@ -10,14 +10,15 @@ use super::session::Session;
 use logon::PendingLogon;
 use lotus_access::Logout;
 use lotus_fix::{
-    Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH, Message,
-    Output, split_frame,
+    Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
+    MIN_ORDER_LIFETIME, Message, Output, split_frame,
 };
 use lotus_frames::DeclineReason;
 use lotus_options::PlantedBug;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
 use lotus_types::{PartitionId, Timestamp};
+use std::time::Duration;
 
 /// Messages read in one activation, which takes about as long as a native one.
 const MESSAGES_PER_ACTIVATION: usize = 64;
@@ -66,6 +67,7 @@ impl FixState {
                     (request.symbol, request.action, request.label),
                     request.min_request_id,
                     Time(request.arrival_time),
+                    Time(request.send_time) + get_order_lifetime(member),
                 ),
                 Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
                 Effect::Attach(partition) => {
@@ -178,6 +180,10 @@ fn handle_event(
         }
     }
     Ok(())
+}
+
+fn get_order_lifetime(member: &Member) -> Duration {
+    (member.gateway.options.order_deadline * 2).max(Duration::from_nanos(MIN_ORDER_LIFETIME))
 }
 
 fn explain_logout(logout: &Logout) -> String {

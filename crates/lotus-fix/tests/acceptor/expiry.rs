@@ -1,0 +1,113 @@
+//! The age of an order, on a member's clock that differs from the gateway's.
+
+use crate::fixture::*;
+use lotus_fix::{FormatValue, ValueBuffer};
+use lotus_types::Timestamp;
+
+struct Member {
+    gateway: Gateway,
+    next_number: u32,
+    /// How far its clock is behind.
+    skew_ms: i64,
+    has_fractions: bool,
+}
+
+impl Member {
+    fn log_on(skew_ms: i64, has_fractions: bool) -> Self {
+        let mut member = Self { gateway: Gateway::start(), next_number: 2, skew_ms, has_fractions };
+        member.advance_time(1);
+        member.gateway.log_on(&format!("34=1|141=Y|52={}", member.format_time(0)));
+        member.gateway.take_messages();
+        member
+    }
+
+    fn advance_time(&mut self, milliseconds: u64) {
+        let output = &mut self.gateway.context.output;
+        output.now += milliseconds * MILLISECOND;
+        output.wall_time.0 += milliseconds * MILLISECOND;
+    }
+
+    fn format_time(&self, delay_ms: i64) -> String {
+        let offset = -(self.skew_ms + delay_ms) * MILLISECOND as i64;
+        let mut buffer = ValueBuffer::new();
+        Timestamp(self.gateway.context.output.wall_time.0.strict_add_signed(offset))
+            .format_value(&mut buffer);
+        buffer.truncate(if self.has_fractions { 21 } else { 17 });
+        String::from_utf8(buffer.to_vec()).unwrap()
+    }
+
+    fn send_delayed(&mut self, fields: &str, delay_ms: i64) {
+        self.gateway.send(&format!(
+            "{fields}|34={}|52={}",
+            self.next_number,
+            self.format_time(delay_ms)
+        ));
+        self.next_number += 1;
+    }
+
+    /// Returns the age in milliseconds that the gateway gives an order.
+    fn measure_age(&mut self, delay_ms: i64) -> u64 {
+        self.send_delayed("35=D|11=a|55=AAPL|54=1|38=1|40=1", delay_ms);
+        let send_time = self.gateway.take_requests()[0].send_time;
+        (self.gateway.context.output.now - send_time) / MILLISECOND
+    }
+
+    fn answer_probe(&mut self, delay_ms: i64) {
+        let text = self.gateway.take_messages().concat();
+        let id = text.split('|').find(|field| field.starts_with("112=Clock-")).unwrap();
+        self.advance_time(delay_ms as u64);
+        self.send_delayed(&format!("35=0|{id}"), delay_ms);
+    }
+}
+
+#[test]
+fn measures_the_delay_of_an_order_whatever_the_skew() {
+    for skew_ms in [-110_000, 0, 110_000] {
+        let mut member = Member::log_on(skew_ms, true);
+        member.advance_time(10_000);
+
+        // The resolution and 10 s of possible drift take 3 ms.
+        assert_eq!([7000, 0, 7000].map(|delay_ms| member.measure_age(delay_ms)), [6997, 0, 6999]);
+    }
+}
+
+#[test]
+fn allows_one_second_for_a_sending_time_without_a_fraction() {
+    let mut member = Member::log_on(0, false);
+    member.advance_time(4998);
+
+    assert_eq!([0, 3000].map(|delay_ms| member.measure_age(delay_ms)), [0, 2997]);
+}
+
+#[test]
+fn follows_a_member_clock_that_runs_slow() {
+    let mut member = Member::log_on(0, true);
+    for _ in 0..1000 {
+        member.advance_time(10_000);
+        member.skew_ms += 1;
+        assert_eq!(member.measure_age(0), 0);
+    }
+}
+
+#[test]
+fn distinguishes_a_step_of_the_member_clock_from_a_standing_queue() {
+    for (step_ms, delay_ms, expected_age_ms) in [(3000, 0, 0), (0, 3000, 2997)] {
+        let mut member = Member::log_on(0, true);
+        member.advance_time(5000);
+        member.skew_ms += step_ms;
+        assert_eq!(member.measure_age(delay_ms), 2998);
+
+        member.answer_probe(delay_ms);
+
+        assert_eq!(member.measure_age(delay_ms), expected_age_ms);
+    }
+}
+
+#[test]
+fn uses_the_gateway_clock_for_an_order_that_arrives_with_its_logon() {
+    let mut member = Member::log_on(0, true);
+    member.advance_time(200_000);
+    member.gateway.log_on(&format!("34=1|141=Y|52={}", member.format_time(110_000)));
+
+    assert_eq!(member.measure_age(110_000), 109_000);
+}
