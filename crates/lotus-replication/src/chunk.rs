@@ -3,7 +3,7 @@
 //! A chunk's payload is a list of pieces. Each piece is allocated, sent and received by itself, so
 //! the scheduler thread never handles more than one piece in a step.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
 use lotus_journal::{Archive, Entry, LogPosition, SnapshotPart};
@@ -15,11 +15,20 @@ use super::codec::{DecodeError, decode_entries, encode_entries};
 pub(super) const PIECE_BYTES: usize = 56 << 10;
 /// Leaves room for the entry that ends a piece.
 const PIECE_CAPACITY: usize = 64 << 10;
+/// A snapshot costs round trips and syncs whatever its size, so a backfill fetches at most one for
+/// this many entries. The application recomputes the others if it needs them.
+const MIN_BACKFILL_ENTRY_COUNT: u64 = 64;
+
+/// Returns the indexes at which a snapshot may start a transfer of `first_index..=last_index`.
+pub(super) fn get_snapshot_range(first_index: u64, last_index: u64) -> RangeInclusive<u64> {
+    first_index..=first_index.max(last_index.saturating_sub(MIN_BACKFILL_ENTRY_COUNT))
+}
 
 /// What a replica asks of a peer's archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ArchiveQuery {
-    /// A prefix of these entries or, if `may_skip`, the start of the newest snapshot among them.
+    /// A prefix of these entries or, if `may_skip`, the start of the newest snapshot in their
+    /// [range](get_snapshot_range).
     Entries { first_index: u64, last_index: u64, may_skip: bool },
     /// The next part of a snapshot.
     Snapshot { index: u64, offset: u64 },
@@ -100,7 +109,8 @@ pub(super) fn read_chunk(
         }
         ArchiveQuery::Entries { first_index, last_index, may_skip } => {
             let is_useful = |index: &u64| {
-                (first_index..=last_index).contains(index) && archive.contains_entry(*index)
+                get_snapshot_range(first_index, last_index).contains(index)
+                    && archive.contains_entry(*index)
             };
             let snapshots = if may_skip { archive.list_snapshots() } else { Vec::new() };
             match snapshots.into_iter().rfind(is_useful) {

@@ -13,7 +13,9 @@ use rand::seq::IteratorRandom;
 use super::parameters::ENTRY_BYTES;
 use super::world::World;
 use super::{Failure, ViolationKind};
-use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
+use crate::chunk::{
+    ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries, get_snapshot_range,
+};
 use crate::codec::encode_entries;
 use crate::configuration::ConfigurationExt;
 use crate::consensus::Effect;
@@ -98,7 +100,7 @@ impl ArchiveModel {
                 return Some(Chunk { content, pieces: vec![Bytes::from_static(&[0])] });
             }
         };
-        let mut snapshots = self.snapshots.range(first_index..=last_index);
+        let mut snapshots = self.snapshots.range(get_snapshot_range(first_index, last_index));
         if let Some(&index) = snapshots.rfind(|index| may_skip && self.entries.contains_key(index))
         {
             return self.read_chunk(ArchiveQuery::Snapshot { index, offset: 0 }, max_entry_count);

@@ -19,18 +19,6 @@ impl World {
         nodes.filter(|(_, node)| predicate(node)).map(|(id, _)| id).collect()
     }
 
-    /// Returns the number of entries that the target voters have yet to copy.
-    pub fn count_missing_entries(&self) -> u64 {
-        let replicas = self.target.iter().filter_map(|node| self.get_consensus(node.get_index()));
-        let committed_count = self.checker.committed.len() as u64;
-        let statuses = replicas.map(|replica| replica.get_status());
-        statuses
-            .map(|status| {
-                committed_count - status.commit_index + status.history.missing_entry_count
-            })
-            .sum()
-    }
-
     /// Returns whether a loss of data on `node` is within the promise.
     pub fn may_lose_data(&self, node: usize) -> bool {
         let keeps_history = self.has_other_complete_archive(node);

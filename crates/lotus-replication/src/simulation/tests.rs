@@ -57,6 +57,23 @@ fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
 }
 
 #[test]
+fn completes_a_backfill_of_hundreds_of_snapshots() {
+    assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
+}
+
+#[test]
+fn backfills_in_a_time_that_does_not_grow_with_the_snapshot_count() {
+    for snapshot_interval in [200, 3] {
+        let mut scenario = Scenario::start_with(|p| p.snapshot_interval = snapshot_interval);
+        scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 2000);
+        scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.wait_until(4 * ELECTION_TIMEOUT, |world| !world.nodes[1].has_lost_history);
+        assert!(scenario.0.summary.installed_snapshot_count > 5);
+        scenario.finish();
+    }
+}
+
+#[test]
 fn asks_every_peer_for_the_snapshot_at_which_its_history_starts() {
     assert_eq!(run_seed(1_002_153, SimulationOptions::default()).err(), None);
 }
@@ -324,7 +341,9 @@ fn does_not_pause_for_a_target_that_has_already_stalled() {
 fn aborts_handover_when_target_stalls() {
     let mut scenario = Scenario::start();
     scenario.inject(&[RequestHandover(0)]);
+    let deadline = scenario.0.now + 5 * MILLISECOND;
     while scenario.0.find_leader().is_some() {
+        assert!(scenario.0.now < deadline, "the leader did not pause for the hand-over");
         // Keeps an entry unsynced on the target until the leader pauses.
         scenario.propose(0);
         scenario.advance(MILLISECOND / 20);

@@ -393,13 +393,7 @@ impl World {
         };
         for is_proposing in [true, false] {
             self.is_proposing = is_proposing;
-            let mut missing_count = u64::MAX;
-            while !self.run_until(PROGRESS_TIMEOUT, is_healthy)? {
-                // A new voter first copies the whole history, which can exceed the timeout.
-                let old_count = std::mem::replace(&mut missing_count, self.count_missing_entries());
-                if self.parameters.spare_count > 0 && missing_count < old_count {
-                    continue;
-                }
+            if !self.run_until(PROGRESS_TIMEOUT, is_healthy)? {
                 let get_status = |node| self.get_consensus(node).map(Consensus::get_status);
                 let statuses: Vec<_> = (0..self.nodes.len()).map(get_status).collect();
                 return Err((ViolationKind::NoProgress, format!("{statuses:?}")));
