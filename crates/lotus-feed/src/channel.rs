@@ -11,6 +11,8 @@ pub(super) struct Channel {
     pub end_number: u64,
     /// Whether a message was sent since the last heartbeat tick.
     pub has_sent: bool,
+    /// Whether the client can decode `GenerationStarted` and `HistoryLost`.
+    pub knows_generations: bool,
 }
 
 impl Channel {
@@ -25,19 +27,29 @@ impl Channel {
             self.has_sent = true;
             connection.socket.write_with(|output| message.encode(output)).is_ok()
         })?;
-        match wait {
-            Wait::Nothing | Wait::History => {}
-            Wait::Wakeup => self.cursor.wake_on_change(serial, waker),
-            Wait::Unavailable => {
-                let partition = self.cursor.partition.id;
-                let reason = match self.cursor.is_expired {
-                    true => SubscribeRejectReason::Expired,
-                    false => SubscribeRejectReason::Unavailable,
-                };
-                connection.send(&ServerMessage::SubscribeRejected { partition, reason });
-                self.end_number = self.cursor.position;
+        let partition = self.cursor.partition.id;
+        let reason = match wait {
+            Wait::Nothing | Wait::History => return Ok(wait),
+            Wait::Wakeup => {
+                self.cursor.wake_on_change(serial, waker);
+                return Ok(wait);
             }
-        }
+            Wait::Unavailable if self.cursor.is_expired => SubscribeRejectReason::Expired,
+            Wait::Unavailable => SubscribeRejectReason::Unavailable,
+            Wait::Forked(_) if !self.knows_generations => SubscribeRejectReason::Expired,
+            Wait::Forked(fork) if self.cursor.position - 1 > fork.last_number => {
+                SubscribeRejectReason::HistoryLost
+            }
+            Wait::Forked(fork) => {
+                connection.send(&ServerMessage::GenerationStarted { partition, fork });
+                self.cursor.position = fork.generation + 1;
+                self.end_number =
+                    self.end_number.saturating_add(fork.generation - fork.last_number);
+                return Ok(Wait::Nothing);
+            }
+        };
+        connection.send(&ServerMessage::SubscribeRejected { partition, reason });
+        self.end_number = self.cursor.position;
         Ok(wait)
     }
 }

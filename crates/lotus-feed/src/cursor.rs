@@ -4,11 +4,11 @@
 //! reader starts, so that it can limit how many it runs.
 
 use lotus_itch::{Content, SessionName};
-use lotus_ledger::ItchLease;
+use lotus_ledger::{ItchLease, NumberedStream};
 use lotus_partition::{HistoryError, Partition, ReadResult};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{ExitReason, Job, JobQueue, Waker};
-use lotus_types::{DropCopy, FeedMessage, FirmId};
+use lotus_types::{DropCopy, FeedMessage, FirmId, Fork};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub positions: Range<u64>,
     /// The position after the session's last message so far.
     pub live_position: u64,
+    /// Whether it ends at a fork, and not with its day.
+    pub is_truncated: bool,
 }
 
 impl Session {
@@ -81,6 +83,8 @@ pub(super) enum Wait {
     History,
     /// The job found that this replica lacks the log for the next message.
     Unavailable,
+    /// The position follows this fork's `last_number`, so it has no message.
+    Forked(Fork),
 }
 
 #[derive(Default)]
@@ -160,25 +164,63 @@ impl Cursor {
     /// has not reached it or has no ITCH feed. From now on it keeps this encoding's new messages.
     pub fn open_session(&mut self, day: u32) -> Option<Session> {
         let Self { partition, encoding, lease, .. } = self;
-        let (content, day, positions, next_position) = partition.access_ledger(|ledger| {
-            if *encoding == Encoding::Native {
-                return (day <= 1).then_some((
-                    Content::Native,
-                    1,
-                    1..u64::MAX,
-                    ledger.feed_number + 1,
-                ));
-            } else if ledger.trading_day.rules.has_extended_range {
-                return None;
-            }
-            let (itch, capacity) = (&mut ledger.itch, partition.options.ring_capacity);
-            let (channel, next_position) = (partition.get_itch_channel(), itch.get_next_position());
-            *lease = Some(itch.record_messages(channel, next_position..u64::MAX, capacity));
-            let day = if day == 0 { itch.get_day() } else { day };
-            Some((Content::Itch, day, itch.find_session(day)?, next_position))
-        })??;
+        let (content, day, positions, next_position, is_truncated) =
+            partition.access_ledger(|ledger| {
+                if *encoding == Encoding::Native {
+                    return (day <= 1).then_some((
+                        Content::Native,
+                        1,
+                        1..u64::MAX,
+                        ledger.feed_number + 1,
+                        false,
+                    ));
+                } else if ledger.trading_day.rules.has_extended_range {
+                    return None;
+                }
+                let (itch, capacity) = (&mut ledger.itch, partition.options.ring_capacity);
+                let (channel, next_position) =
+                    (partition.get_itch_channel(), itch.get_next_position());
+                *lease = Some(itch.record_messages(channel, next_position..u64::MAX, capacity));
+                let day = if day == 0 { itch.sessions.get_day() } else { day };
+                Some((
+                    Content::Itch,
+                    day,
+                    itch.sessions.find_positions(day)?,
+                    next_position,
+                    itch.sessions.is_truncated(day),
+                ))
+            })??;
         let name = SessionName { content, partition: partition.id, day };
-        Some(Session { name, live_position: next_position.min(positions.end), positions })
+        Some(Session {
+            name,
+            live_position: next_position.min(positions.end),
+            positions,
+            is_truncated,
+        })
+    }
+
+    /// Returns the fork that ends the generation of the message before `position`. ITCH has none,
+    /// because each generation has its own sessions.
+    fn find_fork(&self, position: u64) -> Option<Fork> {
+        let stream = match self.encoding {
+            Encoding::Native => NumberedStream::Feed,
+            Encoding::DropCopy(firm) => NumberedStream::DropCopy(firm),
+            Encoding::Itch => return None,
+        };
+        self.partition.access_ledger(|ledger| ledger.generations.find_fork(stream, position - 1))?
+    }
+
+    /// Returns whether a fork has discarded the message `sequence`, from 1, of the session of `day`.
+    pub fn is_discarded(&self, day: u32, sequence: u64) -> bool {
+        if self.encoding != Encoding::Itch {
+            return self.find_fork(sequence).is_some_and(|fork| sequence > fork.last_number);
+        }
+        let is_discarded = self.partition.access_ledger(|ledger| {
+            let sessions = &ledger.itch.sessions;
+            let positions = sessions.find_positions(day).unwrap_or_default();
+            day > 0 && sessions.is_truncated(day) && sequence > positions.end - positions.start
+        });
+        is_discarded == Some(true)
     }
 
     /// Passes the next messages before `end_position` to `consume`, until it declines one.
@@ -188,6 +230,10 @@ impl Cursor {
         mut consume: impl FnMut(ChannelMessage) -> bool,
     ) -> Result<Wait, ExitReason> {
         let history_wait = self.poll_job()?;
+        let end_position = match self.find_fork(self.position) {
+            Some(fork) if self.position > fork.last_number => return Ok(Wait::Forked(fork)),
+            fork => limit_to_fork(end_position, fork),
+        };
         let Self { partition, position, encoding, recomputed, .. } = self;
         let end_position = end_position.min(position.saturating_add(MAX_READ_COUNT));
         let mut reader = Reader { position, end_position, consume: &mut consume };
@@ -246,6 +292,7 @@ impl Cursor {
     /// Starts recomputing a prefix of the messages before `end_position` from the log.
     pub fn start_job(&mut self, end_position: u64, waker: Waker) {
         let Some(history) = self.partition.capture_history() else { return };
+        let end_position = limit_to_fork(end_position, self.find_fork(self.position));
         let (first_position, encoding) = (self.position, self.encoding);
         let (positions, channel) =
             (first_position..end_position, self.partition.get_itch_channel());
@@ -268,6 +315,10 @@ impl Cursor {
         };
         self.job = Some(self.partition.system.spawn_job(JobQueue::Feed, waker, find));
     }
+}
+
+fn limit_to_fork(end_position: u64, fork: Option<Fork>) -> u64 {
+    fork.map_or(end_position, |fork| end_position.min(fork.last_number + 1))
 }
 
 struct Reader<'a, F> {

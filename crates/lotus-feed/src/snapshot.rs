@@ -72,7 +72,7 @@ pub(super) fn encode_glimpse(
 ) -> Result<Option<Chunks>, HistoryError> {
     let state = history.compute_state()?;
     let (timestamp, itch) = (state.ledger.get_log_time(), state.ledger.itch);
-    let Some(positions) = itch.find_session(day) else { return Ok(None) };
+    let Some(positions) = itch.sessions.find_positions(day) else { return Ok(None) };
     let end = SnapshotEnd { next_sequence: itch.get_next_position() - positions.start + 1 };
     let mut chunks = Chunks::default();
     for message in itch.into_snapshot(channel, &state.books.books, timestamp) {

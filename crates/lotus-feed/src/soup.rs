@@ -6,7 +6,7 @@ use super::cursor::{Cursor, Wait};
 use super::snapshot::{Chunks, encode_glimpse};
 use lotus_access::Grant;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
-use lotus_itch::{Content, SessionName};
+use lotus_itch::{Content, HISTORY_CHANGED_TEXT, SessionName};
 use lotus_partition::HistoryError;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
 use lotus_types::PartitionId;
@@ -133,6 +133,13 @@ impl SoupConnection {
         };
         let partition = self.server.find_partition(name.partition)?;
         let mut cursor = Cursor::new(partition.clone(), name.content.into());
+        if partition.is_current()
+            && cursor.is_discarded(name.day, login.sequence.max(1))
+            && (login.sequence > 0 || name.content != Content::Native)
+        {
+            send_packet(&self.socket, ServerPacket::Debug(HISTORY_CHANGED_TEXT.as_bytes()));
+            return None;
+        }
         let session = cursor.open_session(name.day).filter(|_| partition.is_current())?;
         let day = session.name.day;
         let (sequence, phase) = if name.content == Content::Glimpse {
@@ -148,6 +155,10 @@ impl SoupConnection {
                 0 => session.positions.start.max(session.live_position - 1),
                 sequence => session.convert_to_position(sequence),
             };
+            // The generation has no most recent message yet.
+            if cursor.is_discarded(day, session.convert_to_sequence(cursor.position)) {
+                cursor.position = session.live_position;
+            }
             (session.convert_to_sequence(cursor.position), Phase::Streaming { day })
         };
         let session = SessionName { day, ..name };
@@ -171,7 +182,10 @@ impl SoupConnection {
                 })?;
                 let (serial, waker) = (context.get_address().get_id().serial, context.get_waker());
                 match wait {
-                    Wait::Nothing => {}
+                    Wait::Nothing if !session.is_truncated || cursor.position < end_position => {}
+                    Wait::Nothing | Wait::Forked(_) => {
+                        return Err(close_connection(socket, HISTORY_CHANGED_TEXT));
+                    }
                     Wait::Wakeup => cursor.wake_on_change(serial, &waker),
                     Wait::History => cursor.start_job(end_position, waker),
                     Wait::Unavailable => return Err(refuse()),
@@ -214,10 +228,11 @@ impl SoupConnection {
             }
             if cursor.partition.is_current() {
                 self.stale_since = None;
+                // A heartbeat claims that nothing is missing.
+                send_packet(&self.socket, ServerPacket::Heartbeat);
             } else if now >= *self.stale_since.get_or_insert(now) + STALE_TIMEOUT {
                 return Err(close_connection(&self.socket, "this replica is not current"));
             }
-            send_packet(&self.socket, ServerPacket::Heartbeat);
         }
         Ok(self.next_heartbeat_time)
     }

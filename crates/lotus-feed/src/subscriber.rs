@@ -39,6 +39,7 @@ pub(super) struct Subscriber {
     drop_copy_firm: Option<FirmId>,
     /// `None` before the login.
     sent_layout: Option<Arc<Layout>>,
+    protocol_version: u16,
     channels: BTreeMap<PartitionId, Channel>,
     snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
     snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
@@ -58,6 +59,7 @@ impl Subscriber {
             server,
             grant: None,
             drop_copy_firm: None,
+            protocol_version: 0,
             sent_layout: None,
             channels: BTreeMap::new(),
             snapshot_requests: VecDeque::new(),
@@ -125,6 +127,7 @@ impl Subscriber {
         let firm = authenticate(&self.server.logins, protocol_version, session, secret)?;
         self.connection.socket.set_authenticated(session.0);
         self.grant = Some(self.server.logins.create_grant(session));
+        self.protocol_version = protocol_version;
         self.accept_login();
         Ok(firm)
     }
@@ -162,7 +165,7 @@ impl Subscriber {
                     ledger.trading_day.get_last_boundary().map_or(0, |last| last.feed_number) + 1
                 }
                 (DAY_START_NUMBER, Some(firm)) => {
-                    ledger.sessions.firms.count_earlier_reports(firm) + 1
+                    ledger.sessions.count_earlier_firm_reports(firm) + 1
                 }
                 _ => from_number,
             });
@@ -177,7 +180,15 @@ impl Subscriber {
                 None => Cursor::new(partition, Encoding::Native),
             });
         cursor.position = next_number;
-        self.channels.insert(id, Channel { cursor, end_number, has_sent: false });
+        self.channels.insert(
+            id,
+            Channel {
+                cursor,
+                end_number,
+                has_sent: false,
+                knows_generations: self.protocol_version >= 2,
+            },
+        );
         Ok(())
     }
 
@@ -188,7 +199,7 @@ impl Subscriber {
         for (&id, channel) in &mut self.channels {
             match channel.send_messages(&self.connection, serial, &waker)? {
                 Wait::Nothing => has_more = true,
-                Wait::Wakeup | Wait::Unavailable => {}
+                Wait::Wakeup | Wait::Unavailable | Wait::Forked(_) => {}
                 Wait::History => needs_history = needs_history.or(Some(id)),
             }
         }

@@ -10,7 +10,7 @@ use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    FirmId, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
+    FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
     RequestId, RequestLabel, SessionId,
 };
 use serde::{Deserialize, Serialize};
@@ -156,6 +156,13 @@ pub enum Downstream {
     Closed,
     /// Answers [`Upstream::Checkpoint`].
     Checkpoint(CheckpointReply),
+    /// Answers [`Upstream::Replay`] if `after_number` is at a fork, or in the history that it lost.
+    Forked {
+        /// The session.
+        session: SessionId,
+        /// Where its reports continue.
+        fork: Fork,
+    },
 }
 
 /// Why a request did not enter the log.

@@ -14,7 +14,7 @@ use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::Attached;
 use lotus_protocol::{LogoutReason, ServerMessage};
-use lotus_types::{LabeledReport, PartitionId, RequestId};
+use lotus_types::{Fork, LabeledReport, PartitionId, RequestId};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -334,6 +334,39 @@ impl Member {
             attachment.delivered = last_report_number;
             attachment.known = attachment.known.max(last_report_number);
             self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
+        }
+        self.advance(partition);
+        Ok(())
+    }
+
+    /// Tells the client that its reports have reached `fork`, or that its last ones are lost.
+    pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
+        let (Fork { last_number, generation }, is_native) = (fork, self.adapter.is_none());
+        let attachment = self.get_attachment(partition);
+        let State::Replaying(route_generation, _) = attachment.state else { return Ok(()) };
+        attachment.state = State::Attached(route_generation);
+        // Otherwise it answers an earlier connection, or the position before a rewind.
+        if (last_number..generation).contains(&attachment.delivered) {
+            // The venue stores the position of a FIX session, so its member cannot choose another.
+            if is_native && attachment.delivered > last_number {
+                let text = format_args!(
+                    "partition {partition} was restored or recovered, and the session's reports \
+                     after {last_number} are lost; last_report_number is {}",
+                    attachment.delivered
+                );
+                return Err(Logout::with_text(LogoutReason::InvalidReportNumber, text));
+            } else if is_native && attachment.is_announced {
+                let text = format_args!("partition {partition} was recovered; log in again");
+                return Err(Logout::with_text(LogoutReason::Move, text));
+            }
+            (attachment.delivered, attachment.known) =
+                (generation, attachment.known.max(generation));
+            self.send(&match self.knows_generations {
+                true => ServerMessage::GenerationStarted { partition, fork },
+                false => {
+                    ServerMessage::ReportsExpired { partition, last_report_number: generation }
+                }
+            });
         }
         self.advance(partition);
         Ok(())

@@ -30,6 +30,8 @@ pub(super) struct Member {
     pub login: Login,
     /// A front end may clear it before [`start`](Self::start).
     pub cancel_on_disconnect: bool,
+    /// False for version 1 of the native protocol, which lacks `GenerationStarted`.
+    pub knows_generations: bool,
     pub grant: Box<Grant>,
     pub throttle: Option<Box<Throttle>>,
     /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
@@ -73,6 +75,7 @@ impl Member {
             gateway,
             connection,
             adapter: None,
+            knows_generations: true,
             has_started: false,
             session,
             firm,

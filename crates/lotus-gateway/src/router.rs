@@ -82,6 +82,9 @@ impl Router {
                     member.handle_expiry(partition, last_report_number)
                 });
             }
+            Downstream::Forked { session, fork } => {
+                self.call_member(session, |member| member.handle_fork(partition, fork));
+            }
             Downstream::Declined { session, session_epoch, request_id, reason } => {
                 self.visit_member(session, |member| {
                     member.handle_decline(partition, session_epoch, request_id, reason)

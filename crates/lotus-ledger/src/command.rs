@@ -2,7 +2,7 @@
 //!
 //! The order of fields and variants is part of the journal format. New variants go last.
 
-use super::{CheckpointRequest, MarketCommand, ProtectionCommand};
+use super::{CheckpointRequest, GenerationStart, MarketCommand, ProtectionCommand};
 use lotus_types::{
     Action, FirmId, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
 };
@@ -60,6 +60,8 @@ pub enum Command {
     SetClusterId([u8; 16]),
     /// Later commands follow the rules of format 2, and earlier ones those of format 1.
     StartFormat2,
+    /// Follows a restore or a forced recovery.
+    StartGeneration(GenerationStart),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

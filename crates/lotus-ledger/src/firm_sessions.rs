@@ -29,9 +29,14 @@ impl FirmSessions {
         self.0.get(&firm).map_or(&[], |firm| &firm.sessions)
     }
 
-    /// Adds a session whose first `report_count` reports are not the firm's.
-    pub fn insert(&mut self, firm: FirmId, session: SessionId, report_count: u64) {
-        let firm = self.0.entry(firm).or_default();
+    /// Adds a session whose first `report_count` reports are not the firm's. A new firm's count
+    /// starts at `generation`.
+    pub fn insert(&mut self, firm: FirmId, session: SessionId, report_count: u64, generation: u64) {
+        let firm = self.0.entry(firm).or_insert_with(|| Firm {
+            report_offset: generation,
+            earlier_report_count: generation,
+            ..Firm::default()
+        });
         firm.sessions.push(session);
         firm.report_offset = firm.report_offset.wrapping_sub(report_count);
     }
@@ -54,8 +59,24 @@ impl FirmSessions {
     }
 
     /// Returns the number of the firm's last drop copy before the current trading day.
-    pub fn count_earlier_reports(&self, firm: FirmId) -> u64 {
-        self.0.get(&firm).map_or(0, |firm| firm.earlier_report_count)
+    pub(crate) fn count_earlier_reports(&self, firm: FirmId) -> Option<u64> {
+        self.0.get(&firm).map(|firm| firm.earlier_report_count)
+    }
+
+    /// Makes each firm's count `generation`, as the last number of every session now is. Returns the
+    /// counts that `get_old_number` gives.
+    pub(crate) fn start_generation(
+        &mut self,
+        generation: u64,
+        get_old_number: impl Fn(SessionId) -> u64,
+    ) -> BTreeMap<FirmId, u64> {
+        let mut counts = BTreeMap::new();
+        for (&id, firm) in &mut self.0 {
+            counts.insert(id, firm.count_reports(&get_old_number));
+            firm.report_offset =
+                generation.wrapping_sub(generation.wrapping_mul(firm.sessions.len() as u64));
+        }
+        counts
     }
 
     pub(crate) fn end_day(&mut self, get_last_number: impl Fn(SessionId) -> u64) {
@@ -72,9 +93,9 @@ mod tests {
     #[test]
     fn keeps_earlier_reports_with_the_firm_that_a_session_leaves() {
         let (mut firms, session) = (FirmSessions::default(), SessionId(7));
-        firms.insert(FirmId(1), session, 0);
+        firms.insert(FirmId(1), session, 0, 0);
         firms.remove(FirmId(1), session, 5);
-        firms.insert(FirmId(2), session, 5);
+        firms.insert(FirmId(2), session, 5, 0);
 
         assert_eq!([1, 2, 3].map(|firm| firms.count_reports(FirmId(firm), |_| 8)), [5, 3, 0]);
         assert_eq!(firms.get_sessions(FirmId(1)), []);

@@ -12,6 +12,7 @@ mod entries;
 mod epoch_bugs;
 mod firm_sessions;
 mod format1;
+mod generation;
 mod itch;
 mod labels;
 mod look_ahead;
@@ -32,6 +33,7 @@ pub use checkpoints::{
 pub use command::{
     Attach, Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
 };
+pub use generation::{GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchLease};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
@@ -78,6 +80,9 @@ pub enum ApplyError {
     /// The log skips a command that this ledger has applied.
     #[error("command {} of entry {} was applied, but the log skips it", .0.offset, .0.index)]
     SkipMissed(CommandPosition),
+    /// The entry has a command of unbounded cost, which only a background job may apply.
+    #[error("entry {0} needs a sink that may block")]
+    WouldBlock(u64),
     /// The entry is not in this version's format.
     #[error("entry {0} cannot be decoded")]
     Malformed(u64),
@@ -96,6 +101,8 @@ pub struct Ledger {
     has_format_2_rules: bool,
     /// Number of the last feed message.
     pub feed_number: u64,
+    /// The restores and forced recoveries of this history.
+    pub generations: generation::Generations,
     /// The position and recent messages of the ITCH channel.
     pub itch: itch::ItchState,
     /// Attached sessions, gateway epochs and report numbers.
@@ -197,7 +204,11 @@ impl Ledger {
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }
-            Command::Market(command) => self.apply_market_command(command, step)?,
+            Command::Market(command) => {
+                let command = self.generations.restrict_command(command);
+                self.apply_market_command(command, step)?
+            }
+            Command::StartGeneration(start) => self.start_generation(start, step)?,
             Command::List(listing) => self.apply_listing(listing, step)?,
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {

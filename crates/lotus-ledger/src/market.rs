@@ -123,7 +123,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn finish_market_command(
+    pub(super) fn finish_market_command(
         &mut self,
         previous_phase: TradingPhase,
         step: &mut Step<'_, impl Books, impl OutputSink>,
@@ -207,7 +207,7 @@ impl Ledger {
     }
 
     #[inline(never)]
-    fn apply_control(
+    pub(super) fn apply_control(
         &mut self,
         instrument: InstrumentIndex,
         control: BookControl,

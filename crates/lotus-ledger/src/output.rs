@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 
 /// Receives the output of a [`Ledger`](super::Ledger), in log order.
 pub trait OutputSink {
+    /// Returns whether the caller can wait for a command that cannot pause.
+    fn may_block(&self) -> bool {
+        true
+    }
+    /// Every stream continues at `generation + 1`.
+    fn handle_generation(&mut self, _generation: u64) {}
     /// An instrument was listed or changed.
     fn handle_listing(&mut self, _instrument: Instrument) {}
     /// A member request was applied or rejected.

@@ -9,6 +9,7 @@ use lotus_types::{
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -60,6 +61,8 @@ pub struct SessionTable {
     pub(crate) gateways: Vec<GatewayState>,
     pub(crate) report_count: u64,
     pub(crate) labels: LabelTable,
+    /// The number that precedes the first report of a new session or firm.
+    pub(crate) generation: u64,
 }
 
 impl SessionTable {
@@ -117,7 +120,32 @@ impl SessionTable {
 
     /// Returns the number of the firm's last drop copy.
     pub fn count_firm_reports(&self, firm: FirmId) -> u64 {
-        self.firms.count_reports(firm, |session| self.get_last_report_number(session))
+        self.firms
+            .count_reports(firm, |session| self.get_last_report_number(session))
+            .max(self.generation)
+    }
+
+    /// Returns the number of the firm's last drop copy before the current trading day.
+    pub fn count_earlier_firm_reports(&self, firm: FirmId) -> u64 {
+        self.firms.count_earlier_reports(firm).unwrap_or(self.generation)
+    }
+
+    /// Raises the last number of each session and firm to `generation`, and returns the old ones.
+    pub(crate) fn start_generation(
+        &mut self,
+        generation: u64,
+    ) -> (BTreeMap<SessionId, u64>, BTreeMap<FirmId, u64>) {
+        let mut numbers = BTreeMap::new();
+        self.scan_records(0, usize::MAX, |record| {
+            numbers.insert(record.session, record.last_report_number);
+        });
+        for &session in numbers.keys() {
+            self.records.get_mut(session).expect("the scan found it").last_report_number =
+                generation;
+        }
+        self.generation = generation;
+        let firm_numbers = self.firms.start_generation(generation, |session| numbers[&session]);
+        (numbers, firm_numbers)
     }
 
     pub(crate) fn end_day(&mut self) {
@@ -155,7 +183,7 @@ impl SessionTable {
         let Attach { session, firm, gateway, login, cancel_on_disconnect } = attach;
         let event = ProtectionEvent::Attached { session, firm, cancel_on_disconnect };
         if self.get(session).is_none() {
-            self.firms.insert(firm, session, 0);
+            self.firms.insert(firm, session, self.generation, self.generation);
             sink.handle_protection(timestamp, event);
         }
         let record = self.records.get_or_insert(SessionRecord {
@@ -165,7 +193,7 @@ impl SessionTable {
             epoch: 1,
             login,
             highest_request_id: RequestId(0),
-            last_report_number: 0,
+            last_report_number: self.generation,
             last_report_position: 0,
             open_order_count: 0,
             cancel_on_disconnect,
@@ -181,7 +209,7 @@ impl SessionTable {
             }
             if record.firm != firm {
                 self.firms.remove(record.firm, session, record.last_report_number);
-                self.firms.insert(firm, session, record.last_report_number);
+                self.firms.insert(firm, session, record.last_report_number, self.generation);
             }
             sink.handle_protection(timestamp, event);
             *record = SessionRecord {

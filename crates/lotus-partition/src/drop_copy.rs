@@ -92,6 +92,10 @@ impl DropCopyIndex {
         numbers: Range<u64>,
         mut visit: impl FnMut(DropCopy),
     ) -> ReadResult {
+        // The index counts back from the last copy, which does not work across a fork.
+        if numbers.start <= ledger.generations.get_current_number() {
+            return if numbers.is_empty() { ReadResult::Incomplete } else { ReadResult::Evicted };
+        }
         self.index_reports(ring, ledger);
         let index = self.firms.entry(firm).or_insert_with(|| FirmIndex {
             positions: VecDeque::new(),

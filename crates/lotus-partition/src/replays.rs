@@ -4,9 +4,9 @@ use super::Partition;
 use super::state::PartitionState;
 use crate::history::{FoundReports, HistoryError, RETRY_DELAY, ReplayRequest, Ring};
 use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH};
-use lotus_ledger::RoutedReport;
+use lotus_ledger::{Ledger, NumberedStream, RoutedReport};
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
-use lotus_types::{LabeledReport, NodeId, SessionId};
+use lotus_types::{Fork, LabeledReport, NodeId, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -20,6 +20,12 @@ pub struct ReplayQuery {
     pub nonce: u64,
     pub session: SessionId,
     pub(crate) after_number: u64,
+}
+
+impl ReplayQuery {
+    fn find_fork(&self, ledger: &Ledger) -> Option<Fork> {
+        ledger.generations.find_fork(NumberedStream::Reports(self.session), self.after_number)
+    }
 }
 
 #[derive(Default)]
@@ -36,11 +42,14 @@ pub(super) struct Replays {
 }
 
 impl Replays {
-    /// Returns the answer to `query` if a job has found that its next report is no longer retained.
-    pub fn find_expiry(
-        &self,
-        ReplayQuery { session, after_number, .. }: ReplayQuery,
-    ) -> Option<Downstream> {
+    /// Returns the answer to `query` if a fork has discarded its next report, or a job has found that
+    /// it is no longer retained.
+    pub fn find_gap(&self, query: ReplayQuery, ledger: &Ledger) -> Option<Downstream> {
+        let ReplayQuery { session, after_number, .. } = query;
+        if let Some(fork) = query.find_fork(ledger).filter(|fork| after_number >= fork.last_number)
+        {
+            return Some(Downstream::Forked { session, fork });
+        }
         let last_report_number = *self.expired_numbers.get(&session)?;
         (after_number < last_report_number)
             .then_some(Downstream::ReportsExpired { session, last_report_number })
@@ -98,7 +107,10 @@ impl Replays {
                 .map(|query| ReplayRequest {
                     session: query.session,
                     after_number: query.after_number,
-                    last_number: state.ledger.sessions.get_last_report_number(query.session),
+                    last_number: match query.find_fork(&state.ledger) {
+                        Some(fork) => fork.last_number,
+                        None => state.ledger.sessions.get_last_report_number(query.session),
+                    },
                 })
                 .collect();
             requests.dedup_by_key(|request| request.session);

@@ -114,6 +114,10 @@ struct LiveSink<'a> {
 }
 
 impl OutputSink for LiveSink<'_> {
+    fn may_block(&self) -> bool {
+        false
+    }
+
     #[inline(always)]
     fn handle_report(&mut self, routed: &RoutedReport) {
         self.reports.push(routed.position, routed.clone());

@@ -6,7 +6,7 @@
 
 use super::Endpoint;
 use crate::cursor::{Cursor, Encoding, Session, Wait};
-use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter};
+use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter, encode_truncation};
 use lotus_partition::Partition;
 use lotus_runtime::{ExitReason, Time};
 use lotus_types::NodeId;
@@ -51,6 +51,9 @@ pub(super) fn build_packet(
 }
 
 pub(super) fn encode_session_end(session: &Session) -> Vec<u8> {
+    if session.is_truncated {
+        return encode_truncation(session.name);
+    }
     let (sequence, mut packet) = (session.convert_to_sequence(session.positions.end), Vec::new());
     Header { session: session.name, sequence, count: END_OF_SESSION }.encode(&mut packet);
     packet
@@ -118,10 +121,10 @@ impl LineSender {
             match wait {
                 Wait::Wakeup => return Ok(self.next_heartbeat_time),
                 // A line is live. Receivers ask for what has left memory.
-                Wait::History | Wait::Unavailable => self.skip_backlog(now),
+                Wait::History | Wait::Unavailable | Wait::Forked(_) => self.skip_backlog(now),
                 Wait::Nothing if self.cursor.position >= session.positions.end => {
                     self.end_session(&session, now);
-                    self.day += 1;
+                    self.day = if session.is_truncated { 0 } else { self.day + 1 };
                 }
                 Wait::Nothing if endpoint.socket.get_output_count() < DATAGRAMS_PER_TURN => {
                     continue;
@@ -139,7 +142,7 @@ impl LineSender {
 
     fn skip_backlog(&mut self, now: Time) {
         if let Some(session) = self.cursor.open_session(0) {
-            if (1..session.name.day).contains(&self.day)
+            if ![0, session.name.day].contains(&self.day)
                 && let Some(ended_session) = self.cursor.open_session(self.day)
             {
                 self.end_session(&ended_session, now);

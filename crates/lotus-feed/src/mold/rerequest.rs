@@ -7,7 +7,7 @@ use super::rate_limit::RateLimit;
 use super::{Endpoint, MoldOptions};
 use crate::cursor::{Cursor, Wait};
 use ipnet::IpNet;
-use lotus_itch::mold::Header;
+use lotus_itch::mold::{Header, encode_truncation};
 use lotus_itch::{Content, SessionName};
 use lotus_partition::Partition;
 use lotus_runtime::{Outcome, Time};
@@ -40,6 +40,13 @@ impl Recovery {
         now: Time,
     ) -> Outcome {
         let Some(request) = self.request else { return Ok(()) };
+        if self.cursor.is_discarded(request.session.day, request.sequence)
+            && self.cursor.partition.is_current()
+        {
+            endpoint.socket.send_to(&encode_truncation(request.session), source);
+            self.request = None;
+            return Ok(());
+        }
         let Some(session) = self.cursor.open_session(request.session.day) else { return Ok(()) };
         self.expiry_time = now + RECOVERY_TIMEOUT;
         let position = session.convert_to_position(request.sequence);

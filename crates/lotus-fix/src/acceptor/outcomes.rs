@@ -9,8 +9,8 @@ use crate::message_type::{
 };
 use crate::{ReportId, tag};
 use lotus_types::{
-    LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels, RequestKind,
-    RequestLabel, Symbol,
+    Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
+    RequestKind, RequestLabel, Symbol,
 };
 
 /// Why a request was not journaled.
@@ -44,13 +44,40 @@ impl Acceptor {
         partition: PartitionId,
         last_report_number: u64,
     ) {
+        let text = format_args!(
+            "the reports of partition {partition} up to number {last_report_number} are no longer retained"
+        );
+        self.announce_gap(context, "Reports expired", text);
+    }
+
+    /// Tells the member that a restore or a forced recovery may have discarded reports that it has.
+    /// Every later connection repeats that until the member has confirmed it.
+    pub fn handle_fork(
+        &mut self,
+        context: &mut AcceptorContext,
+        partition: PartitionId,
+        Fork { last_number, generation }: Fork,
+    ) {
+        self.application.report_numbers[usize::from(partition.0)] = generation;
+        self.application.confirmation.count_message();
+        let text = format_args!(
+            "partition {partition} was restored or recovered; its reports numbered above \
+             {last_number} and up to {generation} are void"
+        );
+        self.announce_gap(context, "History changed", text);
+    }
+
+    fn announce_gap(
+        &mut self,
+        context: &mut AcceptorContext,
+        headline: &str,
+        text: std::fmt::Arguments,
+    ) {
         self.application.in_doubt.is_incomplete = true;
         let sender = &mut context.create_sender(&mut self.link);
         self.application.send_response(sender, (NEWS, Delivery::default()), |writer| {
-            writer.put_text(tag::HEADLINE, "Reports expired");
-            writer.put_value(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(format_args!(
-                "the reports of partition {partition} up to number {last_report_number} are no longer retained"
-            ));
+            writer.put_text(tag::HEADLINE, headline);
+            writer.put_value(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(text);
         });
     }
 

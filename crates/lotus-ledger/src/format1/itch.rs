@@ -18,7 +18,10 @@ impl From<ItchState> for itch::ItchState {
     fn from(old: ItchState) -> Self {
         Self {
             message_count: old.message_count,
-            session_ends: old.session_ends,
+            sessions: itch::sessions::ItchSessions {
+                ends: old.session_ends,
+                generation_starts: Vec::new(),
+            },
             is_system_open: old.is_system_open,
             is_market_open: old.is_market_open,
             identifiers: old.identifiers.into(),

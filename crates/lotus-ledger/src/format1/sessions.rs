@@ -23,6 +23,7 @@ impl From<SessionTable> for sessions::SessionTable {
             firms: firm_sessions::FirmSessions(convert_values(old.firms)),
             gateways: convert_items(old.gateways),
             report_count: old.report_count,
+            generation: 0,
             labels: old.labels.into(),
         }
     }

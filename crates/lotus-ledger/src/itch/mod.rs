@@ -8,6 +8,7 @@
 pub(crate) mod identifiers;
 mod recorder;
 mod restatement;
+pub(crate) mod sessions;
 mod translation;
 
 pub use recorder::ItchLease;
@@ -30,8 +31,8 @@ pub struct ItchState {
     pub(crate) message_count: u64,
     #[serde(skip)]
     pub(crate) recorder: Option<Box<Recorder>>,
-    /// `message_count` at the end of each past session.
-    pub(crate) session_ends: Vec<u64>,
+    /// The transport sessions.
+    pub sessions: sessions::ItchSessions,
     pub(crate) is_system_open: bool,
     pub(crate) is_market_open: bool,
     pub(crate) identifiers: Identifiers,
@@ -41,19 +42,6 @@ impl ItchState {
     #[inline]
     pub fn get_next_position(&self) -> u64 {
         self.message_count + 1
-    }
-
-    /// Returns the number of the current session, from 1.
-    #[inline]
-    pub fn get_day(&self) -> u32 {
-        self.session_ends.len() as u32 + 1
-    }
-
-    /// Returns the positions of a session. Those of the current one end at `u64::MAX`.
-    pub fn find_session(&self, day: u32) -> Option<Range<u64>> {
-        let index = (day as usize).checked_sub(1)?;
-        let previous_end = if index == 0 { 0 } else { *self.session_ends.get(index - 1)? };
-        Some(previous_end + 1..self.session_ends.get(index).map_or(u64::MAX, |end| end + 1))
     }
 
     /// Unless it already does so, starts to keep the last `capacity` messages at `positions`,

@@ -36,7 +36,23 @@ impl ItchState {
             self.emit_system_event(timestamp, 'E');
         }
         self.emit_system_event(timestamp, 'C');
-        self.session_ends.push(self.message_count);
+        self.open_session(timestamp)
+    }
+
+    /// Abandons the session, whose next numbers belong to the lost history, and returns the steps
+    /// that start the first one of `generation`.
+    pub(crate) fn start_generation(
+        &mut self,
+        generation: u64,
+        timestamp: Timestamp,
+    ) -> Restatement {
+        (self.is_system_open, self.is_market_open) = (false, false);
+        self.sessions.start_generation(generation);
+        self.open_session(timestamp)
+    }
+
+    fn open_session(&mut self, timestamp: Timestamp) -> Restatement {
+        self.sessions.ends.push(self.message_count);
         self.identifiers = Identifiers::default();
         self.emit_system_event(timestamp, 'O');
         Restatement { instrument_index: 0, stage: Stage::List, references: BinaryHeap::new() }

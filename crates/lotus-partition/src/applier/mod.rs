@@ -1,5 +1,6 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
+mod generation;
 mod intake;
 
 use super::Partition;
@@ -39,6 +40,8 @@ pub struct Applier {
     has_caught_up: bool,
     /// The term in which this replica serves the gateways.
     serving_term: Option<u64>,
+    /// The term in which this replica last proposed a generation.
+    generation_term: Option<u64>,
     streams: Streams,
     replays: Replays,
     /// Until then, replay queries wait in the mailbox.
@@ -53,6 +56,7 @@ impl Applier {
             phase: Phase::Stopped,
             has_caught_up: false,
             serving_term: None,
+            generation_term: None,
             streams: Streams::new(partition.id, partition.peers.clone()),
             replays: Replays::default(),
             next_replay_time: Time::ZERO,
@@ -79,7 +83,9 @@ impl Applier {
     pub(crate) fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
             Phase::Running(_) if self.serving_term.is_some() => PartitionPhase::Trading,
-            Phase::Running(_) if self.has_caught_up => PartitionPhase::Standby,
+            Phase::Running(_) if self.has_caught_up && !self.is_generation_due() => {
+                PartitionPhase::Standby
+            }
             Phase::AwaitingSkip(_) => PartitionPhase::AwaitingSkip,
             _ => PartitionPhase::Rebuilding,
         }
@@ -174,6 +180,11 @@ impl Applier {
             if term != self.serving_term || sequencer_term != Some(term) {
                 self.stop_serving();
             }
+        }
+        if let (None, Some(term), Progress::CaughtUp) = (self.serving_term, term, progress)
+            && self.is_generation_due()
+        {
+            return self.propose_generation(term);
         }
         if let (None, Some(_), Progress::CaughtUp) = (self.serving_term, term, progress)
             && let Some(PartitionState { ledger, .. }) = self.get_state()
@@ -278,7 +289,9 @@ impl Applier {
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
         match state.apply_slice(partition, &mut self.streams) {
-            Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_)) => self.start_rebuild(),
+            Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_) | ApplyError::WouldBlock(_)) => {
+                self.start_rebuild()
+            }
             Ok(progress) => {
                 state.snapshotter.poll(&state.ledger, partition)?;
                 let queries = self.replays.poll_job(state, partition)?;
@@ -319,8 +332,10 @@ impl Process for Applier {
         if self.streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
             return Ok(());
         }
-        if let Some(expiry) = self.replays.find_expiry(query) {
-            self.streams.send(query.gateway, &expiry);
+        if let Some(gap) =
+            self.get_state().and_then(|state| self.replays.find_gap(query, &state.ledger))
+        {
+            self.streams.send(query.gateway, &gap);
             self.streams.flush();
         } else if let Phase::Running(state) = &self.phase
             && let Some(reports) = self.replays.find_chunk(query, state, &self.partition)

@@ -80,6 +80,8 @@ impl History {
                         }));
                     }
                 }
+                // A generation starts in an entry of its own.
+                number = number.max(replay.ledger.generations.get_current_number());
                 Ok(number + 1 < end
                     && (copies.is_empty() || replay.ledger.applied_bytes < end_bytes))
             },

@@ -64,7 +64,7 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("Partitions [0, 2] wait for nodes [0]"), "{text}");
     let text = venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
-    assert!(text.ends_with("Partitions [0, 2] are trading.\n"), "{text}");
+    assert!(text.ends_with("Partitions [0, 2] have recovered, and are closed.\n"), "{text}");
 
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
     venue.cluster.wipe_node(0).unwrap();
@@ -108,6 +108,8 @@ fn continues_from_one_survivor_and_regains_three_copies() {
         status.nodes.iter().map(count_settled).sum::<usize>() == usize::from(PARTITION_COUNT) + 1
     });
     venue.cluster.kill_nodes(&[2]).unwrap();
+    venue.assert_output(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 2"), 3, "closed");
+    venue.run_command("admin phase continuous", 0);
     venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 2"), 0);
     venue.verify_journals();
 }

@@ -16,10 +16,10 @@ fn parse_fields(text: &str) -> Fields {
 }
 
 /// The example client with the example settings, as session 0. It starts at node 0.
-struct QuickFix(Tool);
+pub struct QuickFix(Tool);
 
 impl QuickFix {
-    fn log_on(venue: &Venue) -> Self {
+    pub fn log_on(venue: &Venue) -> Self {
         let mut client = Self::start(venue);
         while client.0.read_line() != "logon" {}
         client
@@ -50,7 +50,7 @@ impl QuickFix {
     }
 
     /// Returns the next application message or `Reject`.
-    fn receive_message(&mut self) -> Fields {
+    pub fn receive_message(&mut self) -> Fields {
         loop {
             let line = self.0.read_line();
             assert!(!line.starts_with("sent"), "QuickFIX rejected a message: {line}");
@@ -62,7 +62,7 @@ impl QuickFix {
     }
 
     #[track_caller]
-    fn expect_message(&mut self, expected: &str) -> Fields {
+    pub fn expect_message(&mut self, expected: &str) -> Fields {
         let actual = self.receive_message();
         let is_match =
             parse_fields(expected).iter().all(|(tag, value)| actual.get(tag) == Some(value));
@@ -71,7 +71,7 @@ impl QuickFix {
     }
 
     #[track_caller]
-    fn exchange_messages(&mut self, request: &str, expected: &str) -> Fields {
+    pub fn exchange_messages(&mut self, request: &str, expected: &str) -> Fields {
         self.0.write_line(request);
         self.expect_message(expected)
     }

@@ -22,8 +22,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const LOSS_WARNING: &str = "\
 A forced recovery continues from the most recent log among the reachable replicas. Acknowledged
-orders, cancels and trades that are in none of those logs are lost permanently, and their sequence and
-report numbers are used again, so members and subscribers must reconcile and start afresh.
+orders, cancels and trades that are in none of those logs are lost permanently. Each partition starts a
+new generation of its history, of which members and subscribers are told, and stays closed until
+`lotus admin phase` opens it.
 Empty the data directory of each missing node before it returns: its log may contradict the new one.";
 
 const MAJORITY_WARNING: &str = "\
@@ -47,7 +48,7 @@ pub struct ForceRecoveryArguments {
     /// Confirm that acknowledged orders, cancels and trades may be lost
     #[arg(long)]
     accept_data_loss: bool,
-    /// How long to wait until the partitions trade
+    /// How long to wait until the partitions have a leader
     #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
     timeout_seconds: u64,
 }
@@ -91,7 +92,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         partitions.retain(|partition| ids.contains(&partition.id.0) && partition.leader.is_none());
         let Some(first) = partitions.first() else {
             print_json(json!({ "recovered_groups": ids }))?;
-            return Ok(writeln!(output, "Partitions {ids:?} are trading.")?);
+            return Ok(writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?);
         };
         for PartitionSummary { id, replicas, .. } in &partitions {
             for replica in replicas.iter().filter(|replica| replica.can_force_recovery) {

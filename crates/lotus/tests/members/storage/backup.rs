@@ -29,6 +29,7 @@ fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
     let cluster = LocalCluster::open(&restored).unwrap().with_executable(LOTUS);
     cluster.start().unwrap();
     cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus("admin phase continuous", &restored, 0);
     run_lotus(
         &format!("order new buy AAPL 200 99 --session 1 --timeout 60 {RETRIES}"),
         &restored,
