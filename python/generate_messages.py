@@ -75,6 +75,8 @@ def format_block(element: Element, class_name: str) -> Iterator[str]:
         tail_types = {"group": f"tuple[{entry_name}, ...]", "data": "str"}
         annotation = tail_types.get(child.tag) or get_type_name(child.attrib["type"])
         default = " = field(repr=False)" if annotation == "Secret" else ""
+        if "sinceVersion" in child.attrib:
+            default = " = False" if annotation == "bool" else " = 0"
         yield f"    {child.get('name')}: {annotation}{default}"
 
 

@@ -136,6 +136,8 @@ pub fn check_member_ports(input: &[u8]) -> bool {
             secret,
             login_epoch: 1,
             cancel_on_disconnect: true,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
             partitions: Vec::new(),
         },
         ClientMessage::Request { request, expiry: 0 },

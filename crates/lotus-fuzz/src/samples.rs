@@ -90,6 +90,8 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
         secret,
         login_epoch,
         cancel_on_disconnect: true,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
         partitions,
     }
 }

@@ -55,6 +55,7 @@ impl Session {
             login_epoch,
             cancel_on_disconnect,
             partitions,
+            ..
         } = message
         else {
             unreachable!("the caller has matched a Login");

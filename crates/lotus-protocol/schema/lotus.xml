@@ -141,12 +141,14 @@
     </enum>
   </types>
 
-  <sbe:message name="Login" id="1" blockLength="47" description="First message on the order port">
+  <sbe:message name="Login" id="1" blockLength="52" description="First message on the order port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
     <field name="secret" id="3" type="Secret" offset="6"/>
     <field name="login_epoch" id="4" type="uint64" offset="38"/>
     <field name="cancel_on_disconnect" id="204" type="Boolean" offset="46"/>
+    <field name="is_auxiliary" id="240" type="Boolean" offset="47" sinceVersion="2"/>
+    <field name="disconnect_grace_period_ms" id="241" type="uint32" offset="48" sinceVersion="2"/>
     <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="11">
       <field name="partition" id="6" type="uint16" offset="0"/>
       <field name="last_report_number" id="7" type="uint64" offset="2"/>

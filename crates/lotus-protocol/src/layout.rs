@@ -148,10 +148,11 @@ macro_rules! define_codec {
 define_codec! { ClientMessage:
     1 Login {
         protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64,
-        cancel_on_disconnect: bool,
+        cancel_on_disconnect: bool, is_auxiliary: bool = false, disconnect_grace_period_ms: u32 = 0,
     } + { partitions: Vec<PartitionPosition> }
     = [Self::Login {
-        protocol_version, session, secret, login_epoch, cancel_on_disconnect, partitions,
+        protocol_version, session, secret, login_epoch, cancel_on_disconnect, is_auxiliary,
+        disconnect_grace_period_ms, partitions,
     }]
 
     2 NewOrder {

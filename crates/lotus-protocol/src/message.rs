@@ -23,6 +23,12 @@ pub enum ClientMessage {
         login_epoch: u64,
         /// Whether the session's day orders are canceled if it stays disconnected afterwards.
         cancel_on_disconnect: bool,
+        /// Since version 2. Whether cancel on disconnect ignores this login and the orders that it
+        /// enters. It overrides `cancel_on_disconnect`.
+        is_auxiliary: bool,
+        /// Since version 2. How long the session may then be without a connection: 1 s to 1 h, or 0
+        /// for the venue's default.
+        disconnect_grace_period_ms: u32,
         /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
         partitions: Vec<PartitionPosition>,
     },

@@ -31,6 +31,8 @@ fn encodes_the_worked_example() {
         secret: Secret([0xab; 32]),
         login_epoch: 1_800_000_000_000_000,
         cancel_on_disconnect: true,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
         partitions: vec![PartitionPosition { partition, last_report_number: 3, is_urgent: false }],
     }
     .encode(&mut frames[0]);

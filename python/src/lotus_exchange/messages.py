@@ -167,6 +167,8 @@ class Login:
     secret: Secret = field(repr=False)
     login_epoch: Uint64
     cancel_on_disconnect: bool
+    is_auxiliary: bool = False
+    disconnect_grace_period_ms: Uint32 = 0
     partitions: tuple[LoginEntry, ...]
 
 

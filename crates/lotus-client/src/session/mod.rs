@@ -213,6 +213,8 @@ impl SessionState {
             secret: self.options.credentials.secret,
             login_epoch,
             cancel_on_disconnect: self.options.cancel_on_disconnect,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);

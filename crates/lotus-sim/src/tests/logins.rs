@@ -54,6 +54,8 @@ impl Connection {
             secret: SECRET,
             login_epoch: (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial,
             cancel_on_disconnect: false,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
             partitions,
         };
         connection.send_message(simulation, &login);

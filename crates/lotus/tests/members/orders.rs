@@ -178,6 +178,8 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
             secret,
             login_epoch,
             cancel_on_disconnect: true,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
             partitions,
         }
         .encode_frame()

@@ -94,6 +94,8 @@ fn decides_no_login_on_a_wiped_node_until_it_has_the_changed_secrets() {
         secret: lotus_config::read_secret(&venue.directory.path().join("new.secret")).unwrap(),
         login_epoch: 1,
         cancel_on_disconnect: false,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
         partitions: Vec::new(),
     }
     .encode_frame();

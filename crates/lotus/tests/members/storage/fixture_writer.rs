@@ -41,6 +41,8 @@ impl Member {
             secret,
             login_epoch: 1,
             cancel_on_disconnect: false,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
             partitions: Vec::new(),
         });
         member
