@@ -7,9 +7,34 @@ Language models that wrote none of the product ran this check. No person has rev
 `lotus bench` and `lotus sim` share one client library and one checker, so a misreading in either could
 hide a fault from both. [The guarantees](../docs/guarantees.md) needed a check that shares no code with them.
 
-## Method
+## The check in the repository
 
-A Python client, book and checker follow the documents alone, and are kept outside the repository. The first version
+The Python check below reached 5,500 requests/s, covered neither FIX nor ITCH, and was lost because it was kept outside
+the repository. [`scripts/fault-check`](../docs/fault-check.md) replaces it. A model that read the requirements and the manual,
+but none of the venue's source, wrote it. It must check 216 million requests, which is 30 minutes at the required rate.
+
+| Option | Cost for 30 minutes | Verdict |
+|---|---|---|
+| Record in memory, as `lotus bench` does | 44 GB, by that command's manual | rejected |
+| Record frames on disk, and check afterwards | an estimated 100 GB, on the disk whose sync latency decides the deadline | rejected |
+| Check during the load, one thread per partition | 190 MB and three cores for clients and checkers together, measured 28 s into a run | chosen |
+
+The price is that a failed run leaves only the first violations, the journals and the logs, and that a digest says which
+stream or which 4,096 sequence numbers differ, but not which message.
+
+- The feed gives the order of events, and the acknowledgement with the same sequence names the request. The book applies the
+  request as it was sent, not as it was echoed. The journal is read only afterwards, so it cannot make a wrong answer look right.
+- A rejection has no sequence. The workload avoids every rejection but `UnknownOrder`, which depends only on the session's own
+  earlier reports. That is why prices stay within 2%, and why auctions, halts and kill switches, which the Python check had, are absent.
+- The tests plant changes in a real recording instead of a written one, so they cannot share a misreading with the checker.
+
+Three failures of its first runs against `c7d5adb` were its own. It took feed references for unique in a channel, but they are
+unique only in an instrument. It did not record replaces, so it objected to cancels that followed a failed one. And its subscriber
+that stays at a stale node stayed forever at a replica that had been moved away.
+
+## Method of the Python check
+
+A Python client, book and checker followed the documents alone. The first version
 covered plain orders: 4.3 million requests and 817 faults. The second added the rule book: 1.1 million and 297. This describes
 the third, which reuses the second's codec and rules. It records frames in several processes and checks each partition in its own.
 

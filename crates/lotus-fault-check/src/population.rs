@@ -1,0 +1,75 @@
+//! The sessions, firms and instruments of a run, and their shares of the load.
+
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand_pcg::Pcg64;
+
+use crate::record::Symbol;
+
+pub const FIRM_COUNT: u32 = 41;
+pub const ZONE_COUNT: usize = 3;
+const BUSY_SHARE: f64 = 0.8;
+const QUIET_SESSIONS_PER_BUSY_SESSION: u32 = 10;
+
+pub fn get_firm(session: u32) -> u32 {
+    session % FIRM_COUNT + 1
+}
+
+pub fn is_fix_session(session: u32) -> bool {
+    session.is_multiple_of(6)
+}
+
+pub fn has_cancel_on_disconnect(session: u32) -> bool {
+    is_fix_session(session) || session.is_multiple_of(2)
+}
+
+/// Whether the session keeps sending to a paused gateway.
+pub fn is_pinned_session(session: u32) -> bool {
+    session % 7 == 5
+}
+
+pub struct Population {
+    rate: f64,
+    pub busy_session_count: u32,
+    pub symbols: Vec<Symbol>,
+    symbol_weights: WeightedIndex<f64>,
+}
+
+impl Population {
+    /// At a `rate` of 120,000 there are 48 busy sessions and 4,000 instruments.
+    pub fn new(rate: u32) -> Self {
+        let indexes = 0..(rate / 30).clamp(100, 4000);
+        let create_symbol = |index| Symbol::parse(format!("S{index:04}").as_bytes());
+        let zipf_weights = indexes.clone().map(|index| 1.0 / f64::from(index + 2));
+        Self {
+            rate: rate.into(),
+            busy_session_count: (rate / 2500).max(6),
+            symbols: indexes.filter_map(create_symbol).collect(),
+            symbol_weights: WeightedIndex::new(zipf_weights).expect("the weights are positive"),
+        }
+    }
+
+    /// Session ids start at 1, with the busy sessions.
+    pub fn get_session_count(&self) -> u32 {
+        self.busy_session_count * (1 + QUIET_SESSIONS_PER_BUSY_SESSION)
+    }
+
+    pub fn get_session_rate(&self, session: u32) -> f64 {
+        let quiet_share = (1.0 - BUSY_SHARE) / f64::from(QUIET_SESSIONS_PER_BUSY_SESSION);
+        let share = if session <= self.busy_session_count { BUSY_SHARE } else { quiet_share };
+        self.rate * share / f64::from(self.busy_session_count)
+    }
+
+    pub fn get_partition_rates(&self, partition_count: usize) -> Vec<f64> {
+        let mut rates = vec![0.0; partition_count];
+        for (symbol, weight) in self.symbols.iter().zip(self.symbol_weights.weights()) {
+            rates[symbol.get_partition(partition_count)] +=
+                self.rate * weight / self.symbol_weights.total_weight();
+        }
+        rates
+    }
+
+    pub fn choose_symbol(&self, random: &mut Pcg64) -> Symbol {
+        self.symbols[self.symbol_weights.sample(random)]
+    }
+}

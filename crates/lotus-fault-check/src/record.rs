@@ -1,0 +1,311 @@
+//! What the clients sent and received, independent of the wire protocol.
+//!
+//! Times are nanoseconds since the Unix epoch, and prices are in units of 0.0001.
+#![allow(missing_docs, reason = "fields and values have the names that docs/protocol.md defines")]
+
+use std::fmt;
+use std::hash::{BuildHasher, Hash};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub const MILLISECOND: u64 = 1_000_000;
+pub const SECOND: u64 = 1_000_000_000;
+
+pub(crate) fn read_clock() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is after 1970").as_nanos() as u64
+}
+
+pub(crate) fn compute_hash(value: impl Hash) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(value)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Symbol(pub [u8; 8]);
+
+impl Symbol {
+    /// For a message without a symbol, such as a FIX `OrderCancelReject`.
+    pub(crate) const NONE: Self = Self([0; 8]);
+
+    pub(crate) fn parse(text: &[u8]) -> Option<Self> {
+        let text = text.trim_ascii_end();
+        let mut bytes = [0; 8];
+        bytes.get_mut(..text.len())?.copy_from_slice(text);
+        Some(Self(bytes))
+    }
+
+    pub(crate) fn get_partition(self, partition_count: usize) -> usize {
+        let hash = self.0.iter().fold(0xCBF2_9CE4_8422_2325_u64, |hash, &byte| {
+            (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3)
+        });
+        (hash ^ hash >> 32) as u32 as usize % partition_count
+    }
+}
+
+impl fmt::Debug for Symbol {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+    }
+}
+
+/// Defines an enumeration with its values in the native protocol.
+macro_rules! define_enumeration {
+    ($name:ident { $($variant:ident = $value:literal),+ }) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum $name { $($variant = $value),+ }
+
+        impl $name {
+            pub(crate) fn decode(value: u8) -> Option<Self> {
+                match value { $($value => Some(Self::$variant),)+ _ => None }
+            }
+        }
+    };
+}
+
+define_enumeration!(Side { Buy = 1, Sell = 2 });
+define_enumeration!(TimeInForce { Day = 1, ImmediateOrCancel = 2, FillOrKill = 3, GoodTillCancel = 4 });
+define_enumeration!(SelfTradePrevention {
+    Default = 0, Off = 1, CancelIncoming = 2, CancelResting = 3, CancelBoth = 4
+});
+// The workload gives no cause for the other values of these two, so they are protocol errors.
+define_enumeration!(Liquidity { Maker = 1, Taker = 2 });
+define_enumeration!(CancelReason {
+    Requested = 1, Unfilled = 2, SelfTrade = 4, MassCancel = 32, Disconnected = 33
+});
+
+impl Side {
+    pub(crate) fn parse_letter(text: &[u8]) -> Option<Self> {
+        match text {
+            b"B" => Some(Self::Buy),
+            b"S" => Some(Self::Sell),
+            _ => None,
+        }
+    }
+
+    /// Returns a key that sorts this side's better prices first.
+    pub(crate) fn rank_price(self, price: u64) -> u64 {
+        if self == Self::Buy { !price } else { price }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NewOrder {
+    /// `None` for a market order.
+    pub price: Option<u64>,
+    pub quantity: u64,
+    pub time_in_force: TimeInForce,
+    pub display_quantity: u32,
+    pub is_post_only: bool,
+    pub self_trade_prevention: SelfTradePrevention,
+}
+
+impl NewOrder {
+    pub(crate) fn can_rest(&self) -> bool {
+        self.price.is_some()
+            && matches!(self.time_in_force, TimeInForce::Day | TimeInForce::GoodTillCancel)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    New(NewOrder),
+    Cancel {
+        order_id: u64,
+    },
+    Replace {
+        order_id: u64,
+        price: u64,
+        quantity: u64,
+    },
+    /// Both sides of the session's orders in one instrument.
+    MassCancel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    /// Also the order id that a new order or replace assigns.
+    pub id: u64,
+    pub symbol: Symbol,
+    pub side: Side,
+    pub action: Action,
+}
+
+/// An order's trades so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Totals {
+    pub executed_quantity: u64,
+    pub average_price: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReportBody {
+    Accepted {
+        side: Side,
+        order: NewOrder,
+    },
+    Replaced {
+        side: Side,
+        new_order_id: u64,
+        price: u64,
+        open_quantity: u64,
+        totals: Totals,
+    },
+    Canceled {
+        side: Side,
+        quantity: u64,
+        totals: Totals,
+        reason: CancelReason,
+    },
+    Executed {
+        side: Side,
+        price: u64,
+        quantity: u64,
+        open_quantity: u64,
+        totals: Totals,
+        liquidity: Liquidity,
+    },
+    /// The reason is `UnknownOrder`; the workload gives no cause for another.
+    Rejected,
+    MassCanceled {
+        count: u64,
+    },
+}
+
+/// A field that the message lacks is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Report {
+    pub symbol: Symbol,
+    pub sequence: u64,
+    pub request_id: u64,
+    pub order_id: u64,
+    pub body: ReportBody,
+}
+
+impl Report {
+    /// Returns the order id that is no longer live after this report.
+    pub(crate) fn get_removed_order_id(&self) -> Option<u64> {
+        use ReportBody::{Canceled, Executed, Replaced};
+        matches!(self.body, Replaced { .. } | Canceled { .. } | Executed { open_quantity: 0, .. })
+            .then_some(self.order_id)
+    }
+}
+
+/// How a protocol identifies a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReportHeader {
+    Native { number: u64, timestamp: u64 },
+    Fix { exec_id_hash: u64, is_possible_duplicate: bool },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum SessionEvent {
+    /// `offline_duration` is the time since the session's previous connection last had input.
+    LoggedIn {
+        last_report_number: u64,
+        offline_duration: u64,
+    },
+    /// `deadline` is the latest time at which the venue may sequence the request, if it is known.
+    Sent {
+        request: Request,
+        deadline: Option<u64>,
+    },
+    Refused {
+        request_id: u64,
+        reason: &'static str,
+    },
+    Reported {
+        header: ReportHeader,
+        report: Report,
+    },
+    ReplayComplete {
+        last_report_number: u64,
+        highest_request_id: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FeedBody {
+    Added { side: Side, price: u64, quantity: u64 },
+    Executed { reference: u64, price: u64, quantity: u64 },
+    Reduced { reference: u64, open_quantity: u64, canceled_quantity: u64 },
+    Replaced { reference: u64, price: u64, quantity: u64 },
+    Deleted { reference: u64 },
+    Unchanged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FeedMessage {
+    pub number: u64,
+    pub timestamp: u64,
+    pub symbol: Symbol,
+    pub sequence: u64,
+    pub body: FeedBody,
+}
+
+/// One subscriber's copy of a channel, from number 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FeedStream {
+    /// Leaves a silent or stale replica.
+    Live,
+    /// Stays at a paused or cut-off replica, and so receives what a deposed leader publishes.
+    Pinned,
+    /// Read from the replica in `zone` after the load.
+    Replay { zone: usize },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct DisplayedOrder {
+    pub symbol: Symbol,
+    pub side: Side,
+    pub price: u64,
+    pub quantity: u64,
+}
+
+/// A change of the displayed book, as ITCH states it.
+#[derive(Clone, Copy, Debug)]
+pub enum BookChange {
+    Add { reference: u64, order: DisplayedOrder },
+    Execute { reference: u64, quantity: u64 },
+    Reduce { reference: u64, quantity: u64 },
+    Replace { reference: u64, new_reference: u64, price: u64, quantity: u64 },
+    Delete { reference: u64 },
+}
+
+/// A row of `lotus journal export`.
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum JournalRow {
+    /// `sequence` and `timestamp` are 0 for a rejection or mass cancel.
+    Request { session: u32, request: Request, sequence: u64, timestamp: u64 },
+    /// `orders` has the session and order id of the maker, then of the taker.
+    Trade { symbol: Symbol, sequence: u64, price: u64, quantity: u64, orders: [(u32, u64); 2] },
+}
+
+/// One observation about one partition. Each client's records are in order.
+#[derive(Clone, Debug)]
+pub enum Record {
+    Session {
+        session: u32,
+        time: u64,
+        event: SessionEvent,
+    },
+    Feed {
+        stream: FeedStream,
+        message: FeedMessage,
+    },
+    Itch {
+        tracking_number: u16,
+        time_of_day: u64,
+        change: BookChange,
+    },
+    /// The channel after the load: each order with its reference, in the order of arrival.
+    Snapshot {
+        next_number: u64,
+        orders: Vec<(u64, DisplayedOrder)>,
+    },
+    Journal(JournalRow),
+    /// From `time`, the gap between acknowledgements is limited or not.
+    GapLimit {
+        time: u64,
+        is_active: bool,
+    },
+    /// A message that the manual does not allow.
+    ProtocolError(String),
+}
