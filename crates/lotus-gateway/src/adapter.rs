@@ -6,8 +6,8 @@ use lotus_ledger::{CheckpointReply, RegisterKind};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, LabeledReport, PartitionId, Report, ReportLabels, Request, RequestId, RequestLabel,
-    Symbol,
+    Action, Fork, LabeledReport, PartitionId, Report, ReportLabels, Request, RequestId,
+    RequestLabel, Symbol,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,6 +23,7 @@ pub(super) enum MemberEvent {
     ReplayComplete(PartitionId, u64),
     /// Holds the number of the last report that is no longer retained.
     ReportsExpired(PartitionId, u64),
+    Forked(PartitionId, Fork),
     Checkpoint(PartitionId, CheckpointReply),
 }
 
@@ -57,6 +58,9 @@ impl Adapter {
                 return self
                     .events
                     .push_back(MemberEvent::ReportsExpired(partition, last_report_number));
+            }
+            ServerMessage::GenerationStarted { partition, fork } => {
+                return self.events.push_back(MemberEvent::Forked(partition, fork));
             }
             _ => return,
         };

@@ -72,6 +72,7 @@ impl Session {
         }
         let mut member = self.create_member(session, firm, login_epoch, context)?;
         member.cancel_on_disconnect = cancel_on_disconnect;
+        member.knows_generations = protocol_version >= 2;
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,

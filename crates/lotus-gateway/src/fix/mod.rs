@@ -158,6 +158,7 @@ fn handle_event(
         MemberEvent::ReplayComplete(partition, last_report_number) => {
             acceptor.handle_replay_complete(shared, partition, last_report_number);
         }
+        MemberEvent::Forked(partition, fork) => acceptor.handle_fork(shared, partition, fork),
         MemberEvent::ReportsExpired(partition, last_report_number) => {
             acceptor.handle_expiry(shared, partition, last_report_number);
         }

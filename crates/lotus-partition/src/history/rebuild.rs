@@ -41,6 +41,10 @@ impl OutputSink for OutputRings {
         self.reports.push(routed.position, routed.clone());
     }
 
+    fn handle_generation(&mut self, generation: u64) {
+        self.feed.reset(generation + 1);
+    }
+
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.feed.push(message.number, *message);
     }
