@@ -173,6 +173,29 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
     assert snapshot.orders == book.list_orders(Side.BUY) + book.list_orders(Side.SELL)
 
 
+async def test_refuses_an_order_whose_lifetime_ends_during_an_outage_and_holds_a_cancel(venue):
+    process_id = venue.wait_until_trading()["nodes"][0]["pid"]
+    addresses = venue.list_addresses("order")[:1]
+    options = venue.create_options(1, addresses=addresses, response_timeout=1)
+    async with Session(options, order_lifetime=1) as session:
+        resting = await enter_order(session, Side.BUY, 1, PRICE)
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            await receive_matching(session, Disconnected)
+            cancel = asyncio.create_task(session.cancel_order("AAPL", Side.BUY, resting.order_id))
+            async with asyncio.timeout(10):
+                outcomes = await asyncio.gather(
+                    session.enter_order("AAPL", Side.BUY, quantity=1, price=PRICE, order_id=7),
+                    session.replace_order("AAPL", Side.BUY, 7, quantity=2, price=PRICE),
+                )
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+
+        assert [type(outcome) for outcome in outcomes] == [Refused, Refused]
+        assert (await cancel).canceled_quantity == 1
+        assert (await session.fetch_order_status("AAPL", 7)).reason is RejectReason.UNKNOWN_ORDER
+
+
 async def test_names_the_cause_of_a_failed_login_or_subscription(venue):
     with pytest.raises(LoggedOutError, match="BAD_CREDENTIALS"):
         await Session(venue.create_options(1, credentials=Credentials(1, "00" * 32))).__aenter__()

@@ -14,13 +14,14 @@ class GatewayClock:
     def add_sample(self, send_time_ns: int, gateway_time_ns: int) -> None:
         """Records the gateway's time in its reply to a message sent at `send_time_ns`."""
         # A time above the present bound means that this machine's clock was suspended.
-        if not self._convert_time(send_time_ns) <= gateway_time_ns <= self.get_time_ns():
+        if not self.convert_time(send_time_ns) <= gateway_time_ns <= self.get_time_ns():
             self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
 
     def get_time_ns(self) -> int:
         """Returns the latest time that the gateway's clock can show now."""
-        return self._convert_time(time.monotonic_ns())
+        return self.convert_time(time.monotonic_ns())
 
-    def _convert_time(self, local_time_ns: int) -> int:
+    def convert_time(self, local_time_ns: int) -> int:
+        """Returns the latest time that the gateway's clock can show at `local_time_ns`."""
         elapsed_ns = local_time_ns - self._send_time_ns
         return self._gateway_time_ns + elapsed_ns + elapsed_ns * _MAX_DRIFT_PPM // 1_000_000

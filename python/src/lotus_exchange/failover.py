@@ -23,6 +23,8 @@ from .messages import (
     LogoutReason,
     LogoutRequest,
     NewOrder,
+    Refused,
+    RefuseReason,
     Replace,
     Report,
     ReportsExpired,
@@ -30,6 +32,7 @@ from .messages import (
 
 _MAX_QUEUED_EVENTS = 1 << 20
 _MAX_HEARTBEAT_INTERVAL = 1.0
+_RETRY_AFTER_US = 10_000
 
 
 class FailoverSession(Client[SessionEvent]):
@@ -75,17 +78,33 @@ class FailoverSession(Client[SessionEvent]):
     async def _submit_request(
         self, request_class: Callable[..., Message], symbol: str, **values: object
     ) -> Outcome:
-        await self._wait_for_login()
-        assert self._connection is not None
-        request_id, expiry = self._ledger.last_request_id + 1, 0
+        expiry = 0
         if request_class in (NewOrder, Replace):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
-            expiry = self._clock.get_time_ns() + lifetime_ns
+            end_time_ns = time.monotonic_ns() + lifetime_ns
+            try:
+                async with asyncio.timeout(None if self._is_logged_in() else lifetime_ns / 1e9):
+                    await self._wait_for_login()
+            except TimeoutError:
+                return self._refuse_unsent_request()
+            expiry = max(self._clock.convert_time(end_time_ns), 1)
+        else:
+            await self._wait_for_login()
+        assert self._connection is not None
+        request_id = self._ledger.last_request_id + 1
         request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
         self._connection.send_message(request)
         outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._ledger.add_request(request_id, symbol, outcome)
         return await outcome
+
+    def _refuse_unsent_request(self) -> Refused:
+        self._ledger.last_request_id += 1
+        return Refused(
+            request_id=self._ledger.last_request_id,
+            retry_after_us=_RETRY_AFTER_US,
+            reason=RefuseReason.UNAVAILABLE,
+        )
 
     def _is_logged_in(self) -> bool:
         return self._connection is not None and not self._is_logging_out

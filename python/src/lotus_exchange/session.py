@@ -30,8 +30,9 @@ class Session(FailoverSession):
 
     Without a `position`, all the session's reports are replayed. With `cancel_on_disconnect`, the
     venue cancels the session's day orders once it has had no connection for a grace period.
-    `order_lifetime` is how many seconds after sending an order may still be sequenced. It must
-    cover the network delay, and is twice the venue's order deadline by default.
+    `order_lifetime` is how many seconds after its call an order or replace may still be sequenced.
+    It must cover the network delay, and is twice the venue's order deadline by default. If it ends
+    before a login, the request is not sent and the outcome is `Refused`.
     """
 
     _last_order_id = 0

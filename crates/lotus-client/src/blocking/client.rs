@@ -57,16 +57,20 @@ impl Client {
 
     /// Sends a request and returns its outcome, which is then not queued as an event. `timeout`
     /// applies separately to the wait for a login and the wait for the outcome.
+    ///
+    /// The [lifetime](SessionOptions::order_lifetime) of a new order or replace starts with this
+    /// call. If it ends before a login, the request is not sent and the outcome is `Refused`.
     pub fn submit(
         &mut self,
         symbol: Symbol,
         action: Action,
         timeout: Duration,
     ) -> Result<Outcome, ClientError> {
-        match self.submit_once(symbol, action, timeout)? {
+        let expiry = self.get_state().compute_expiry(self.driver.poller.get_time(), &action);
+        match self.submit_once(symbol, action, expiry, timeout)? {
             // An earlier client used higher ids, which the attachment has revealed by now.
             Outcome::Invalid(RejectReason::DuplicateRequestId) => {
-                self.submit_once(symbol, action, timeout)
+                self.submit_once(symbol, action, expiry, timeout)
             }
             outcome => Ok(outcome),
         }
@@ -147,12 +151,25 @@ impl Client {
         &mut self,
         symbol: Symbol,
         action: Action,
+        expiry: Option<u64>,
         timeout: Duration,
     ) -> Result<Outcome, ClientError> {
         // The connection may have ended since the last call.
         self.driver.poll(Duration::ZERO)?;
-        self.wait_for_login(timeout)?;
-        let request_id = self.send(symbol, action)?.request_id;
+        let get_remaining_lifetime = |client: &Self| {
+            let now = client.driver.poller.get_time();
+            expiry.map_or(Duration::MAX, |time| Duration::from_nanos(time.saturating_sub(now)))
+        };
+        match self.wait_for_login(timeout.min(get_remaining_lifetime(self))) {
+            Err(ClientError::Timeout { .. }) if get_remaining_lifetime(self).is_zero() => {
+                let reason = RefuseReason::Unavailable;
+                return Ok(Outcome::Refused { reason, retry_after: RETRY_INTERVAL });
+            }
+            result => result?,
+        }
+        let SentRequest { request_id, .. } = self
+            .driver
+            .update(|session, now| session.send_with_expiry(now, symbol, action, expiry))?;
         let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
         match self.driver.wait_for_event(timeout, is_outcome) {
             Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),

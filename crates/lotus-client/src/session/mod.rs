@@ -57,6 +57,8 @@ pub struct SessionState {
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
     has_raised_epoch: bool,
+    /// The venue's order deadline at the last login.
+    order_deadline_ns: u64,
     /// Until this time, its last request makes the session count as busy.
     busy_until: u64,
     reconnect_priority: ReconnectPriority,
@@ -94,6 +96,7 @@ impl SessionState {
             rotation: GatewayRotation::new(&options, &mut random),
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
+            order_deadline_ns: 0,
             busy_until: 0,
             reconnect_priority: ReconnectPriority::Idle,
             random,
@@ -139,6 +142,27 @@ impl SessionState {
         symbol: Symbol,
         action: Action,
     ) -> Result<SentRequest, SendError> {
+        self.send_with_expiry(now, symbol, action, self.compute_expiry(now, &action))
+    }
+
+    /// Returns when the lifetime of `action` ends if it starts at `start_time`, unless it has none.
+    pub(crate) fn compute_expiry(&self, start_time: u64, action: &Action) -> Option<u64> {
+        match self.options.order_lifetime {
+            _ if action.is_cancel() => None,
+            OrderLifetime::TwoDeadlines => Some(start_time + 2 * self.order_deadline_ns),
+            OrderLifetime::Fixed(lifetime) => Some(start_time + convert_to_ns(lifetime)),
+            OrderLifetime::Unlimited => None,
+        }
+    }
+
+    /// Like [`send`](Self::send), with an `expiry` on the caller's clock.
+    pub(crate) fn send_with_expiry(
+        &mut self,
+        now: u64,
+        symbol: Symbol,
+        action: Action,
+        expiry: Option<u64>,
+    ) -> Result<SentRequest, SendError> {
         let Phase::LoggedIn { connection, liveness, .. } = &mut self.phase else {
             return Err(SendError::Disconnected);
         };
@@ -147,14 +171,8 @@ impl SessionState {
         }
         let (request_id, partition) =
             self.ledger.add_request(symbol).ok_or(SendError::RequestIdsExhausted)?;
-        let lifetime_ns = match self.options.order_lifetime {
-            _ if action.is_cancel() => None,
-            OrderLifetime::TwoDeadlines => Some(2 * liveness.order_deadline_ns),
-            OrderLifetime::Fixed(lifetime) => Some(convert_to_ns(lifetime)),
-            OrderLifetime::Unlimited => None,
-        };
         let (expiry, latest_expiry) =
-            lifetime_ns.map(|lifetime_ns| liveness.clock.convert_expiry(now + lifetime_ns)).unzip();
+            expiry.map(|time| liveness.clock.convert_expiry(time)).unzip();
         let request = Request { request_id, symbol, action };
         let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
         self.commands.send(*connection, &message);
@@ -186,6 +204,11 @@ impl SessionState {
     /// Returns the position after the events produced so far. Save it once they are processed.
     pub fn get_position(&self) -> &SessionPosition {
         &self.ledger.position
+    }
+
+    /// Returns the venue's order deadline, or zero before the first login.
+    pub fn get_order_deadline(&self) -> Duration {
+        Duration::from_nanos(self.order_deadline_ns)
     }
 
     /// Returns the number of requests without an outcome.
@@ -277,11 +300,12 @@ impl SessionState {
             return false;
         }
         let order_deadline = Duration::from_nanos(order_deadline_ns);
+        self.order_deadline_ns = convert_to_ns(order_deadline);
         let interval_ns = u64::from(heartbeat_interval_ms) * MILLISECOND;
         let mut liveness = Liveness::new(
             now,
             ClockOffset::new(send_time, gateway_time, now, self.options.max_drift_ppm),
-            convert_to_ns(order_deadline),
+            self.order_deadline_ns,
             interval_ns,
             convert_to_ns(self.options.response_timeout.saturating_add(2 * order_deadline)),
             now + self.random.random_range(interval_ns / 2..=interval_ns),

@@ -166,3 +166,64 @@ fn reports_a_request_as_in_doubt_after_a_timeout_or_a_stop() {
         assert_eq!((request_id, cause.is_some()), (receiver.recv().unwrap(), is_stopped));
     }
 }
+
+/// Returns a client whose connection has ended. Its next login takes `delay`, and the receiver gets
+/// the requests after it.
+fn connect_before_outage(
+    lifetime: Duration,
+    delay: Duration,
+) -> (Client, mpsc::Receiver<ClientMessage>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = SessionOptions {
+        order_lifetime: OrderLifetime::Fixed(lifetime),
+        ..create_options(&[listener.local_addr().unwrap()])
+    };
+    let (request_sender, requests) = mpsc::channel();
+    let (outage_sender, outage) = mpsc::channel();
+    thread::spawn(move || {
+        serve_connection(listener.accept()?.0, |_| vec![create_logout(LogoutReason::Move, 0)])?;
+        outage.recv().unwrap();
+        thread::sleep(delay);
+        serve_connection(listener.accept()?.0, |message| {
+            let request_id = get_request_id(&message);
+            request_sender.send(message).unwrap();
+            vec![ServerMessage::Invalid { request_id, reason: RejectReason::UnknownSymbol }]
+        })
+    });
+    let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+    client.send(get_symbol(0), ORDER).unwrap();
+    while client.get_state().is_logged_in() {
+        client.receive(TIMEOUT).unwrap();
+    }
+    outage_sender.send(()).unwrap();
+    (client, requests)
+}
+
+#[test]
+fn refuses_an_order_whose_lifetime_ends_during_an_outage_and_holds_a_cancel() {
+    let (mut client, requests) =
+        connect_before_outage(Duration::from_millis(10), Duration::from_secs(2));
+    let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+
+    let outcome = client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
+    client.submit(get_symbol(0), cancel, TIMEOUT).unwrap();
+
+    assert!(
+        matches!(outcome, Outcome::Refused { reason: RefuseReason::Unavailable, .. }),
+        "{outcome:?}"
+    );
+    let first = requests.recv().unwrap();
+    assert!(matches!(first, ClientMessage::Request { request, .. } if request.action == cancel));
+}
+
+#[test]
+fn counts_the_wait_for_a_login_against_the_lifetime() {
+    let (lifetime, delay) = (Duration::from_secs(30), Duration::from_secs(2));
+    let (mut client, requests) = connect_before_outage(lifetime, delay);
+
+    client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
+
+    // The gateway's time 0 corresponds to the start of the login.
+    let ClientMessage::Request { expiry, .. } = requests.recv().unwrap() else { unreachable!() };
+    assert!(Duration::from_nanos(expiry).abs_diff(lifetime) < delay / 2, "expiry is {expiry}");
+}
