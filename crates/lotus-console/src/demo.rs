@@ -1,9 +1,13 @@
 //! The controls that only `lotus demo` offers.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lotus_types::{Side, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// How long an order may wait behind the console's other requests.
+const MAX_TICKET_WAIT: Duration = Duration::from_millis(500);
 
 /// Implemented by the owner of the node processes. The methods may block.
 pub trait DemoControls: Send + Sync {
@@ -44,6 +48,21 @@ pub struct OrderTicket {
     pub quantity: String,
     /// A decimal number, or empty for a market order.
     pub price: String,
+    /// When the console received it.
+    #[serde(skip, default = "Instant::now")]
+    pub arrival_time: Instant,
+}
+
+impl OrderTicket {
+    /// Fails if the order has waited too long to be sent at `now`.
+    pub fn check_age(&self, now: Instant) -> Result<()> {
+        let age = now - self.arrival_time;
+        ensure!(
+            age <= MAX_TICKET_WAIT,
+            "refused: the order waited {age:.1?} behind earlier requests and was not sent"
+        );
+        Ok(())
+    }
 }
 
 /// The effects of the controls so far.
@@ -53,4 +72,18 @@ pub struct DemoStatus {
     pub faults: BTreeMap<u16, DemoFault>,
     /// The latest reports of the ticket's session, newest first.
     pub reports: Vec<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_ticket_that_has_waited_since_it_was_decoded() {
+        let text = r#"{"symbol": "AAPL", "side": "Buy", "quantity": "1", "price": ""}"#;
+        let ticket: OrderTicket = serde_json::from_str(text).unwrap();
+
+        assert!(ticket.check_age(ticket.arrival_time + MAX_TICKET_WAIT).is_ok());
+        assert!(ticket.check_age(Instant::now() + 2 * MAX_TICKET_WAIT).is_err());
+    }
 }

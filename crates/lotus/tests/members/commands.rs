@@ -3,9 +3,10 @@
 use crate::common::{capture_output, run_lotus};
 use crate::venue::*;
 use serde_json::{Value, json};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 fn create_command(arguments: &str) -> Command {
     crate::common::create_command(&format!("{arguments} --timeout 60"))
@@ -121,4 +122,36 @@ fn takes_the_secret_from_a_file_or_the_environment() {
     let text = run_command(create_command(&arguments).env("LOTUS_SECRET", &wrong_secret), 1);
     assert!(text.contains("the secret is wrong") && !text.contains(&wrong_secret), "{text}");
     assert!(run_command(&mut create_command(&arguments), 2).contains("LOTUS_SECRET"));
+}
+
+#[test]
+fn does_not_send_an_order_after_a_late_login() {
+    let order_deadline = Duration::from_secs(1);
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.order_deadline = order_deadline);
+    // The command connects here, and reaches the gateway only after a delay.
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = proxy.local_addr().unwrap();
+    let gateway = venue.cluster.get_config().nodes[0].order_address;
+    std::thread::spawn(move || {
+        drop(proxy.accept());
+        std::thread::sleep(2 * order_deadline);
+        for client in proxy.incoming().flatten() {
+            let server = TcpStream::connect(gateway).unwrap();
+            for streams in [[&client, &server], [&server, &client]] {
+                let [mut source, mut target] = streams.map(|stream| stream.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut source, &mut target));
+            }
+        }
+    });
+    let mut command = create_command(&format!(
+        "order new buy AAPL 1 1 --order-id 7 --session 0 --address {address}"
+    ));
+
+    let [_, error] = capture_output(
+        command.env("LOTUS_SECRET", venue.get_credentials(0).secret.expose_hex()),
+        4,
+    );
+
+    assert!(error.contains("not sent: the command started"), "{error}");
+    venue.assert_output("order status AAPL 7", 3, "no live order");
 }

@@ -10,7 +10,7 @@ use lotus_types::{
     ReportKind, Symbol, TimeInForce,
 };
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REPORT_COUNT: usize = 20;
@@ -112,14 +112,13 @@ impl DemoControls for Controls {
         Ok(())
     }
 
-    fn submit_order(
-        &self,
-        OrderTicket { symbol, side, quantity, price }: OrderTicket,
-    ) -> Result<String> {
+    fn submit_order(&self, ticket: OrderTicket) -> Result<String> {
+        let OrderTicket { ref symbol, side, ref quantity, ref price, .. } = ticket;
         let quantity =
             quantity.trim().parse().ok().context("the quantity must be a whole number")?;
         let price = Some(price.trim()).filter(|price| !price.is_empty());
         let (client, last_order_id) = &mut *self.lock_ticket();
+        ticket.check_age(Instant::now())?;
         last_order_id.0 += 1;
         let action = Action::New {
             order_id: *last_order_id,

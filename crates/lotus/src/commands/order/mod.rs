@@ -2,6 +2,7 @@
 
 mod mass_cancel;
 mod request;
+mod retries;
 
 use crate::arguments::{ConnectionArguments, parse_seconds};
 use crate::output::{describe_failure, describe_rejection, describe_report};
@@ -9,6 +10,7 @@ use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{Action, OrderId, ProtectionAction, Report, ReportKind, Symbol};
 use request::RequestArguments;
+use retries::submit_with_retries;
 use serde_json::Value;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -17,7 +19,6 @@ use std::time::{Duration, Instant, SystemTime};
 const EXIT_REJECTED: u8 = 3;
 const EXIT_REFUSED: u8 = 4;
 pub const EXIT_UNKNOWN: u8 = 5;
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Send an order, a cancel or another request, and print its acknowledgement and fills
 ///
@@ -58,6 +59,7 @@ enum Command {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let start_time = Instant::now();
     let default_order_id = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
     let (symbol, action) = match arguments.command {
         Command::Order(ref request) => {
@@ -99,7 +101,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             eprintln!("warning: cannot print {line:?}: {error}");
         }
     };
-    let (description, status) = match submit_with_retries(&mut client, symbol, action, &arguments) {
+    let outcome = submit_with_retries(&mut client, symbol, action, &arguments, start_time);
+    let (description, status) = match outcome {
         Ok(Outcome::Report(report)) if !matches!(report.kind, ReportKind::Rejected { .. }) => {
             print(describe_report(&report));
             if let Err(error) = print_fills(&mut client, &report, action, &arguments, print) {
@@ -126,27 +129,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     print(description);
     Ok(ExitCode::from(status))
-}
-
-fn submit_with_retries(
-    client: &mut Client,
-    symbol: Symbol,
-    action: Action,
-    arguments: &Arguments,
-) -> Result<Outcome, ClientError> {
-    let timeout = arguments.connection.timeout;
-    for attempt_index in 0..arguments.retry_count {
-        let retry_after = match client.submit(symbol, action, timeout)? {
-            Outcome::Refused { reason, retry_after } => {
-                eprintln!("refused, retrying: {reason}");
-                retry_after
-            }
-            Outcome::Voided => Duration::ZERO,
-            outcome => return Ok(outcome),
-        };
-        std::thread::sleep(retry_after.max(FIRST_RETRY_DELAY * (1 << attempt_index.min(5))));
-    }
-    client.submit(symbol, action, timeout)
 }
 
 /// Prints the reports of the acknowledged order until it is finished or the wait ends.
