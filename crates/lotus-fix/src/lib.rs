@@ -27,3 +27,6 @@ pub use writer::Writer;
 
 const MILLISECOND: u64 = 1_000_000;
 const SECOND: u64 = 1000 * MILLISECOND;
+
+/// The headline of the `News` that announces a restore or a forced recovery.
+pub const HISTORY_CHANGED_HEADLINE: &str = "History changed";

@@ -46,6 +46,27 @@ pub enum FrameHeader {
     Presence,
 }
 
+/// How far a partition's output for one gateway has advanced. A gateway learns only committed
+/// positions, so one that is beyond the log proves that the log has lost entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    /// The generation of the partition's history.
+    pub generation: u64,
+    /// The number of the gateway's fences.
+    pub epoch: u32,
+    /// The number of the reports routed to the gateway.
+    pub stream_number: u64,
+}
+
+impl StreamPosition {
+    /// Returns whether no history can lead from this position to that of a later `fence`.
+    pub fn is_beyond(self, fence: Self) -> bool {
+        let is_later = self.stream_number > fence.stream_number
+            || fence.epoch.wrapping_sub(self.epoch).cast_signed() <= 0;
+        self.generation > fence.generation || (self.generation == fence.generation && is_later)
+    }
+}
+
 /// From a gateway to a leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Upstream {
@@ -62,10 +83,10 @@ pub enum Upstream {
         /// Whether the login asked for cancel on disconnect.
         cancel_on_disconnect: bool,
     },
-    /// Opens the stream. `received` is the last stream number that the gateway has seen.
+    /// Opens the stream. `received` is the last position that the gateway has seen.
     Fence {
         /// `None` asks for no missed reports.
-        received: Option<u64>,
+        received: Option<StreamPosition>,
     },
     /// Asks for the next reports of a session.
     Replay {
@@ -144,11 +165,11 @@ pub enum Downstream {
         /// The number of its last expired report.
         last_report_number: u64,
     },
-    /// The fence is applied. If `is_complete`, every report up to `stream_number` has been sent;
+    /// The fence is applied. If `is_complete`, every report up to `position` has been sent;
     /// otherwise each session must attach again to learn what it missed.
     Opened {
-        /// The number of the partition's latest report to this gateway.
-        stream_number: u64,
+        /// The position of the fence.
+        position: StreamPosition,
         /// Whether the missed reports were resent.
         is_complete: bool,
     },

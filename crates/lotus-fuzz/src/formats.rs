@@ -73,7 +73,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
         label: None,
     };
     let upstream = [
-        Upstream::Fence { received: Some(4) },
+        Upstream::Fence { received: Some(Default::default()) },
         Upstream::Attach { session, firm, login: LOGIN, cancel_on_disconnect: true },
         Upstream::Request(ForwardedRequest {
             previous_order_ids: [OrderId(3)].into(),
@@ -88,7 +88,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
     let downstream = [
-        Downstream::Opened { stream_number: 4, is_complete: true },
+        Downstream::Opened { position: Default::default(), is_complete: true },
         Downstream::Attached(Attached {
             session,
             token: 2,

@@ -119,8 +119,11 @@ impl Member {
         let mut attach_count = 0;
         for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
             let generation = self.get_route(partition).generation;
+            let has_missed_fork = self.has_missed_fork(partition);
             let attachment = self.get_attachment(partition);
-            if !attachment.is_unused && attachment.state != State::Attached(generation) {
+            if (!attachment.is_unused || has_missed_fork)
+                && attachment.state != State::Attached(generation)
+            {
                 self.require_attachment(partition);
                 attach_count += 1;
             }
@@ -337,6 +340,12 @@ impl Member {
         }
         self.advance(partition);
         Ok(())
+    }
+
+    /// Returns whether the client has yet to learn of the partition's current generation.
+    pub fn has_missed_fork(&mut self, partition: PartitionId) -> bool {
+        self.get_attachment(partition).delivered
+            < self.gateway.get_fence_position(partition).generation
     }
 
     /// Tells the client that its reports have reached `fork`, or that its last ones are lost.

@@ -58,6 +58,8 @@ pub struct Gateway {
     reference: Rc<Reference>,
     metrics: metrics::GatewayMetrics,
     /// Indexed by partition.
+    /// The position at which each route last opened.
+    fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
     directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
@@ -116,6 +118,7 @@ impl Gateway {
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             system: system.clone(),
+            fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),

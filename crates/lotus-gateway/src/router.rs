@@ -9,7 +9,7 @@ use super::Gateway;
 use super::member::Member;
 use super::route::{Route, RouteState, Stream};
 use lotus_access::Logout;
-use lotus_frames::{Downstream, StreamId, Upstream, send_upstream};
+use lotus_frames::{Downstream, StreamId, StreamPosition, Upstream, send_upstream};
 use lotus_ledger::RegisterKind;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{Context, Outcome, Process, Time};
@@ -98,10 +98,11 @@ impl Router {
             Downstream::Superseded { session, winner } => {
                 self.call_member(session, |member| member.check_superseded(winner));
             }
-            Downstream::Opened { stream_number, is_complete } => {
+            Downstream::Opened { position, is_complete } => {
+                self.gateway.fence_positions[usize::from(partition.0)].set(position);
                 cell.set(Route {
                     state: RouteState::Open(stream),
-                    received: Some(stream_number),
+                    received: Some(position.stream_number),
                     generation: route.generation + u32::from(!is_complete),
                     timeout_count: 0,
                     ..route
@@ -182,7 +183,10 @@ impl Router {
                 now + FENCE_TIMEOUT * (1 << route.timeout_count.min(MAX_FENCE_DOUBLINGS));
             let state = RouteState::Fencing { stream: Stream { leader, nonce }, retry_time };
             cell.set(Route { state, term, ..route });
-            let fence = Upstream::Fence { received: route.received };
+            let position = self.gateway.get_fence_position(partition);
+            let received =
+                route.received.map(|stream_number| StreamPosition { stream_number, ..position });
+            let fence = Upstream::Fence { received };
             send_upstream(peers, leader, StreamId { partition, nonce }, &fence);
             context.set_timer(retry_time);
         }
@@ -227,6 +231,10 @@ impl Router {
 }
 
 impl Gateway {
+    pub(crate) fn get_fence_position(&self, partition: PartitionId) -> StreamPosition {
+        self.fence_positions[usize::from(partition.0)].get()
+    }
+
     #[inline]
     pub(crate) fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
         // If the forwarder is down, its supervisor is about to end every session.

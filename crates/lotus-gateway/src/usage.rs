@@ -76,7 +76,7 @@ impl Member {
         for partition in partitions {
             if !self.get_attachment(partition).is_idle() {
                 self.advance(partition);
-            } else if used.contains(partition) {
+            } else if used.contains(partition) || self.has_missed_fork(partition) {
                 needs_attach = true;
             } else {
                 self.get_attachment(partition).is_unused = true;

@@ -4,7 +4,9 @@
 //! that gateway, in order, until the link or the leadership changes.
 
 use crate::history::Ring;
-use lotus_frames::{Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, send_frame};
+use lotus_frames::{
+    Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, StreamPosition, send_frame,
+};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, RoutedReport};
 use lotus_transport::Peers;
@@ -15,7 +17,7 @@ enum StreamState {
     #[default]
     Closed,
     Requested {
-        received: Option<u64>,
+        received: Option<StreamPosition>,
         is_proposed: bool,
     },
     Open {
@@ -36,15 +38,31 @@ pub(super) struct Streams {
     /// Indexed by the gateway's node id, up to the highest that has requested a stream.
     streams: Vec<Stream>,
     has_output: bool,
+    /// The generation in which this replica serves.
+    pub generation: u64,
+    /// Describes a gateway's position that is beyond the log, until the applier takes it.
+    pub loss_evidence: Option<String>,
 }
 
 impl Streams {
     pub fn new(partition: PartitionId, peers: Peers) -> Self {
-        Self { partition, peers, streams: Vec::new(), has_output: false }
+        Self {
+            partition,
+            peers,
+            streams: Vec::new(),
+            has_output: false,
+            generation: 0,
+            loss_evidence: None,
+        }
     }
 
     /// Replaces the gateway's stream with one that waits for its fence.
-    pub fn handle_request(&mut self, gateway: NodeId, nonce: u64, received: Option<u64>) {
+    pub fn handle_request(
+        &mut self,
+        gateway: NodeId,
+        nonce: u64,
+        received: Option<StreamPosition>,
+    ) {
         let state = StreamState::Requested { received, is_proposed: false };
         self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
         self.streams[gateway.get_index()] = Stream { nonce, state, output: Vec::new() };
@@ -94,19 +112,29 @@ impl Streams {
             // A delayed fence has ended the epoch of an open stream.
             _ => return self.close(gateway),
         };
-        stream.state = StreamState::Open { gateway_epoch: state.epoch };
-        let stream_number = state.stream_number;
-        let missed_count = stream_number.saturating_sub(received.unwrap_or(stream_number)) as usize;
-        let is_complete = reports.is_none_or(|reports| {
-            let routed = reports.iterate_newest_first().filter(|routed| routed.gateway == gateway);
-            let missed: Vec<_> = routed.take(missed_count).collect();
-            let is_complete = missed.len() == missed_count;
-            if is_complete {
-                missed.into_iter().rev().for_each(|routed| self.send_report(routed));
-            }
-            is_complete
-        });
-        self.send(gateway, &Downstream::Opened { stream_number, is_complete });
+        let GatewayState { epoch, stream_number } = state;
+        let position = StreamPosition { generation: self.generation, epoch, stream_number };
+        if let Some(received) = received.filter(|received| received.is_beyond(position)) {
+            self.loss_evidence = Some(format!(
+                "the gateway on node {gateway} has received {received:?}, but the log ends before {position:?}"
+            ));
+            return self.close_all();
+        }
+        stream.state = StreamState::Open { gateway_epoch: epoch };
+        let received = received.unwrap_or(position);
+        let is_complete = received.generation == position.generation
+            && reports.is_none_or(|reports| {
+                let missed_count = (stream_number - received.stream_number) as usize;
+                let routed =
+                    reports.iterate_newest_first().filter(|routed| routed.gateway == gateway);
+                let missed: Vec<_> = routed.take(missed_count).collect();
+                let is_complete = missed.len() == missed_count;
+                if is_complete {
+                    missed.into_iter().rev().for_each(|routed| self.send_report(routed));
+                }
+                is_complete
+            });
+        self.send(gateway, &Downstream::Opened { position, is_complete });
     }
 
     #[inline]

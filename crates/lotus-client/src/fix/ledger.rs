@@ -49,6 +49,10 @@ impl Ledger {
         }
     }
 
+    pub fn has_reports(&self) -> bool {
+        self.report_numbers.iter().any(|&number| number > 0)
+    }
+
     pub fn get_partition_count(&self) -> u16 {
         self.report_numbers.len() as u16
     }

@@ -64,7 +64,7 @@ impl Acceptor {
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
         );
-        self.announce_gap(context, "History changed", text);
+        self.announce_gap(context, crate::HISTORY_CHANGED_HEADLINE, text);
     }
 
     fn announce_gap(

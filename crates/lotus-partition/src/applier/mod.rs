@@ -215,6 +215,7 @@ impl Applier {
                     }
                 }
             });
+            self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;
             // No order is sequenced before the rules and a phase that is overdue.
             self.market = MarketController::default();
@@ -288,7 +289,11 @@ impl Applier {
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
-        match state.apply_slice(partition, &mut self.streams) {
+        let result = state.apply_slice(partition, &mut self.streams);
+        if let Some(evidence) = self.streams.loss_evidence.take() {
+            tracing::error!(partition = %partition.id, evidence, "committed entries are lost");
+        }
+        match result {
             Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_) | ApplyError::WouldBlock(_)) => {
                 self.start_rebuild()
             }
