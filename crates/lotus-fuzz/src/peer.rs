@@ -1,4 +1,4 @@
-//! The peer transport: framing, the handshake, heartbeats and remote monitors.
+//! The peer transport: framing, the handshake and heartbeats.
 
 use lotus_transport::handshake::{
     Authenticator, DialRequest, Handshake, MAX_HANDSHAKE_FRAME_LENGTH, Purpose,
@@ -6,7 +6,7 @@ use lotus_transport::handshake::{
 use lotus_transport::wire::{
     Echo, Frame, FrameKind, Heartbeat, MAX_FRAME_LENGTH, decode_frame, encode_frame,
 };
-use lotus_transport::{ClusterId, Service, fuzzing};
+use lotus_transport::{ClusterId, fuzzing};
 use lotus_types::NodeId;
 
 /// Returns the valid frames at the start of `bytes`, each of which must encode to its own bytes.
@@ -23,7 +23,7 @@ fn split_frames(mut bytes: &[u8], limit: usize) -> Vec<Frame<'_>> {
     frames
 }
 
-/// Heartbeats and watch messages survive a round trip, and no timestamp overflows an estimator.
+/// Heartbeats survive a round trip, and no timestamp overflows an estimator.
 pub fn check_frames(input: &[u8]) -> bool {
     let frames = split_frames(input, MAX_FRAME_LENGTH);
     let mut heartbeats = Vec::new();
@@ -31,7 +31,6 @@ pub fn check_frames(input: &[u8]) -> bool {
         FrameKind::Heartbeat => {
             Heartbeat::decode(frame.payload).map(|heartbeat| heartbeats.push(heartbeat)).is_ok()
         }
-        FrameKind::Data(Service::Monitor) => fuzzing::check_watch_message(frame.payload),
         _ => true,
     });
     for heartbeat in &heartbeats {
@@ -45,18 +44,13 @@ pub fn check_frames(input: &[u8]) -> bool {
 }
 
 pub fn create_frame_seeds() -> Vec<Vec<u8>> {
-    let (mut heartbeats, mut watches) = (Vec::new(), Vec::new());
+    let mut heartbeats = Vec::new();
     for send_time in [1_000_000, u64::MAX] {
         let echo = Some(Echo { send_time: 900_000, receive_time: send_time - 1 });
         let claims = [(0, 1), (3, 2)].into_iter().collect();
         Heartbeat { send_time, echo, claims, ..Heartbeat::default() }.encode(&mut heartbeats);
     }
-    for payload in fuzzing::create_watch_messages() {
-        encode_frame(&mut watches, FrameKind::Data(Service::Monitor), |output| {
-            output.extend(payload)
-        });
-    }
-    vec![heartbeats, watches]
+    vec![heartbeats]
 }
 
 /// Returns the dialer's and the acceptor's end, each with its output so far. Nonces are constant.

@@ -122,9 +122,7 @@ impl<P: Process> ProcessCell<P> {
             self.run_cleanup(|| lane.reset());
         }
         header.reset();
-        let exit_hook = header.exit_hook.take();
-        header.notify_observers(&reason);
-        if let Some(exit_hook) = exit_hook {
+        if let Some(exit_hook) = header.exit_hook.take() {
             exit_hook(&reason);
         }
     }
@@ -180,13 +178,6 @@ impl<P: Process> ProcessCell<P> {
         let header = &self.header;
         let system = &header.system;
         let can_run = || header.is_running.get() && !system.is_stopped();
-        if class == Class::Control {
-            while can_run()
-                && let Some(signal) = header.pop_signal()?
-            {
-                process.handle_signal(signal, context)?;
-            }
-        }
         if class == header.timer_class && can_run() && header.is_timer_due.take() {
             process.handle_timer(context)?;
         }
@@ -244,7 +235,7 @@ impl<P: Process> Task for ProcessCell<P> {
     fn discard(&self) {
         self.header.is_running.set(false);
         self.header.reset();
-        drop((self.header.exit_hook.take(), self.header.relations.take(), self.state.take()));
+        drop((self.header.exit_hook.take(), self.state.take()));
         self.lanes.iter().for_each(LaneQueue::reset);
     }
 

@@ -68,12 +68,12 @@
 //! | `one_for_one`, `one_for_all`, `rest_for_one` | [`Strategy`] |
 //! | `permanent`, `transient`, `temporary` | [`Restart`] |
 //! | `intensity`, `period` | [`SupervisorOptions`] |
-//! | `monitor`, `link`, `trap_exit` | [`Context::monitor`], [`Context::link`], [`Context::set_trap_exits`] |
 //! | `exit(Pid, kill)` | [`Address::exit`] |
 //! | `whereis` | [`System::find_process`] |
 //!
 //! Two rules differ from OTP. Children that were added dynamically survive the restart of their
 //! supervisor, unless they are temporary. A transient child that exits normally is removed.
+//! There are no links or monitors: only its supervisor learns of a process's exit.
 //!
 //! When the root supervisor exceeds its intensity the node stops, and
 //! [`Runtime::get_exit_reason`] names the chain of causes.
@@ -90,7 +90,6 @@ mod histogram;
 mod job;
 mod mailbox;
 mod metrics;
-mod monitor;
 mod network;
 mod process;
 mod runtime;
@@ -108,7 +107,6 @@ pub use histogram::{Histogram, HistogramSnapshot};
 pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};
 pub use metrics::{Counter, CounterFamily, Metrics, MetricsSnapshot};
-pub use monitor::{ExitNotifier, ExitSubscription, MonitorId, Signal};
 pub use network::{
     DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, Socket,
     SocketPort, WriteError,

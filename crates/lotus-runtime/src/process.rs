@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Class, Lane, Signal, System, Time, Waker};
+use crate::{Address, Class, Lane, System, Time, Waker};
 
 /// The result of a callback. `Err` exits the process with that reason.
 pub type Outcome = Result<(), ExitReason>;
@@ -23,7 +23,7 @@ pub trait Process: Sized + 'static {
     /// Runs synchronously at each start and restart, before any other callback.
     ///
     /// Nothing carries over from an earlier incarnation: the mailbox is empty, both lanes are
-    /// open, and no timer, wakeup, link or monitor is pending.
+    /// open, and no timer or wakeup is pending.
     fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
         Ok(())
     }
@@ -50,11 +50,6 @@ pub trait Process: Sized + 'static {
         Ok(())
     }
 
-    /// Handles the exit of a monitored process or, when trapping exits, of a linked one.
-    fn handle_signal(&mut self, signal: Signal, context: &mut Context<Self>) -> Outcome {
-        Ok(())
-    }
-
     /// Runs once when the process exits, also after a panic, so `self` may be inconsistent.
     /// It does not run when the whole [`Runtime`](crate::Runtime) is dropped.
     fn terminate(&mut self, reason: &ExitReason, context: &mut Context<Self>) {}
@@ -78,7 +73,7 @@ impl fmt::Display for ProcessId {
 /// Why a process exited.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ExitReason {
-    /// The process finished its work. Links ignore this reason.
+    /// The process finished its work.
     #[error("normal exit")]
     Normal,
     /// The process was stopped deliberately, usually by its supervisor.
@@ -98,12 +93,6 @@ pub enum ExitReason {
         /// Why that child exited.
         cause: Box<ExitReason>,
     },
-    /// The target of a link or monitor was not running.
-    #[error("no such process")]
-    NoProcess,
-    /// The node of a remote link or monitor became unreachable.
-    #[error("no connection")]
-    NoConnection,
 }
 
 impl ExitReason {
@@ -163,7 +152,7 @@ impl Default for ProcessOptions {
     }
 }
 
-/// A process's access to its own address, timer, links and monitors.
+/// A process's access to its own address and timer.
 pub struct Context<P: Process> {
     pub(crate) address: Address<P>,
 }

@@ -9,7 +9,7 @@ use crate::task::Task;
 /// A scheduling class, highest priority first. Processes of one class run round-robin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Supervision, signals, membership and replication.
+    /// Supervision, membership and replication.
     Control,
     /// Requests that overtake normal ones.
     Urgent,

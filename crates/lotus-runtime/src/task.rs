@@ -3,10 +3,9 @@
 //! Invariants: a task is in the run queue of a class exactly when that bit of `queued_classes` is
 //! set, and it has one entry in the timer queue exactly when `alarm` is not `Time::MAX`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::{Rc, Weak};
 
-use crate::monitor::Relations;
 use crate::{Class, ExitReason, ProcessId, ProcessOptions, System, Time};
 
 pub(crate) trait Task {
@@ -52,7 +51,6 @@ pub(crate) struct Header {
     pub exit_hook: Cell<Option<ExitHook>>,
     /// The key of this address among its supervisor's children.
     pub child_key: Cell<Option<u64>>,
-    pub relations: RefCell<Option<Box<Relations>>>,
 }
 
 impl Header {
@@ -78,7 +76,6 @@ impl Header {
             pending_exit: Cell::new(None),
             exit_hook: Cell::new(None),
             child_key: Cell::new(None),
-            relations: RefCell::new(None),
         }
     }
 
@@ -171,7 +168,7 @@ impl Drop for Header {
     }
 }
 
-/// An [`Address`](crate::Address) without its type, for lookups by name and exit signals.
+/// An [`Address`](crate::Address) without its type, for lookups by name and exits.
 #[derive(Clone)]
 pub struct ProcessHandle(pub(crate) Rc<dyn Task>);
 

@@ -1,9 +1,7 @@
 //! Starts the processes that connect a node to its peers.
 
 use crate::membership::MembershipProcess;
-use crate::transport::{
-    BulkProcess, ListenerProcess, LoopbackProcess, MonitorProcess, RelayProcess, Wakers,
-};
+use crate::transport::{BulkProcess, ListenerProcess, LoopbackProcess, RelayProcess, Wakers};
 use crate::{ClusterId, DetectorOptions, NodeId, Peers, Placement};
 use lotus_runtime::{Address, Class, Process, ProcessOptions, Restart, Supervisor, System};
 use std::net::SocketAddr;
@@ -49,21 +47,18 @@ impl Cluster {
         let listener = system.create_address("peer-listener", urgent);
         let loopback = system.create_address("peer-loopback", control);
         let relay = system.create_address("peer-relay", control);
-        let monitor = system.create_address("peer-monitor", control);
         let bulk =
             system.create_address("peer-bulk", ProcessOptions::with_class(Class::Background));
         let wakers = Wakers {
             loopback: loopback.get_waker(),
             bulk: bulk.get_waker(),
             relay: relay.get_waker(),
-            monitor: monitor.get_waker(),
         };
 
         let peers = Peers::new(supervisor, options, wakers);
         let owner = StateOwner(peers.clone());
         supervisor.start_child(&membership, Restart::Permanent, move || owner.create_membership());
         start_process(supervisor, &loopback, &peers, LoopbackProcess::new);
-        start_process(supervisor, &monitor, &peers, MonitorProcess::new);
         start_process(supervisor, &relay, &peers, RelayProcess::new);
         start_process(supervisor, &bulk, &peers, BulkProcess::new);
         peers.start_link_processes();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lotus_runtime::testing::ManualClock;
 use lotus_runtime::{
     Address, Context, ExitReason, Lane, Outcome, Process, ProcessOptions, Restart, Runtime,
-    RuntimeOptions, Signal, Supervisor, System, Time,
+    RuntimeOptions, Supervisor, System, Time,
 };
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -70,13 +70,6 @@ impl Process for Recorder {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         self.record("timer", context)
-    }
-
-    fn handle_signal(&mut self, signal: Signal, context: &mut Context<Self>) -> Outcome {
-        match signal {
-            Signal::Down { reason, .. } => self.record(&format!("down: {reason}"), context),
-            Signal::Exit { reason, .. } => self.record(&format!("exit: {reason}"), context),
-        }
     }
 
     fn terminate(&mut self, reason: &ExitReason, context: &mut Context<Self>) {

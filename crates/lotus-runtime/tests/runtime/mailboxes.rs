@@ -154,14 +154,21 @@ fn registry_finds_an_address_while_a_handle_exists() {
 
 #[test]
 fn message_ends_a_process_without_a_message_handler() {
-    struct Unhandled;
+    struct Unhandled(std::rc::Rc<std::cell::RefCell<Vec<String>>>);
     impl lotus_runtime::Process for Unhandled {
         type Message = ();
+
+        fn terminate(
+            &mut self,
+            reason: &lotus_runtime::ExitReason,
+            _: &mut lotus_runtime::Context<Self>,
+        ) {
+            self.0.borrow_mut().push(reason.to_string());
+        }
     }
     let mut fixture = Fixture::new();
     let address = fixture.system.create_address("unhandled", ProcessOptions::default());
-    fixture.root.start_temporary_child(&address, Unhandled);
-    fixture.start_temporary("a").call(|_, context| context.monitor(&address)).unwrap();
+    fixture.root.start_temporary_child(&address, Unhandled(fixture.log.clone()));
 
     address.send(Lane::Normal, ()).unwrap();
 

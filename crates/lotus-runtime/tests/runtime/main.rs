@@ -5,6 +5,5 @@ mod inspection;
 mod jobs;
 mod mailboxes;
 mod scheduling;
-mod signals;
 mod sockets;
 mod supervision;

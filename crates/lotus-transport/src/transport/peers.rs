@@ -7,7 +7,6 @@ use super::directory::Directory;
 use super::handshake::Authenticator;
 use super::link::{Link, LinkError};
 use super::loopback::Loopback;
-use super::monitor::{MonitorHandler, Watches};
 use super::wire::{self, Claims, FrameKind};
 use crate::membership::{RemoteClock, View};
 use crate::{ClusterOptions, DetectorOptions, MAX_NODE_COUNT, NodeId, NodeSet};
@@ -28,8 +27,6 @@ pub enum Service {
     Bulk,
     /// The application's messages.
     Application,
-    /// Links and monitors between processes. The transport registers its handler.
-    Monitor,
     /// The control state and the requests to change it.
     Control,
 }
@@ -79,7 +76,6 @@ pub(crate) struct Wakers {
     pub loopback: Waker,
     pub bulk: Waker,
     pub relay: Waker,
-    pub monitor: Waker,
 }
 
 pub(crate) struct State {
@@ -91,7 +87,6 @@ pub(crate) struct State {
     pub authenticator: RefCell<Authenticator>,
     pub view: RefCell<View>,
     pub loopback: Loopback,
-    pub watches: Watches,
     /// Indexed by node id. The local node's entry has no link and is never suspected.
     peers: Vec<RefCell<Peer>>,
     /// For each node, the link that the handlers know.
@@ -144,7 +139,6 @@ impl Peers {
             authenticator: RefCell::new(authenticator),
             view: RefCell::new(View::new(&detector, now)),
             loopback: Loopback::default(),
-            watches: Watches::default(),
             peers: (0..MAX_NODE_COUNT as u16)
                 .map(NodeId)
                 .map(create_peer)
@@ -155,7 +149,6 @@ impl Peers {
             last_serial: Cell::new(0),
         });
         let peers = Self { state };
-        peers.register(Service::Monitor, Rc::new(MonitorHandler(peers.clone())));
         peers.refresh_view();
         peers
     }

@@ -29,7 +29,7 @@ pub enum FrameKind {
 }
 
 /// The kinds, indexed by their byte on the wire.
-const FRAME_KINDS: [FrameKind; 9] = [
+const FRAME_KINDS: [FrameKind; 8] = [
     FrameKind::Hello,
     FrameKind::Proof,
     FrameKind::Heartbeat,
@@ -37,7 +37,6 @@ const FRAME_KINDS: [FrameKind; 9] = [
     FrameKind::Data(Service::Replication),
     FrameKind::Data(Service::Bulk),
     FrameKind::Data(Service::Application),
-    FrameKind::Data(Service::Monitor),
     FrameKind::Data(Service::Control),
 ];
 

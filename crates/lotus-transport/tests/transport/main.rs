@@ -7,4 +7,3 @@ mod fixture;
 mod idle_links;
 mod random_faults;
 mod relay;
-mod watches;
