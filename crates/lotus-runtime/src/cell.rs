@@ -198,7 +198,7 @@ impl<P: Process> ProcessCell<P> {
             } else {
                 process.handle_message(envelope.message, context)?;
             }
-            if system.inner.run_queues.has_work_above(class) {
+            if system.inner.run_queues.has_work_above(class) || system.should_yield() {
                 break;
             }
         }

@@ -58,8 +58,9 @@
 //!
 //! [`ProcessOptions`] assigns a [`Class`] to each lane, to wakeups and to the timer. The scheduler
 //! runs the highest class that has work, round-robin, for up to 16 messages per activation, and
-//! preempts between messages. It cannot interrupt a callback: long work belongs in a [`Job`], or in
-//! short steps in [`Class::Background`].
+//! preempts between messages. Each class has a budget per turn, in time and in
+//! [reductions](lotus_types::charge_reductions). A callback cannot be interrupted: long work belongs
+//! in a [`Job`], or returns when [`System::should_yield`] and continues in a later activation.
 //!
 //! # Failure
 //!
@@ -85,6 +86,7 @@
 //! jobs. [`testing::Harness`] is such a driver, for several nodes in virtual time.
 
 mod address;
+mod budget;
 mod cell;
 mod histogram;
 mod job;
@@ -103,6 +105,7 @@ mod timeline;
 mod waker;
 
 pub use address::{Address, CallError};
+pub use budget::{MAX_ACTIVATION_REDUCTIONS, SLICE_REDUCTIONS};
 pub use histogram::{Histogram, HistogramSnapshot};
 pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};

@@ -1,21 +1,14 @@
 //! The scheduler's turn, as a driver or simulator runs it.
 
-use std::time::Duration;
+use std::rc::Rc;
 
-use crate::{Class, Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
+use lotus_types::get_reduction_count;
 
-/// Bounds a phase of a turn. The count applies under a virtual clock, which stands still.
-struct PhaseLimit {
-    duration: Duration,
-    activation_count: usize,
-}
+use crate::budget::{SLICE_REDUCTIONS, TurnBudget};
+use crate::{Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
 
-/// Keeps timers and I/O serviced when processes keep each other busy indefinitely.
-const FOREGROUND_LIMIT: PhaseLimit =
-    PhaseLimit { duration: Duration::from_millis(3), activation_count: 50_000 };
-
-const BACKGROUND_LIMIT: PhaseLimit =
-    PhaseLimit { duration: Duration::from_micros(100), activation_count: 64 };
+/// Further timers that are due fire in the next turn.
+const MAX_ALARMS_PER_TURN: usize = 1024;
 
 /// The parameters of a [`Runtime`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +25,8 @@ pub struct RuntimeOptions {
 pub struct Runtime {
     system: System,
     root_supervisor: Supervisor,
+    /// The process and the reductions of the activation that has used the most.
+    longest_activation: (Rc<str>, u64),
 }
 
 impl Runtime {
@@ -39,7 +34,7 @@ impl Runtime {
     pub fn new(clock: impl Clock + 'static, options: RuntimeOptions) -> Runtime {
         let system = System::new(Box::new(clock), options.seed);
         let root_supervisor = Supervisor::start_root(&system, options.root_supervisor);
-        Runtime { system, root_supervisor }
+        Runtime { system, root_supervisor, longest_activation: Default::default() }
     }
 
     /// Returns the services of the node.
@@ -52,24 +47,43 @@ impl Runtime {
         &self.root_supervisor
     }
 
-    /// Fires the due timers, runs processes until only [`Class::Background`] work is left (for at
-    /// most 3 ms), then runs about 100 µs of background work and whatever that woke.
+    /// Fires the due timers, then runs the highest class that has both work and budget, until none
+    /// has.
     ///
     /// Returns [`has_work`](Self::has_work).
     pub fn run_turn(&mut self) -> bool {
-        self.system.inner.is_in_turn.set(true);
+        let state = &*self.system.inner;
+        state.is_in_turn.set(true);
         self.fire_alarms();
-        let is_drained = self.run_foreground();
-        if self.run_background() && is_drained {
-            self.run_foreground();
+        let mut budget = TurnBudget::new();
+        while !self.system.is_stopped()
+            && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
+            && let Some(task) = state.run_queues.pop(class)
+        {
+            let (start_time, start_count) = (self.system.get_time(), get_reduction_count());
+            state.slice_end.set(start_count + SLICE_REDUCTIONS);
+            task.clone().activate(class);
+            let reduction_count = get_reduction_count() - start_count;
+            if reduction_count > self.longest_activation.1 {
+                self.longest_activation = (task.get_header().name.clone(), reduction_count);
+            }
+            let duration = self.system.refresh_time() - start_time;
+            budget.charge_activation(class, reduction_count, duration);
         }
-        self.system.inner.is_in_turn.set(false);
+        state.slice_end.set(u64::MAX);
+        state.is_in_turn.set(false);
         self.has_work()
+    }
+
+    /// Returns the process name and the reductions of the activation that has used the most.
+    pub fn get_longest_activation(&self) -> (&str, u64) {
+        (&self.longest_activation.0, self.longest_activation.1)
     }
 
     /// Returns whether a process is ready to run without waiting for I/O or a timer.
     pub fn has_work(&self) -> bool {
-        !self.system.is_stopped() && self.system.inner.run_queues.get_highest_class().is_some()
+        !self.system.is_stopped()
+            && self.system.inner.run_queues.get_highest_class(u8::MAX).is_some()
     }
 
     /// Returns the earliest timer or expiry in a closed lane. It may be in the past.
@@ -95,54 +109,13 @@ impl Runtime {
 
     fn fire_alarms(&self) {
         let now = self.system.refresh_time();
-        while self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+        for _ in 0..MAX_ALARMS_PER_TURN {
+            if self.get_next_deadline().is_none_or(|deadline| deadline > now) {
+                return;
+            }
             let alarm = self.system.inner.alarms.borrow_mut().pop_first();
             alarm.expect("the next deadline has an alarm").1.handle_alarm();
         }
-    }
-
-    /// Returns whether all work above `Class::Background` was completed.
-    fn run_foreground(&self) -> bool {
-        let run_queues = &self.system.inner.run_queues;
-        let end = self.system.get_time() + FOREGROUND_LIMIT.duration;
-        for _ in 0..FOREGROUND_LIMIT.activation_count {
-            match run_queues.get_highest_class() {
-                None | Some(Class::Background) => return true,
-                Some(class) if self.activate_next(class) && self.system.get_time() < end => {}
-                Some(_) => break,
-            }
-        }
-        // What has been batched so far must not wait for the end of an overload.
-        for _ in 0..run_queues.get_length(Class::Flush) {
-            self.activate_next(Class::Flush);
-        }
-        false
-    }
-
-    /// Returns whether any background work ran.
-    fn run_background(&self) -> bool {
-        if self.system.inner.run_queues.get_length(Class::Background) == 0 {
-            return false;
-        }
-        let end = self.system.refresh_time() + BACKGROUND_LIMIT.duration;
-        for _ in 0..BACKGROUND_LIMIT.activation_count {
-            if !self.activate_next(Class::Background) || self.system.refresh_time() >= end {
-                break;
-            }
-        }
-        true
-    }
-
-    /// Returns `false` if `class` has no work or the node has stopped.
-    #[inline]
-    fn activate_next(&self, class: Class) -> bool {
-        if self.system.is_stopped() {
-            return false;
-        }
-        let Some(task) = self.system.inner.run_queues.pop(class) else { return false };
-        self.system.refresh_time();
-        task.activate(class);
-        true
     }
 }
 

@@ -15,7 +15,7 @@ pub enum Class {
     Urgent,
     /// Normal requests.
     Normal,
-    /// Batching: runs when the classes above are idle, and in every turn even if they never are.
+    /// Batching: runs when the classes above are idle or have used their budgets.
     Flush,
     /// Work that gets one short slice per turn.
     Background,
@@ -56,18 +56,15 @@ impl RunQueues {
         task
     }
 
+    /// Returns the highest class that has work, among those whose bit is in `class_mask`.
     #[inline]
-    pub fn get_highest_class(&self) -> Option<Class> {
-        Class::ALL.get(self.ready_classes.get().trailing_zeros() as usize).copied()
+    pub fn get_highest_class(&self, class_mask: u8) -> Option<Class> {
+        Class::ALL.get((self.ready_classes.get() & class_mask).trailing_zeros() as usize).copied()
     }
 
     #[inline]
     pub fn has_work_above(&self, class: Class) -> bool {
         self.ready_classes.get() & (class.get_bit() - 1) != 0
-    }
-
-    pub fn get_length(&self, class: Class) -> usize {
-        self.queues.borrow()[class as usize].len()
     }
 
     pub fn clear(&self) {

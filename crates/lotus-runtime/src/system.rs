@@ -24,6 +24,8 @@ pub(crate) struct SystemState {
     /// The last reading of `clock`.
     now: Cell<Time>,
     pub is_in_turn: Cell<bool>,
+    /// The reading of the reduction meter at which the running activation must yield.
+    pub slice_end: Cell<u64>,
     pub run_queues: RunQueues,
     /// The timer queue, keyed by time and serial number, with at most one entry per address.
     pub alarms: RefCell<BTreeMap<(Time, u64), Rc<dyn Task>>>,
@@ -49,6 +51,7 @@ impl System {
             now: Cell::new(clock.get_time()),
             clock,
             is_in_turn: Cell::new(false),
+            slice_end: Cell::new(u64::MAX),
             run_queues: RunQueues::default(),
             alarms: RefCell::default(),
             registry: RefCell::default(),

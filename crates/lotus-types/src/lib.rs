@@ -12,6 +12,7 @@ mod label;
 mod market;
 mod node;
 mod protection;
+mod reductions;
 mod report;
 mod request;
 mod scalar;
@@ -35,6 +36,7 @@ pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
     RiskLimits,
 };
+pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
 pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
 pub use request::{
     Action, Instrument, OrderOptions, Origin, Request, SelfTradePrevention, Side, TimeInForce,

@@ -63,8 +63,8 @@ fn wakeups_coalesce() {
 
 #[test]
 fn turn_ends_and_serves_lower_classes_under_endless_work() {
-    // The last activation, of 16 messages, is the first that starts after the limit of 3 ms.
-    for (cost, expected_microseconds) in [(Duration::ZERO, 0), (Duration::from_micros(10), 3200)] {
+    // Five activations of 16 messages use the class's budget of 800 µs.
+    for (cost, expected_microseconds) in [(Duration::ZERO, 0), (Duration::from_micros(10), 800)] {
         let mut fixture = Fixture::new();
         send_endless_work(&fixture.start_temporary("busy"), fixture.clock.clone(), cost);
         fixture.start_with("flush", ProcessOptions::with_class(Class::Flush)).wake();
@@ -75,6 +75,36 @@ fn turn_ends_and_serves_lower_classes_under_endless_work() {
         assert_eq!(fixture.log.take(), ["flush wakeup", "background wakeup"]);
         let expected = get_time_at(0) + Duration::from_micros(expected_microseconds);
         assert_eq!(fixture.system.get_time(), expected);
+    }
+}
+
+#[test]
+fn activation_yields_after_its_slice_and_the_longest_is_recorded() {
+    let mut fixture = Fixture::new();
+    let (costly, other) = (fixture.start_temporary("costly"), fixture.start_temporary("other"));
+    send_action(&costly, |context| {
+        assert!(!context.get_system().should_yield());
+        lotus_types::charge_reductions(5000);
+        assert!(context.get_system().should_yield());
+        Ok(())
+    });
+    send_text(&costly, Lane::Normal, "message");
+    send_text(&other, Lane::Normal, "message");
+
+    assert_eq!(fixture.run_until_idle(), ["other message", "costly message"]);
+    assert_eq!(fixture.runtime.get_longest_activation(), ("costly", 5000));
+}
+
+#[test]
+fn every_class_has_a_budget() {
+    for class in [Class::Control, Class::Urgent, Class::Normal, Class::Flush] {
+        let mut fixture = Fixture::new();
+        let address = fixture.start_with("busy", ProcessOptions::with_class(class));
+        send_endless_work(&address, fixture.clock.clone(), Duration::from_micros(1));
+
+        assert!(fixture.runtime.run_turn());
+
+        assert!(fixture.system.get_time() < get_time_at(2), "{class:?}");
     }
 }
 

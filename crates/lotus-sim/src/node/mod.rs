@@ -19,7 +19,10 @@ use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_node::{Node, NodeStatus};
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_replication::GroupStatus;
-use lotus_runtime::{ExitReason, ProcessHandle, ProcessTree, Runtime, RuntimeOptions, Time};
+use lotus_runtime::{
+    ExitReason, MAX_ACTIVATION_REDUCTIONS, ProcessHandle, ProcessTree, Runtime, RuntimeOptions,
+    Time,
+};
 use lotus_types::{PartitionId, Symbol};
 use sockets::Sockets;
 use std::path::Path;
@@ -120,6 +123,13 @@ impl SimulatedNode {
             }
             Some(mut incarnation) => {
                 self.run_turn(&mut incarnation, plan, network, now);
+                let (name, reduction_count) = incarnation.runtime.get_longest_activation();
+                if reduction_count > MAX_ACTIVATION_REDUCTIONS {
+                    return Err(format!(
+                        "an activation of {name} used {reduction_count} reductions, \
+                         above the limit of {MAX_ACTIVATION_REDUCTIONS}"
+                    ));
+                }
                 // A supervisor may exit after repeated crashes, but not after one.
                 let is_planned =
                     incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
