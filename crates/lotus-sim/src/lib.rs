@@ -9,6 +9,7 @@ mod administration;
 mod audit;
 mod client;
 mod clock;
+mod cost;
 mod diagnostics;
 mod disk_replacement;
 mod fault;
@@ -28,4 +29,5 @@ mod simulation;
 mod tests;
 mod verification;
 
+pub use cost::{Cost, Load, measure_cost};
 pub use runner::{SeedResult, run_seeds, simulate_cluster};

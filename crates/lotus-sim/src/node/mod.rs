@@ -27,7 +27,7 @@ use lotus_types::{PartitionId, Symbol};
 use sockets::Sockets;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const RESTART_DELAY: u64 = 50 * MILLISECOND;
 /// The cost of the system calls of one turn.
@@ -70,6 +70,11 @@ pub(crate) struct SimulatedNode {
     pub slow_write_end_time: u64,
     /// Until the node has this layout, it may not know which replicas it must recover.
     pub newest_layout_version: u64,
+    /// The virtual time that the system calls of one turn take.
+    pub turn_cost: u64,
+    /// The number of turns, and the real time that they took, which influences nothing.
+    pub turn_count: u64,
+    pub turn_duration: Duration,
     host: HostIndex,
     random: Random,
     disk: Disk,
@@ -93,6 +98,9 @@ impl SimulatedNode {
             slow_write_end_time: 0,
             is_absent: host >= plan.get_founder_count(),
             newest_layout_version: 0,
+            turn_cost: TURN_COST,
+            turn_count: 0,
+            turn_duration: Duration::ZERO,
             host,
             disk: Disk::new(files),
             incarnation: None,
@@ -202,8 +210,11 @@ impl SimulatedNode {
             incarnation.log_backend.poll_completions(Time(now));
             incarnation.jobs.run_due_steps(now);
         }
+        let start = Instant::now();
         let has_work = incarnation.runtime.run_turn();
-        clock.advance_to(clock.get_true_time() + TURN_COST);
+        self.turn_duration += start.elapsed();
+        self.turn_count += 1;
+        clock.advance_to(clock.get_true_time() + self.turn_cost);
         incarnation.has_unflushed_output = true;
         if clock.get_true_time() - now > MAX_ATOMIC_TURN_DURATION {
             return network.wake_host(self.host, clock.get_true_time());

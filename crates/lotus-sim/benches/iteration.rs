@@ -1,0 +1,35 @@
+//! Prints the CPU time of the nodes' iterations outside the kernel, for deterministic loads.
+//! An argument selects the loads whose name contains it.
+
+use lotus_sim::{Cost, Load, measure_cost};
+use std::time::Duration;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Name, nodes, partitions, requests per second, microseconds per iteration, and requests.
+const LOADS: [(&str, u16, u16, u64, u64, u64); 3] = [
+    ("steady", 16, 32, 120_000, 40, 60_000),
+    ("open", 16, 32, 600_000, 200, 120_000),
+    ("burst", 3, 12, 1_500_000, 200, 300_000),
+];
+
+fn main() {
+    let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    println!("load    requests iterations entries  ns/iteration ns/entry ns/request");
+    for (name, node_count, partition_count, rate, iteration_us, request_count) in LOADS {
+        if filter.as_ref().is_some_and(|filter| !name.contains(filter)) {
+            continue;
+        }
+        let iteration_time = Duration::from_micros(iteration_us);
+        let load = Load { node_count, partition_count, rate, iteration_time, request_count };
+        let Cost { duration, iteration_count, entry_count } =
+            measure_cost(load).expect("the history has no violation");
+        let [per_iteration, per_entry, per_request] = [iteration_count, entry_count, request_count]
+            .map(|count| duration.as_nanos() / u128::from(count));
+        println!(
+            "{name:7} {request_count:8} {iteration_count:10} {entry_count:7}  \
+             {per_iteration:12} {per_entry:8} {per_request:10}"
+        );
+    }
+}
