@@ -2,9 +2,15 @@
 
 use crate::event::{Event, EventKind, OrderState};
 use crate::{Book, RestingOrder};
-use lotus_types::{Auction, BookControl, FeedEvent, Price, Quantity, Side, TradingPhase};
+use lotus_types::{
+    Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradingPhase,
+};
 use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
+
+/// The extensions that each widen the collar by its initial width. Without a maximum, an erroneous
+/// order that nobody cancels would eventually trade at any price.
+const MAX_WIDENING_COUNT: u8 = 4;
 
 /// The open quantities, hidden parts included, that accept one price.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +36,13 @@ pub struct PhaseChange {
     volume: u128,
 }
 
+impl PhaseChange {
+    /// Returns the occasion and the price of the uncross, if the change trades.
+    pub fn get_uncross(&self) -> Option<(Auction, Price)> {
+        self.uncross
+    }
+}
+
 fn saturate_quantity(quantity: u128) -> Quantity {
     Quantity(quantity.try_into().unwrap_or(u64::MAX))
 }
@@ -49,7 +62,43 @@ impl Book {
                 let event = FeedEvent::DayEnded { closing_price: self.state.last_price };
                 self.emit_event(EventKind::Public(event), events);
             }
+            BookControl::SetReferencePrice(price) => {
+                (self.state.reference_price, self.state.anchor) = (Some(price), None);
+            }
+            BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
+            BookControl::CancelOffer(session, order_id) => {
+                self.cancel_order(session, order_id, CancelReason::PriceProtection, events);
+            }
         }
+    }
+
+    /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
+    pub fn is_outside_collar(&mut self, price: Price, extension_count: u8) -> bool {
+        let rules = self.state.rules;
+        if rules.auction_collar_bps == 0 {
+            return false;
+        }
+        let center = self.state.reference_price.unwrap_or(price);
+        let factor = u64::from(1 + extension_count.min(MAX_WIDENING_COUNT));
+        let mut width = self.get_width(center, rules.auction_collar_bps).saturating_mul(factor);
+        if self.state.phase == TradingPhase::VolatilityAuction && rules.volatility_band_bps != 0 {
+            width = width.saturating_add(self.get_width(center, rules.volatility_band_bps));
+        }
+        if self.state.reference_price.is_some() {
+            return price.0.abs_diff(center.0) > width;
+        }
+        // Only the orders' own limits can confirm a first price.
+        let Cross { demand, supply, .. } = self.measure_cross(price);
+        let above = price.0.saturating_add(width).min(Price::MAX.0) + 1;
+        let below = (price.0 - 1).saturating_sub(width);
+        let distant_quantity =
+            self.measure_cross(Price(above)).demand.max(self.measure_cross(Price(below)).supply);
+        2 * distant_quantity > demand.min(supply)
+    }
+
+    /// Returns the offer with the highest priority.
+    pub fn get_first_offer(&self) -> Option<RestingOrder> {
+        self.store.find_maker(Side::Buy, None).map(|slot| self.store.get_order(slot))
     }
 
     /// Returns the number of orders that cross the opposite side, counting up to `limit`.
@@ -178,8 +227,8 @@ impl Book {
             high.price
         } else if low.supply > low.demand {
             low.price
-        } else if let Some(last_price) = self.state.last_price {
-            last_price.clamp(low.price, high.price)
+        } else if let Some(reference_price) = self.state.reference_price {
+            reference_price.clamp(low.price, high.price)
         } else {
             let half = (high.price.0 - low.price.0) / 2;
             let excess = half.checked_rem(self.state.instrument.tick_size.0).unwrap_or(0);
@@ -207,7 +256,7 @@ impl Book {
         self.emit_event(EventKind::Public(event), events);
         self.store_traded_order(buy_slot, &buy, events);
         self.store_traded_order(sell_slot, &sell, events);
-        self.state.last_price = Some(price);
+        (self.state.last_price, self.state.reference_price) = (Some(price), Some(price));
         quantity
     }
 }

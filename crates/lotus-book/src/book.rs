@@ -36,6 +36,8 @@ pub(crate) struct BookState {
     pub rules: TradingRules,
     pub last_price: Option<Price>,
     pub anchor: Option<Anchor>,
+    /// The last price or an operator's price, whichever is newer.
+    pub reference_price: Option<Price>,
 }
 
 impl Book {
@@ -50,6 +52,7 @@ impl Book {
             rules: TradingRules::default(),
             last_price: None,
             anchor: None,
+            reference_price: None,
         };
         Self { state, store: OrderStore::new(hash_seed), paused_match: None }
     }
@@ -84,6 +87,16 @@ impl Book {
     /// Returns the price of the latest trade.
     pub fn get_last_price(&self) -> Option<Price> {
         self.state.last_price
+    }
+
+    /// Returns the center of the price controls: the last price, or a newer one of the operator.
+    pub fn get_reference_price(&self) -> Option<Price> {
+        self.state.reference_price
+    }
+
+    /// Returns the rules in effect.
+    pub fn get_rules(&self) -> &TradingRules {
+        &self.state.rules
     }
 
     /// Returns the highest bid or the lowest offer.
@@ -358,8 +371,12 @@ impl Book {
             return Err(RejectReason::SideMismatch);
         }
         let key = self.store.create_key(origin.session, order_id);
-        self.validate_order(key, Some(price), total_quantity)?;
-        if previous.options.display_quantity != 0 {
+        // The order's price and display quantity can predate a change of tick or lot size.
+        let is_reduction =
+            previous.is_reduced_by(price, total_quantity) && !self.state.rules.is_format_1;
+        let keeps_price = is_reduction && price == previous.price;
+        self.validate_order(key, Some(price).filter(|_| !keeps_price), total_quantity)?;
+        if previous.options.display_quantity != 0 && !is_reduction {
             self.check_options(previous.options, total_quantity, true)?;
         }
         if total_quantity <= previous.executed_quantity {

@@ -39,7 +39,7 @@ pub enum DecodeError {
     /// The sequence number could overflow.
     #[error("last_sequence {0} exceeds {MAX_SEQUENCE}")]
     InvalidSequence(Sequence),
-    /// The last price or the anchor price is not a valid price.
+    /// The last price, the reference price or the anchor price is not a valid price.
     #[error("the reference price {0} is out of range")]
     InvalidPrice(Price),
     /// An order violates an invariant of the book.
@@ -85,7 +85,9 @@ impl Book {
             return Err(DecodeError::InvalidSequence(state.last_sequence));
         }
         let mut prices =
-            state.last_price.into_iter().chain(state.anchor.map(|anchor| anchor.price));
+            [state.last_price, state.reference_price, state.anchor.map(|anchor| anchor.price)]
+                .into_iter()
+                .flatten();
         if let Some(price) = prices.find(|price| !VALID_PRICES.contains(price)) {
             return Err(DecodeError::InvalidPrice(price));
         }
@@ -201,19 +203,25 @@ mod tests {
 
     #[test]
     fn keeps_the_stored_format() {
-        let expected = b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\0\x03\
-            \x01\x07\x04\x01\0\x0a\x05\0\0\0\0\0\0\0\
+        let old_header = &b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\0\x03"[..];
+        let header = &b"TEST\0\0\0\0\x01\x01\x0a\x03\0\0\0\0\0\0\0\0\0\x01\0\0\0\x03"[..];
+        let orders = b"\x01\x07\x04\x01\0\x0a\x05\0\0\0\0\0\0\0\
             \x02\x07\x04\x02\0\x0a\x05\0\0\0\0\0\0\0\
             \x03\x07\x04\x03\x01\x0b\x05\0\0\0\0\0\0\0";
-        for version in [1, SNAPSHOT_VERSION] {
-            let (book, mut actual) = (Book::decode(expected, version, 1).unwrap(), Vec::new());
+        let expected = [header, orders].concat();
+        for (version, header) in [(1, old_header), (SNAPSHOT_VERSION, header)] {
+            let book = Book::decode(&[header, orders].concat(), version, 1).unwrap();
+            let mut actual = Vec::new();
 
             book.encode(&mut actual);
 
             assert_eq!(book.iterate_orders().collect::<Vec<_>>(), create_contents().1);
             assert_eq!(actual, expected);
         }
-        assert_eq!(Book::decode(expected, 99, 1).unwrap_err(), DecodeError::UnsupportedVersion(99));
+        assert_eq!(
+            Book::decode(&expected, 99, 1).unwrap_err(),
+            DecodeError::UnsupportedVersion(99)
+        );
     }
 
     #[test]

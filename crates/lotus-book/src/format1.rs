@@ -4,7 +4,7 @@ use lotus_types::{
     FirmId, Instrument, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Sequence,
     SessionId, Side, TimeInForce, Timestamp, TradingPhase,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 #[derive(Deserialize)]
 pub(crate) struct BookState {
@@ -25,12 +25,13 @@ impl From<BookState> for crate::book::BookState {
             rules: old.rules.into(),
             last_price: old.last_price,
             anchor: old.anchor.map(Into::into),
+            reference_price: old.last_price,
         }
     }
 }
 
 /// The format 1 layout of [`lotus_types::TradingRules`].
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradingRules {
     self_trade_prevention: SelfTradePrevention,
     price_band_bps: u16,
@@ -51,6 +52,9 @@ impl From<TradingRules> for lotus_types::TradingRules {
             volatility_window_ms: old.volatility_window_ms,
             reopening_auction_ms: old.reopening_auction_ms,
             has_extended_range: old.has_extended_range,
+            auction_collar_bps: 0,
+            auction_extension_ms: 0,
+            is_format_1: true,
         }
     }
 }

@@ -90,7 +90,7 @@ impl Book {
                 continue;
             }
             let RestingOrder { reference, price, .. } = maker;
-            if self.state.last_price.is_none() {
+            if self.state.reference_price.is_none() {
                 // Self-trade prevention may have canceled the order that was the best on arrival.
                 anchor = self.select_anchor(side, now);
             }
@@ -102,6 +102,7 @@ impl Book {
             maker.record_trade(price, quantity);
             taker.record_trade(price, quantity);
             (self.state.last_price, self.state.anchor) = (Some(price), anchor);
+            self.state.reference_price = Some(price);
             let orders = [OrderState::new(&maker), OrderState::new(&taker)];
             let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: false };
             self.emit_event(kind, events);
@@ -145,7 +146,7 @@ impl Book {
                         _ => return false,
                     }
                 }
-                if self.state.last_price.is_none() && available_quantity == 0 {
+                if self.state.reference_price.is_none() && available_quantity == 0 {
                     anchor = anchor.map(|anchor| Anchor { price: level.price, ..anchor });
                 }
                 if self.is_outside_volatility_band(anchor, level.price) {

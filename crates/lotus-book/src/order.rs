@@ -48,6 +48,13 @@ impl RestingOrder {
         AveragePrice::from_totals(self.traded_value, self.executed_quantity)
     }
 
+    /// Returns whether a replace cancels the order, or keeps its price and adds no quantity.
+    #[inline(always)]
+    pub fn is_reduced_by(&self, price: Price, total_quantity: Quantity) -> bool {
+        let open_quantity = total_quantity.0.saturating_sub(self.executed_quantity.0);
+        open_quantity == 0 || price == self.price && open_quantity <= self.open_quantity.0
+    }
+
     /// Shows as much as the order's display quantity allows, and hides the rest.
     #[inline(always)]
     pub(crate) fn refresh_display(&mut self) {

@@ -1,7 +1,7 @@
 //! The price band, the protection price of market orders, and the volatility band.
 
 use crate::Book;
-use lotus_types::{Price, Side, Timestamp, TradingPhase};
+use lotus_types::{Price, Quantity, Side, Timestamp, TradingPhase};
 use serde::{Deserialize, Serialize};
 
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
@@ -21,15 +21,6 @@ fn get_distance(price: Price, basis_points: u16) -> u64 {
     price.0 * u64::from(basis_points).min(BASIS_POINTS_PER_UNIT) / BASIS_POINTS_PER_UNIT
 }
 
-/// Moves `price` by `basis_points`: up for a buy, down for a sell.
-#[inline(always)]
-fn extend_price(price: Price, side: Side, basis_points: u16) -> Price {
-    match side {
-        Side::Buy => Price(price.0 + get_distance(price, basis_points)),
-        Side::Sell => Price(price.0 - get_distance(price, basis_points)),
-    }
-}
-
 /// Returns whether `price` is more aggressive than `limit` for an order on `side`.
 #[inline(always)]
 fn is_beyond(side: Side, price: Price, limit: Price) -> bool {
@@ -37,37 +28,64 @@ fn is_beyond(side: Side, price: Price, limit: Price) -> bool {
 }
 
 impl Book {
+    /// Returns the width of a control around `price`. Below one tick the price could never move.
+    #[inline(always)]
+    pub(crate) fn get_width(&self, price: Price, basis_points: u16) -> u64 {
+        let minimum =
+            if self.state.rules.is_format_1 { 0 } else { self.state.instrument.tick_size.0 };
+        get_distance(price, basis_points).max(minimum)
+    }
+
+    /// Moves `price` by a control's width: up for a buy, down for a sell.
+    fn extend_price(&self, price: Price, side: Side, basis_points: u16) -> Price {
+        match side {
+            Side::Buy => Price(price.0.saturating_add(self.get_width(price, basis_points))),
+            Side::Sell => Price(price.0.saturating_sub(self.get_width(price, basis_points))),
+        }
+    }
+
     #[inline(always)]
     pub(crate) fn is_outside_price_band(&self, side: Side, price: Price) -> bool {
-        // Most prices are within the band's width of the last price. That test does not branch on
-        // the side, which is unpredictable.
+        // Most prices are within the band's width of the reference price. That test does not
+        // branch on the side, which is unpredictable.
         let basis_points = self.state.rules.price_band_bps;
         let is_far = |last: Price| price.0.abs_diff(last.0) > get_distance(last, basis_points);
         basis_points != 0
-            && self.state.last_price.is_some_and(is_far)
+            && self.state.reference_price.is_some_and(is_far)
             && self.get_band_limit(side).is_some_and(|limit| is_beyond(side, price, limit))
     }
 
     /// Returns the most aggressive price that the band allows on `side`, if there is a band.
     ///
-    /// The band follows the best price on the order's own side once that has passed the last
-    /// trade. Otherwise a market that moved without trading could never trade again.
+    /// The band follows the best price on the order's own side once that has passed the
+    /// reference price. Otherwise a market that moved without trading could never trade again.
     fn get_band_limit(&self, side: Side) -> Option<Price> {
         let basis_points = self.state.rules.price_band_bps;
         let has_band = basis_points != 0 && self.state.phase == TradingPhase::Continuous;
-        let last_price = self.state.last_price.filter(|_| has_band)?;
+        let reference_price = self.state.reference_price.filter(|_| has_band)?;
         let best_price =
-            self.get_best_price(side).filter(|&best| is_beyond(side, best, last_price));
-        Some(extend_price(best_price.unwrap_or(last_price), side, basis_points))
+            self.get_best_price(side).filter(|&best| is_beyond(side, best, reference_price));
+        Some(self.extend_price(best_price.unwrap_or(reference_price), side, basis_points))
     }
 
     /// Returns the worst price at which a market order on `side` may trade, if it is limited.
     pub(crate) fn get_protection_price(&self, side: Side) -> Option<Price> {
         let basis_points = self.state.rules.market_protection_bps;
         let best_price = self.get_best_price(side.get_opposite()).filter(|_| basis_points != 0);
-        let protection = best_price.map(|price| extend_price(price, side, basis_points));
+        let protection = best_price.map(|price| self.extend_price(price, side, basis_points));
         let limits = protection.into_iter().chain(self.get_band_limit(side));
         if side == Side::Buy { limits.min() } else { limits.max() }
+    }
+
+    /// Returns whether a market purchase of `quantity` reaches an offer above `price`.
+    pub fn can_buy_above(&mut self, price: Price, quantity: Quantity) -> bool {
+        let limit = self.get_protection_price(Side::Buy);
+        if limit.unwrap_or(Price::MAX) <= price {
+            return false;
+        }
+        let available_quantity = self.store.sum_crossing_quantity(Side::Buy, Some(price));
+        available_quantity < quantity.0.into()
+            && available_quantity < self.store.sum_crossing_quantity(Side::Buy, limit)
     }
 
     /// Returns the anchor for an incoming order on `side`, or `None` without a volatility band.
@@ -79,7 +97,8 @@ impl Book {
         let window = u64::from(self.state.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
         self.state.anchor.filter(|anchor| now.0.saturating_sub(anchor.since.0) < window).or_else(
             || {
-                let price = self.state.last_price.or(self.get_best_price(side.get_opposite()))?;
+                let price =
+                    self.state.reference_price.or(self.get_best_price(side.get_opposite()))?;
                 Some(Anchor { price, since: now })
             },
         )
@@ -88,7 +107,7 @@ impl Book {
     #[inline(always)]
     pub(crate) fn is_outside_volatility_band(&self, anchor: Option<Anchor>, price: Price) -> bool {
         anchor.is_some_and(|anchor| {
-            let width = get_distance(anchor.price, self.state.rules.volatility_band_bps);
+            let width = self.get_width(anchor.price, self.state.rules.volatility_band_bps);
             price.0.abs_diff(anchor.price.0) > width
         })
     }

@@ -59,6 +59,9 @@ impl BookPair {
                 self.reference.set_instrument(self.book.get_instrument());
             }
             Step::Control(control) => {
+                if let BookControl::SetPhase(phase) = control {
+                    self.assert_same_collar(phase);
+                }
                 self.book.apply_control(control, &mut events);
                 assert_same_events(&events, self.reference.apply_control(control));
             }
@@ -70,6 +73,16 @@ impl BookPair {
                 self.book.encode(&mut restored_bytes);
                 assert_eq!(restored_bytes, bytes);
             }
+        }
+    }
+
+    fn assert_same_collar(&mut self, phase: TradingPhase) {
+        let price = self.book.start_phase_change(phase).get_uncross().map(|(_, price)| price);
+        assert_eq!(price, self.reference.find_uncross_price(phase));
+        let Some(price) = price else { return };
+        for extension_count in [0, 1, 4, 5, u8::MAX] {
+            let expected = self.reference.is_outside_collar(price, extension_count.into());
+            assert_eq!(self.book.is_outside_collar(price, extension_count), expected);
         }
     }
 
@@ -189,7 +202,7 @@ fn generate_options() -> impl Strategy<Value = OrderOptions> {
 /// One tick is about 40 basis points of the usual prices, and each step takes one millisecond.
 fn generate_control() -> impl Strategy<Value = BookControl> {
     use TradingPhase::*;
-    let widths = prop::array::uniform3(select(&[0, 0, 40, 80, 160, 10_000, u16::MAX]));
+    let widths = prop::array::uniform4(select(&[0, 0, 10, 40, 80, 160, 10_000, u16::MAX]));
     let rules = (generate_prevention(), widths, 0..40_u32).prop_map(|(mode, widths, window)| {
         BookControl::SetRules(TradingRules {
             self_trade_prevention: mode,
@@ -199,15 +212,19 @@ fn generate_control() -> impl Strategy<Value = BookControl> {
             volatility_window_ms: window,
             reopening_auction_ms: 0,
             has_extended_range: window % 4 != 0,
+            auction_collar_bps: widths[3],
+            auction_extension_ms: 0,
+            is_format_1: window % 5 == 0,
         })
     });
     let phases =
         select(&[Closed, PreOpen, OpeningAuction, ClosingAuction, Halted, ReopeningAuction]);
     prop_oneof![
-        1 => rules,
-        1 => phases.prop_map(BookControl::SetPhase),
-        2 => Just(BookControl::SetPhase(Continuous)),
-        2 => Just(BookControl::PublishImbalance),
+        3 => rules,
+        3 => phases.prop_map(BookControl::SetPhase),
+        6 => Just(BookControl::SetPhase(Continuous)),
+        6 => Just(BookControl::PublishImbalance),
+        1 => (245..267_u64).prop_map(|price| BookControl::SetReferencePrice(Price(price))),
     ]
 }
 

@@ -91,6 +91,9 @@ const CONTROLS: TradingRules = TradingRules {
     volatility_window_ms: 300_000,
     reopening_auction_ms: 0,
     has_extended_range: false,
+    auction_collar_bps: 1000,
+    auction_extension_ms: 0,
+    is_format_1: false,
 };
 const TRADE_AT_100: [Order; 2] = [(0, Buy, 100, 1), (1, Sell, 100, 1)];
 
@@ -178,4 +181,70 @@ fn anchors_the_first_trade_at_its_own_price_after_a_prevented_self_trade() {
     let mut book = create_book(rules, &[(0, Sell, 80, 1), (1, Sell, 100, 1), (1, Sell, 110, 1)]);
     let actual = enter_order(&mut book, 0, (0, Buy, 110, 2), |_, _| {});
     assert_eq!(actual, "SelfTrade(Sell,1) 1@100 1@110");
+}
+
+#[test]
+fn allows_a_move_of_one_tick_at_a_low_price_except_under_the_rules_of_format_1() {
+    let orders = [(0, Buy, 4, 1), (1, Sell, 4, 1), (0, Sell, 5, 1), (0, Buy, 3, 1)];
+    for (is_format_1, side, price, expected) in [
+        (false, Buy, 5, "1@5"),
+        (false, Sell, 3, "1@3"),
+        (false, Buy, 6, "PriceOutOfBand"),
+        (false, Sell, 2, "PriceOutOfBand"),
+        (true, Buy, 5, "PriceOutOfBand"),
+    ] {
+        let mut book = create_book(TradingRules { is_format_1, ..CONTROLS }, &orders);
+        assert_eq!(enter_order(&mut book, 0, (1, side, price, 1), |_, _| {}), expected);
+    }
+    let mut book = create_book(CONTROLS, &[&orders[..], &[(0, Sell, 4, 1)]].concat());
+    assert_eq!(enter_order(&mut book, 0, (1, Buy, 0, 2), |price, _| *price = None), "1@4 1@5");
+}
+
+#[test]
+fn centers_the_controls_on_an_operators_price_without_changing_the_last_price() {
+    let mut book = create_book(CONTROLS, &TRADE_AT_100);
+    apply_control(&mut book, BookControl::SetReferencePrice(Price(50)));
+    assert_eq!(book.get_last_price(), Some(Price(100)));
+    for (order, expected) in
+        [((0, Buy, 61, 1), "PriceOutOfBand"), ((0, Sell, 52, 1), ""), ((1, Buy, 60, 1), "1@52")]
+    {
+        assert_eq!(enter_order(&mut book, 0, order, |_, _| {}), expected);
+    }
+    assert_eq!(book.get_reference_price(), Some(Price(52)));
+}
+
+#[test]
+fn widens_the_collar_four_times_and_by_the_volatility_band() {
+    use TradingPhase::{OpeningAuction, VolatilityAuction};
+    for (phase, extension_count, width) in [
+        (OpeningAuction, 0, 10),
+        (OpeningAuction, 1, 20),
+        (OpeningAuction, 4, 50),
+        (OpeningAuction, 200, 50),
+        (VolatilityAuction, 0, 20),
+    ] {
+        let mut book = create_book(CONTROLS, &TRADE_AT_100);
+        apply_control(&mut book, BookControl::SetPhase(phase));
+        let actual = [99 - width, 100 - width, 100 + width, 101 + width]
+            .map(|price| book.is_outside_collar(Price(price), extension_count));
+        assert_eq!(actual, [true, false, false, true], "{phase} {extension_count}");
+    }
+}
+
+#[test]
+fn requires_half_of_each_side_to_confirm_a_first_price() {
+    for (distant_quantity, expected) in [(5, false), (6, true)] {
+        for (side, distant_price) in [(Buy, 111), (Sell, 89)] {
+            let mut book = create_book(CONTROLS, &[]);
+            apply_control(&mut book, BookControl::SetPhase(TradingPhase::PreOpen));
+            for order in [
+                (0, side.get_opposite(), 100, 10),
+                (1, side, 100, 10),
+                (1, side, distant_price, distant_quantity),
+            ] {
+                enter_order(&mut book, 0, order, |_, _| {});
+            }
+            assert_eq!(book.is_outside_collar(Price(100), 0), expected);
+        }
+    }
 }

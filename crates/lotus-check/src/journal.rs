@@ -151,7 +151,8 @@ impl JournalModel {
         let Some(book) = self.books.get_mut(&symbol) else {
             return add_violation!(violations, "{symbol} is not listed: {control:?}");
         };
-        if let Some(cause) = self.day.check_control(symbol, control, book) {
+        let cause = self.day.check_control(symbol, control, book);
+        if let Some(cause) = cause.or_else(|| self.protection.check_control(control, book)) {
             add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
         }
         if let BookControl::StartGeneration(generation) = control {

@@ -4,9 +4,9 @@ use crate::journal::JournalModel;
 use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, Price,
+    Action, AppliedRequest, BookControl, CancelReason, CancelScope, FirmId, OperatorAction, Price,
     ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, RiskLimits, Sequence,
-    SessionId, Side, Symbol, TimeInForce, Timestamp,
+    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -59,6 +59,37 @@ impl ProtectionModel {
         }
     }
 
+    /// Returns how `control` violates `max_order_notional`. `book` does not include it yet.
+    pub(crate) fn check_control(
+        &self,
+        control: BookControl,
+        book: &ReferenceBook,
+    ) -> Option<&'static str> {
+        let exceeds_limit = |order: &ReferenceOrder, price: Price| {
+            let limits = self.firms.get(&order.firm).and_then(|firm| firm.limits);
+            let limit = limits.unwrap_or(self.default_limits).max_order_notional;
+            let value =
+                order.traded_value + u128::from(order.open_quantity.0) * u128::from(price.0);
+            order.side == Side::Sell
+                && order.price < price
+                && (1..value.div_ceil(Price::SCALE.into())).contains(&limit.into())
+        };
+        match control {
+            BookControl::SetPhase(phase) if !book.has_format_1_rules() => {
+                let price = book.find_uncross_price(phase)?;
+                let has_excess = book.iterate_orders().any(|order| exceeds_limit(order, price));
+                has_excess.then_some("a sale exceeds max_order_notional at the auction price")
+            }
+            BookControl::CancelOffer(session, order_id) => {
+                let price = book.find_uncross_price(TradingPhase::Continuous);
+                let offer = book.get_order(session, order_id).zip(price);
+                let is_due = offer.is_some_and(|(order, price)| exceeds_limit(&order, price));
+                (!is_due).then_some("the offer is within max_order_notional")
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn end_day(&mut self) {
         self.firms.values_mut().for_each(|firm| firm.traded_value = 0);
     }
@@ -83,9 +114,23 @@ impl JournalModel {
             return None;
         }
         let book = self.books.get(&request.symbol)?;
+        if let Action::Replace { order_id, price, .. } = request.action
+            && let Some(order) = book.get_order(session, order_id)
+            && book.is_reduction(&order, price, quantity)
+        {
+            return None;
+        }
         let [bid, offer] =
             [Side::Buy, Side::Sell].map(|side| book.get_best_price(side).unwrap_or(Price(0)));
+        let is_current = !book.has_format_1_rules();
+        let is_continuous = book.get_phase() == TradingPhase::Continuous;
         let price = match (side, price) {
+            (Side::Buy, None) if is_current => {
+                book.find_highest_purchase_price(quantity).unwrap_or(offer)
+            }
+            (Side::Sell, price) if is_current && !is_continuous => {
+                book.get_reference_price().unwrap_or(bid).max(price.unwrap_or(Price(0)))
+            }
             (Side::Buy, price) => price.unwrap_or(offer),
             (Side::Sell, price) => price.unwrap_or(bid).max(bid),
         };
@@ -188,6 +233,8 @@ impl JournalModel {
                         && session.unwrap_or(order.session) == order.session
                 });
             }
+            // A control record follows if it takes effect.
+            ProtectionEvent::Operator(OperatorAction::SetReferencePrice { .. }) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
                 let SessionModel { cancel_on_disconnect, attach_time, .. } =
                     model.sessions.get(&session).copied().unwrap_or_default();

@@ -13,6 +13,8 @@ pub(crate) struct DayModel {
     last_day_number: u32,
     /// The instruments whose current day has ended.
     ended_symbols: FxHashSet<Symbol>,
+    /// The extensions of each instrument's current auction, since its last reference price.
+    extension_counts: FxHashMap<Symbol, u64>,
 }
 
 pub(crate) fn is_accepting_orders(book: &ReferenceBook) -> bool {
@@ -36,8 +38,28 @@ impl DayModel {
     ) -> Option<&'static str> {
         let has_day_order =
             || book.iterate_orders().any(|order| order.time_in_force == TimeInForce::Day);
+        let extension_count = self.extension_counts.get(&symbol).copied().unwrap_or(0);
+        match control {
+            BookControl::ExtendAuction(_) => {
+                self.extension_counts.insert(symbol, extension_count + 1)
+            }
+            BookControl::SetPhase(_) | BookControl::SetReferencePrice(_) => {
+                self.extension_counts.remove(&symbol)
+            }
+            _ => None,
+        };
+        let is_outside_collar = |phase| {
+            let price = book.find_uncross_price(phase);
+            price.is_some_and(|price| book.is_outside_collar(price, extension_count))
+        };
         match control {
             _ if symbol.is_reserved() => None,
+            BookControl::SetPhase(phase) if is_outside_collar(phase) => {
+                Some("the auction price is outside the collar")
+            }
+            BookControl::ExtendAuction(_) if !is_outside_collar(self.market_phase) => {
+                Some("the auction needs no extension")
+            }
             BookControl::SetPhase(phase)
                 if phase.is_market_phase() && phase != self.market_phase =>
             {

@@ -58,7 +58,7 @@ pub struct Settings {
     pub extended_range: bool,
     /// Applies to orders that do not choose a mode.
     pub self_trade_prevention: SelfTradePrevention,
-    /// Whether `price_band`, `market_protection` and `volatility_band` apply.
+    /// Whether `price_band`, `market_protection`, `volatility_band` and `auction_collar` apply.
     pub price_bands: bool,
     /// See [`TradingRules::price_band_bps`].
     #[serde(with = "percentage")]
@@ -75,6 +75,12 @@ pub struct Settings {
     /// Length of the auction after a volatility halt or an operator's resume.
     #[serde(with = "duration_text")]
     pub reopening_auction: Duration,
+    /// See [`TradingRules::auction_collar_bps`].
+    #[serde(with = "percentage")]
+    pub auction_collar: u16,
+    /// Length of one extension of an auction whose price is outside the collar.
+    #[serde(with = "duration_text")]
+    pub auction_extension: Duration,
     /// How often each instrument in an auction publishes its indicative price.
     #[serde(with = "duration_text")]
     pub imbalance_interval: Duration,
@@ -173,6 +179,8 @@ impl Default for Settings {
             volatility_band: 1000,
             volatility_window: Duration::from_mins(5),
             reopening_auction: Duration::from_mins(2),
+            auction_collar: 1000,
+            auction_extension: Duration::from_mins(2),
             imbalance_interval: Duration::from_secs(1),
             schedule: None,
             itch_line_a: Vec::new(),
@@ -245,6 +253,9 @@ impl Settings {
             volatility_window_ms: self.volatility_window.as_millis() as u32,
             reopening_auction_ms: self.reopening_auction.as_millis() as u32,
             has_extended_range: self.extended_range,
+            auction_collar_bps: select(self.auction_collar),
+            auction_extension_ms: self.auction_extension.as_millis().max(1) as u32,
+            is_format_1: false,
         }
     }
 }

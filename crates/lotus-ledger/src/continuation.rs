@@ -4,8 +4,8 @@
 //! on where they end, and no snapshot holds a continuation.
 
 use super::itch::Restatement;
-use super::market::Uncross;
 use super::protection::Sweep;
+use super::uncross::Uncross;
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_types::RequestId;
 

@@ -26,6 +26,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod trading_day;
+mod uncross;
 
 pub use checkpoints::{
     CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint, UsedPartitions,
@@ -204,10 +205,7 @@ impl Ledger {
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }
-            Command::Market(command) => {
-                let command = self.generations.restrict_command(command);
-                self.apply_market_command(command, step)?
-            }
+            Command::Market(command) => self.apply_market_command(command, step)?,
             Command::StartGeneration(start) => self.start_generation(start, step)?,
             Command::List(listing) => self.apply_listing(listing, step)?,
             Command::Poison(index) => {
@@ -286,7 +284,7 @@ impl Ledger {
                         .unwrap_or(*order_id);
                 }
                 if self.protection.risk.has_rules() {
-                    self.protection.risk.check_order(firm, open_order_count, &action, book)?;
+                    self.protection.risk.check_order(origin, open_order_count, &action, book)?;
                 }
                 if let Some(terms) = restated_terms
                     && let Some(order) = book.get_order(session, action.get_order_id())

@@ -1,33 +1,23 @@
 //! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
 
 use super::itch::Restatement;
-use super::trading_day::{DayEnding, InstrumentStep};
+use super::trading_day::{DayEnding, InstrumentStep, TradingDay};
 use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::{ExpiryCursor, PhaseChange};
+use lotus_book::{ExpiryCursor, format1};
 use lotus_types::{
-    BookControl, DayBoundary, FeedEvent, RequestId, Timestamp, TradingPhase, TradingRules,
+    BookControl, DayBoundary, FeedEvent, Price, RequestId, Symbol, Timestamp, TradingPhase,
+    TradingRules,
 };
 use serde::{Deserialize, Serialize};
 
 /// The most day orders that one command expires. It is part of the journal format.
 pub const EXPIRIES_PER_COMMAND: usize = 128;
-/// The most trades in one step of an uncross. It is part of the journal format.
-const TRADES_PER_STEP: usize = 64;
-
-/// A change of phase that may include an uncross. Each step after the first takes its own
-/// [`CommandPosition`](super::CommandPosition), so skipping one keeps the trades before it.
-pub(super) struct Uncross {
-    instrument: InstrumentIndex,
-    phase: TradingPhase,
-    /// `None` before the first step.
-    change: Option<PhaseChange>,
-}
 
 /// The order of fields and variants is part of the journal format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MarketCommand {
-    /// Replaces the trading rules.
-    SetRules(TradingRules),
+    /// What logs of format 1 have in place of [`SetRules`](Self::SetRules).
+    SetFormat1Rules(format1::TradingRules),
     /// `scheduled_time` is `None` if an operator sent it.
     SetPhase {
         /// The new market phase.
@@ -57,9 +47,20 @@ pub enum MarketCommand {
         /// The length of its reopening auction, if it has one.
         auction_ms: Option<u32>,
     },
+    /// Changes the rules of every instrument.
+    SetRules(TradingRules),
+    /// A scheduled phase other than the day's first. It leaves a closed market closed.
+    ContinueDay {
+        /// The new market phase.
+        phase: TradingPhase,
+        /// The time of the transition.
+        scheduled_time: Timestamp,
+    },
+    /// Gives an instrument a reference price, unless it has one.
+    SetInitialPrice(Symbol, Price),
 }
 
-fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
+pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
     Timestamp(timestamp.0.saturating_add(u64::from(milliseconds) * 1_000_000))
 }
 
@@ -80,21 +81,30 @@ impl Ledger {
             return Ok(());
         }
         let previous_phase = self.trading_day.get_market_phase();
-        match command {
-            MarketCommand::SetRules(rules) => {
-                let rules = self.restrict_rules(rules);
-                self.trading_day.rules = rules;
-                if rules.has_extended_range {
-                    self.itch.stop_recording();
+        // A day on which this partition is held closed counts, as it does in the other partitions.
+        let opens_day = matches!(command, MarketCommand::SetPhase { phase, .. } if phase != TradingPhase::Closed);
+        match self.generations.restrict_command(command) {
+            MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into(), step)?,
+            MarketCommand::SetRules(rules) => self.set_rules(rules, step)?,
+            MarketCommand::SetInitialPrice(symbol, price) => {
+                if let Some(instrument) = self.find_instrument(symbol)
+                    && step.access_book(instrument, |book| book.get_reference_price())?.is_none()
+                {
+                    self.set_reference_price(symbol, price, step)?;
                 }
-                for instrument in 0..self.instruments.len() as InstrumentIndex {
-                    self.apply_control(instrument, BookControl::SetRules(rules), step)?;
+            }
+            MarketCommand::ContinueDay { phase, scheduled_time } => {
+                if phase.is_market_phase()
+                    && self.advance_schedule(Some(scheduled_time))
+                    && self.trading_day.requested_phase != TradingPhase::Closed
+                {
+                    self.trading_day.requested_phase = phase;
                 }
             }
             MarketCommand::SetPhase { phase, scheduled_time } => {
                 if phase.is_market_phase() && self.advance_schedule(scheduled_time) {
                     self.trading_day.requested_phase = phase;
-                    self.trading_day.is_awaiting_open &= phase == TradingPhase::Closed;
+                    self.trading_day.is_awaiting_open &= !opens_day;
                 }
             }
             MarketCommand::EndDay { day_number, scheduled_time } => {
@@ -141,8 +151,40 @@ impl Ledger {
     /// resting orders may exceed a lower one, and a higher one would end the ITCH feed.
     pub fn restrict_rules(&self, rules: TradingRules) -> TradingRules {
         let current @ TradingRules { has_extended_range, .. } = self.trading_day.rules;
-        let is_first = current == TradingRules::default() && self.feed_number == 0;
+        let is_first = current == TradingDay::default().rules && self.feed_number == 0;
         if is_first { rules } else { TradingRules { has_extended_range, ..rules } }
+    }
+
+    fn set_rules(
+        &mut self,
+        rules: TradingRules,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let rules = self.restrict_rules(rules);
+        self.trading_day.rules = rules;
+        if rules.has_extended_range {
+            self.itch.stop_recording();
+        }
+        (0..self.instruments.len() as InstrumentIndex)
+            .try_for_each(|index| self.apply_control(index, BookControl::SetRules(rules), step))
+    }
+
+    /// Returns false, and changes nothing, unless an order in `symbol` could have `price`.
+    pub(super) fn set_reference_price(
+        &mut self,
+        symbol: Symbol,
+        price: Price,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let Some(instrument) = self.find_instrument(symbol) else { return Ok(false) };
+        let (max_price, _) = self.trading_day.rules.get_order_maximums();
+        let tick_size = self.instruments[instrument as usize].tick_size;
+        if !(Price(1)..=max_price).contains(&price) || !price.0.is_multiple_of(tick_size.0) {
+            return Ok(false);
+        }
+        self.apply_control(instrument, BookControl::SetReferencePrice(price), step)?;
+        self.trading_day.instruments[instrument as usize].extension = None;
+        Ok(true)
     }
 
     /// Gives a newly listed instrument the rules. It follows the market phase like any other.
@@ -196,12 +238,17 @@ impl Ledger {
         Ok(())
     }
 
-    fn record_phase(&mut self, instrument: InstrumentIndex, phase: TradingPhase, now: Timestamp) {
+    pub(super) fn record_phase(
+        &mut self,
+        instrument: InstrumentIndex,
+        phase: TradingPhase,
+        now: Timestamp,
+    ) {
         let day = &mut self.trading_day;
         let is_timed =
             matches!(phase, TradingPhase::ReopeningAuction | TradingPhase::VolatilityAuction);
         let state = &mut day.instruments[instrument as usize];
-        state.phase = phase;
+        (state.phase, state.extension) = (phase, None);
         state.auction_end = is_timed.then(|| add_milliseconds(now, day.rules.reopening_auction_ms));
         day.revision += 1;
     }
@@ -302,53 +349,11 @@ impl Ledger {
                 {
                     self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
                 }
-                let mut uncross = Uncross { instrument, phase, change: None };
-                if !self.apply_uncross_step(&mut uncross, step)? {
-                    self.set_continuation(Continuation::Uncross(uncross));
-                }
-                Ok(())
+                self.start_uncross(instrument, phase, step)
             }
             Some(InstrumentStep::ExpireOrders) => self.expire_orders(instrument, step),
             None => Ok(()),
         }
-    }
-
-    /// Takes the next step, and returns whether the command is complete.
-    pub(super) fn continue_uncross(
-        &mut self,
-        uncross: &mut Uncross,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
-    ) -> Result<bool, ApplyError> {
-        let is_complete = self.skip_if_declared(uncross.instrument, step)?
-            || self.apply_uncross_step(uncross, step)?;
-        step.position.offset += 1;
-        *cost += self.events.len() as u32;
-        if is_complete {
-            self.finish_market_command(self.trading_day.get_market_phase(), step);
-        }
-        Ok(is_complete)
-    }
-
-    fn apply_uncross_step(
-        &mut self,
-        &mut Uncross { instrument, phase, ref mut change }: &mut Uncross,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        let (symbol, is_first) = (self.get_symbol(instrument, step.position)?, change.is_none());
-        self.events.clear();
-        let is_complete = step.access_book(instrument, |book| {
-            let change = change.get_or_insert_with(|| book.start_phase_change(phase));
-            book.continue_phase_change(change, TRADES_PER_STEP, &mut self.events)
-        })?;
-        if is_first {
-            step.sink.handle_control(step.timestamp, symbol, BookControl::SetPhase(phase));
-        }
-        self.publish_events(symbol, RequestId(0), step);
-        if is_complete {
-            self.record_phase(instrument, phase, step.timestamp);
-        }
-        Ok(is_complete)
     }
 
     fn expire_orders(
@@ -397,9 +402,11 @@ impl Ledger {
             if let Some(end) = &mut self.trading_day.instruments[index].auction_end {
                 *end = auction_ms.map_or(*end, |length| add_milliseconds(step.timestamp, length));
             }
-        } else if let Some(end) = &mut self.trading_day.instruments[index].auction_end
+        } else if self.trading_day.instruments[index].extension.is_none()
+            && let Some(end) = &mut self.trading_day.instruments[index].auction_end
             && let Some(length) = auction_ms
         {
+            // If it shortened extensions, each repetition of the command would widen the collar.
             *end = add_milliseconds(step.timestamp, length).min(*end);
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Long commands on a deep book, and the last check of a listing.
+//! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 use super::*;
 use crate::encoding::append_encoded;
@@ -88,14 +88,19 @@ fn create_phase_change(phase: TradingPhase) -> [Command; 2] {
         .map(Command::Market)
 }
 
-/// Returns an opening auction with one order of one share at each price.
-fn create_deep_book(is_crossed: bool) -> Replay {
+fn create_empty_book() -> Replay {
     let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
     let attach =
         Attach { session: SESSION, firm: FirmId(0), gateway, login, cancel_on_disconnect: false };
     let setup =
         [create_listing(0, 1), Command::Fence { gateway, nonce: 1 }, Command::Attach(attach)];
     apply_commands(&mut replay, setup);
+    replay
+}
+
+/// Returns an opening auction with one order of one share at each price.
+fn create_deep_book(is_crossed: bool) -> Replay {
+    let mut replay = create_empty_book();
     apply_commands(&mut replay, create_phase_change(TradingPhase::OpeningAuction));
     let orders = (1..=ORDER_COUNT).map(|id| {
         let price = 1 + id * 7919 % ORDER_COUNT;
@@ -209,4 +214,92 @@ fn ignores_a_listing_without_a_locate_code_and_still_changes_the_others() {
 
     let instruments = replay.ledger.get_instruments();
     assert_eq!((instruments.len(), instruments[62].lot_size), (63, Quantity(5)));
+}
+
+/// Returns rules without price controls, as a log of format 1 or of a later one has them.
+fn create_rules(is_format_1: bool) -> Command {
+    Command::Market(match is_format_1 {
+        true => MarketCommand::SetFormat1Rules(Default::default()),
+        false => MarketCommand::SetRules(TradingRules::default()),
+    })
+}
+
+#[test]
+fn accepts_a_reducing_replace_at_every_limit_except_under_the_rules_of_format_1() {
+    let set_limits = |limits| Command::Protection(ProtectionCommand::SetDefaultLimits(limits));
+    let limits = RiskLimits { max_traded_notional: 1000, ..RiskLimits::default() };
+    let Command::List(mut listing) = create_listing(0, 1) else { unreachable!() };
+    listing.instrument.tick_size = Price(7);
+    for (change, reason) in [
+        (
+            set_limits(RiskLimits { max_traded_notional: 1, ..limits }),
+            RejectReason::TradedNotionalLimit,
+        ),
+        (set_limits(RiskLimits { max_order_quantity: 1, ..limits }), RejectReason::QuantityLimit),
+        (set_limits(RiskLimits { max_order_notional: 1, ..limits }), RejectReason::NotionalLimit),
+        (Command::List(listing), RejectReason::InvalidPrice),
+    ] {
+        for (is_format_1, price, quantity, is_accepted) in [
+            (false, 10_000, 99, true),
+            (false, 10_000, 30, true),
+            (false, 10_000, 101, false),
+            (false, 10_001, 99, false),
+            (true, 10_000, 99, false),
+        ] {
+            let mut replay = create_empty_book();
+            let orders =
+                [create_order(1, Side::Buy, 10_000, 100), create_order(2, Side::Sell, 10_000, 30)];
+            apply_commands(&mut replay, [create_rules(is_format_1), set_limits(limits)]);
+            apply_commands(&mut replay, orders);
+            let Command::Request(mut request) = create_order(3, Side::Buy, 1, 1) else {
+                unreachable!()
+            };
+            let (price, quantity) = (Price(price), Quantity(quantity));
+            request.action = Action::Replace {
+                order_id: OrderId(1),
+                new_order_id: OrderId(3),
+                side: Side::Buy,
+                price,
+                quantity,
+            };
+
+            let output = apply_commands(&mut replay, [change.clone(), Command::Request(request)]);
+
+            let actual = match output.reports[0].kind {
+                ReportKind::Rejected { reason, .. } => Some(reason),
+                _ => None,
+            };
+            assert_eq!(actual, (!is_accepted).then_some(reason), "{price} {quantity}");
+        }
+    }
+}
+
+#[test]
+fn values_the_offers_of_an_uncross_in_slices_except_under_the_rules_of_format_1() {
+    for is_format_1 in [false, true] {
+        let mut replay = create_deep_book(true);
+        let limits = RiskLimits { max_order_notional: 100, ..RiskLimits::default() };
+        let limits = Command::Protection(ProtectionCommand::SetDefaultLimits(limits));
+        // It is worth 99 at its limit, and 101.60 at the auction price.
+        let offer = create_order(ORDER_COUNT + 1, Side::Sell, 18_000, 55);
+        apply_commands(&mut replay, [create_rules(is_format_1), offer, limits]);
+
+        let output = apply_in_slices(&mut replay, &create_phase_change(TradingPhase::Continuous));
+
+        let kind = output.reports[0].kind;
+        let is_canceled =
+            matches!(kind, ReportKind::Canceled { canceled_quantity: Quantity(55), .. });
+        assert_eq!(is_canceled, !is_format_1, "{kind:?}");
+    }
+}
+
+#[test]
+fn applies_only_the_first_valid_initial_price() {
+    let (mut replay, symbol) = (create_empty_book(), "S0".parse().unwrap());
+    let commands =
+        [0, u64::MAX, 5, 6].map(|price| MarketCommand::SetInitialPrice(symbol, Price(price)));
+
+    apply_commands(&mut replay, commands.map(Command::Market));
+
+    assert_eq!(replay.books.books[0].get_reference_price(), Some(Price(5)));
 }

@@ -6,12 +6,12 @@
 //! effect, and a new leader continues where the log ends without knowing what was in flight.
 
 use super::InstrumentIndex;
-use lotus_book::ExpiryCursor;
-use lotus_types::{DayBoundary, Symbol, Timestamp, TradingPhase, TradingRules};
+use lotus_book::{ExpiryCursor, format1};
+use lotus_types::{DayBoundary, Price, Symbol, Timestamp, TradingPhase, TradingRules};
 use serde::{Deserialize, Serialize};
 
 /// The logged rules, the phases and the boundaries of closed days.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct TradingDay {
     /// The rules in force.
     pub rules: TradingRules,
@@ -34,6 +34,23 @@ pub struct TradingDay {
     pub revision: u64,
 }
 
+impl Default for TradingDay {
+    fn default() -> Self {
+        Self {
+            // A log of format 1 can hold requests and no rules.
+            rules: format1::TradingRules::default().into(),
+            requested_phase: TradingPhase::Continuous,
+            is_awaiting_open: false,
+            last_scheduled_time: None,
+            ending: None,
+            boundaries: Vec::new(),
+            instruments: Vec::new(),
+            command_count: 0,
+            revision: 0,
+        }
+    }
+}
+
 /// An end of day that has begun.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct DayEnding {
@@ -50,10 +67,21 @@ pub(super) struct DayEnding {
 pub struct InstrumentDay {
     /// A copy of the book's phase, which saves the leader a call to each owner.
     pub phase: TradingPhase,
-    /// Set during a reopening or volatility auction.
+    /// Set during a reopening or volatility auction, and during any extension.
     pub auction_end: Option<Timestamp>,
     /// Probe instruments ignore the trading day, so that they measure availability at any hour.
     pub(crate) is_probe: bool,
+    /// Set from an auction's first extension until its end or a new reference price.
+    pub extension: Option<AuctionExtension>,
+}
+
+/// The state of an auction whose price was outside the collar.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AuctionExtension {
+    /// The number of extensions so far. It saturates.
+    pub(crate) count: u8,
+    /// The auction price that caused the latest one.
+    pub price: Price,
 }
 
 /// What an instrument has to do next.
@@ -103,11 +131,17 @@ impl TradingDay {
     /// Returns the step that is due for instrument `index` at log time `now`.
     #[inline]
     pub fn find_step(&self, index: InstrumentIndex, now: Timestamp) -> Option<InstrumentStep> {
-        let InstrumentDay { phase, auction_end, is_probe } = self.instruments[index as usize];
+        let InstrumentDay { phase, auction_end, is_probe, .. } = self.instruments[index as usize];
         let target = if is_probe { TradingPhase::Continuous } else { self.get_market_phase() };
-        let is_reopening =
-            target == TradingPhase::Continuous && auction_end.is_some_and(|end| now < end);
-        if phase != target && phase != TradingPhase::Halted && !is_reopening {
+        let is_due = match (auction_end, phase, target) {
+            (None, ..) => phase != target && phase != TradingPhase::Halted,
+            (Some(end), _, TradingPhase::Continuous) => now >= end,
+            (Some(end), TradingPhase::ClosingAuction, TradingPhase::Closed) => {
+                now >= end || self.is_ending()
+            }
+            (Some(_), ..) => true,
+        };
+        if is_due {
             return Some(InstrumentStep::EnterPhase(target));
         }
         let is_next = self.ending.as_ref().is_some_and(|ending| ending.next_instrument == index);

@@ -28,6 +28,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_TIMER: Duration = Duration::from_secs(1);
 /// Transitions that are older than this are not looked for.
 const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
+/// The longest local day, including a change of the clocks.
+const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
 
 /// The default is the state at the start of a term.
 #[derive(Default)]
@@ -214,6 +216,8 @@ fn plan_transitions(
     let start = day.last_scheduled_time.unwrap_or_default().max(earliest_time);
     let (mut end_day, mut set_phase, mut day_number) = (None, None, day.get_day_number());
     let mut next = calendar.find_next_transition(start);
+    let mut is_same_day = day.last_scheduled_time == Some(start) && is_within_day(calendar, start);
+    let mut has_opened = !day.is_awaiting_open;
     if day.last_scheduled_time.is_none() {
         let phase = TradingPhase::Closed;
         set_phase = Some(MarketCommand::SetPhase { phase, scheduled_time: Some(start) });
@@ -221,7 +225,11 @@ fn plan_transitions(
     while let Some((time, transition)) = next.filter(|(time, _)| *time <= now) {
         let scheduled_time = Some(time);
         set_phase = match transition {
+            Transition::EnterPhase(phase) if is_same_day => {
+                Some(MarketCommand::ContinueDay { phase, scheduled_time: time })
+            }
             Transition::EnterPhase(phase) => {
+                has_opened |= phase != TradingPhase::Closed;
                 Some(MarketCommand::SetPhase { phase, scheduled_time })
             }
             // Days that ended before the partition had a schedule were not its days.
@@ -229,8 +237,11 @@ fn plan_transitions(
                 Some(MarketCommand::SetPhase { phase: TradingPhase::Closed, scheduled_time })
             }
             Transition::EndDay => {
-                end_day = Some(MarketCommand::EndDay { day_number, scheduled_time });
-                day_number += 1;
+                // After an operator's end of day this names that day again, which has no effect.
+                day_number += u32::from(has_opened);
+                end_day =
+                    Some(MarketCommand::EndDay { day_number: day_number - 1, scheduled_time });
+                (is_same_day, has_opened) = (false, false);
                 None
             }
         };
@@ -238,6 +249,16 @@ fn plan_transitions(
     }
     batch.extend(end_day.into_iter().chain(set_phase));
     next.map_or(Timestamp(u64::MAX), |(time, _)| time)
+}
+
+/// Returns whether `calendar` has started a day, and not ended it, at `time`.
+fn is_within_day(calendar: &dyn TradingCalendar, time: Timestamp) -> bool {
+    let start = Timestamp(time.0.saturating_sub(MAX_DAY_LENGTH.as_nanos() as u64));
+    let transitions = std::iter::successors(calendar.find_next_transition(start), |&(after, _)| {
+        calendar.find_next_transition(after)
+    });
+    let latest = transitions.take_while(|&(transition_time, _)| transition_time <= time).last();
+    matches!(latest, Some((_, Transition::EnterPhase(_))))
 }
 
 /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
@@ -283,11 +304,12 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
     let interruptions = (day.instruments.iter().zip(ledger.get_instruments()))
-        .filter(|(state, _)| !state.phase.is_market_phase())
+        .filter(|(state, _)| state.phase == TradingPhase::Halted || state.auction_end.is_some())
         .map(|(state, instrument)| Interruption {
             symbol: instrument.symbol,
             phase: state.phase,
             remaining_ms: state.auction_end.map(|end| end.0.saturating_sub(now.0) / 1_000_000),
+            price_outside_collar: state.extension.map(|extension| extension.price),
         });
     MarketStatus {
         partition: partition.id,

@@ -1,6 +1,6 @@
 //! The configuration of the trading day, and an operator's view of it and requests to it.
 
-use lotus_types::{PartitionId, Symbol, TradingCalendar, TradingPhase, TradingRules};
+use lotus_types::{PartitionId, Price, Symbol, TradingCalendar, TradingPhase, TradingRules};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,7 @@ impl Default for MarketOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketRequest {
-    /// Sets the market phase, until the schedule's next transition.
+    /// Sets the market phase, until the schedule's next transition. A close lasts for the day.
     SetPhase {
         /// A phase for which [`TradingPhase::is_market_phase`] holds.
         phase: TradingPhase,
@@ -49,7 +49,7 @@ pub enum MarketRequest {
         /// The instrument.
         #[serde(with = "symbol_text")]
         symbol: Symbol,
-        /// Overrides the length of the auction, or shortens one that is in progress.
+        /// Overrides the length of the auction, or shortens one that the collar has not extended.
         auction_ms: Option<u32>,
     },
 }
@@ -71,11 +71,11 @@ pub struct MarketStatus {
     pub has_day_opened: bool,
     /// The instruments that have yet to take a step that is due, such as their uncross.
     pub pending_instrument_count: usize,
-    /// The instruments that are halted or reopening.
+    /// The instruments that are halted, reopening or in an extended auction.
     pub interruptions: Vec<Interruption>,
 }
 
-/// An instrument that is halted or reopening.
+/// An instrument that is halted, reopening or in an extended auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Interruption {
     /// The instrument.
@@ -85,6 +85,8 @@ pub struct Interruption {
     pub phase: TradingPhase,
     /// Time until its uncross, unless it is halted.
     pub remaining_ms: Option<u64>,
+    /// The price for which its auction was extended, unless it has a newer reference price.
+    pub price_outside_collar: Option<Price>,
 }
 
 impl MarketRequest {
@@ -112,7 +114,8 @@ impl MarketRequest {
             }
             Self::Resume { auction_ms, .. } => interruption.is_none_or(|found| {
                 let limit = auction_ms.map_or(u64::MAX, u64::from);
-                found.remaining_ms.is_some_and(|remaining_ms| remaining_ms < limit)
+                found.price_outside_collar.is_some()
+                    || found.remaining_ms.is_some_and(|remaining_ms| remaining_ms < limit)
             }),
         }
     }

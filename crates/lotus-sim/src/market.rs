@@ -3,10 +3,11 @@
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::Simulation;
-use lotus_partition::{MarketOptions, MarketRequest, MarketStatus};
+use lotus_node::OperatorCommand;
+use lotus_partition::{Interruption, MarketOptions, MarketRequest, MarketStatus};
 use lotus_types::{
-    Instrument, PartitionId, SelfTradePrevention, Timestamp, TradingCalendar, TradingPhase,
-    TradingRules, Transition,
+    Instrument, OperatorAction, PartitionId, SelfTradePrevention, Timestamp, TradingCalendar,
+    TradingPhase, TradingRules, Transition,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,9 @@ pub(crate) fn create_calendar(
 
 /// The workload's prices are within 5% of each other, and one tick is about 1%.
 pub(crate) fn generate_market_options(random: &mut Random) -> MarketOptions {
+    // A copy, so that every seed keeps its other draws.
+    let mut collar_random = Random::new(random.clone().generate_seed());
+    let auction_collar_bps = collar_random.choose(&[0, 10, 10, 150]);
     let rules = TradingRules {
         self_trade_prevention: draw_prevention(random),
         price_band_bps: random.choose(&[0, 0, 100, 2000]),
@@ -50,6 +54,9 @@ pub(crate) fn generate_market_options(random: &mut Random) -> MarketOptions {
         volatility_window_ms: random.choose(&[20, 300_000]),
         reopening_auction_ms: random.choose(&[0, 20, 150]),
         has_extended_range: false,
+        auction_collar_bps,
+        auction_extension_ms: collar_random.choose(&[5, 40, 150]),
+        is_format_1: auction_collar_bps == 0 && collar_random.draw_chance(30),
     };
     let (day_count, mut time) = (random.choose(&[0, 0, 1, 3]), 0);
     let transitions = OVERNIGHT.repeat(day_count).into_iter().map(|transition| {
@@ -104,7 +111,7 @@ impl Simulation {
     }
 
     /// Fails while the trading day can still produce output. Once the calendar has ended, it ends
-    /// the auctions that an operator or a clock step has left open.
+    /// the auctions that an operator, a clock step or a collar has left open.
     pub fn settle_market(&mut self) -> Result<(), String> {
         // A leader notices the end of a backward clock step within a second.
         let has_stepped = self.applied_faults.contains("StepClock backward");
@@ -116,6 +123,13 @@ impl Simulation {
         for partition in self.plan.iterate_partitions() {
             let status = self.get_market_status(partition);
             let status = status.ok_or(format!("partition {partition} has no leader"))?;
+            for &Interruption { symbol, price_outside_collar, .. } in &status.interruptions {
+                if let Some(price) = price_outside_collar {
+                    let action = OperatorAction::SetReferencePrice { symbol, price };
+                    let command_id = self.now ^ u64::from_be_bytes(symbol.0);
+                    self.poll_operator_command(OperatorCommand { command_id, action });
+                }
+            }
             let auctions = status.interruptions.iter().filter(|found| found.remaining_ms.is_some());
             let mut requests: Vec<_> = auctions
                 .map(|auction| MarketRequest::Resume {

@@ -7,8 +7,8 @@ use lotus_access::{FirmLimits, ReferenceChange};
 use lotus_node::OperatorCommand;
 use lotus_options::VenueOptions;
 use lotus_types::{
-    CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, ProtectionAction,
-    Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
+    CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, Price,
+    ProtectionAction, Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -65,7 +65,12 @@ pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> Ope
             symbol: random.draw_chance(50).then(|| random.choose(&plan.instruments).symbol),
         },
     };
-    OperatorCommand { command_id: random.generate_seed(), action }
+    let command_id = random.generate_seed();
+    let mut random = Random::new(command_id);
+    let Instrument { symbol, tick_size, .. } = random.choose(&plan.instruments);
+    let price = Price(random.choose(&[0, 90, 97, 100, 104]) * tick_size.0);
+    let price_action = OperatorAction::SetReferencePrice { symbol, price };
+    OperatorCommand { command_id, action: random.choose(&[action, action, action, price_action]) }
 }
 
 pub(crate) fn generate_reference_change(plan: &Plan, random: &mut Random) -> ReferenceChange {

@@ -8,6 +8,7 @@ pub(crate) const MILLISECOND: u64 = 1_000_000;
 pub(crate) const SECOND: u64 = 1_000_000_000;
 
 /// A deterministic generator.
+#[derive(Clone)]
 pub(crate) struct Random(rand_pcg::Pcg64Mcg);
 
 impl Random {

@@ -1,6 +1,6 @@
 //! Trading phases, and the parameters and operations with which the venue controls a book.
 
-use crate::{Price, Quantity, SelfTradePrevention, Timestamp};
+use crate::{OrderId, Price, Quantity, SelfTradePrevention, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -88,6 +88,14 @@ pub struct TradingRules {
     pub reopening_auction_ms: u32,
     /// Whether orders may exceed what ITCH can represent. The partition then has no ITCH feed.
     pub has_extended_range: bool,
+    /// How far from the reference price an auction may uncross before its first extension.
+    pub auction_collar_bps: u16,
+    /// Length of one extension of an auction.
+    pub auction_extension_ms: u32,
+    /// Whether a log of file format 1 set these rules. Its commands keep their outcomes: a width
+    /// can be below one tick, a reducing replace is checked like any other, and an order is valued
+    /// only on entry, at the best opposite price.
+    pub is_format_1: bool,
 }
 
 impl TradingRules {
@@ -114,6 +122,12 @@ pub enum BookControl {
     EndDay,
     /// Skips the sequence numbers up to this [generation](crate::Fork).
     StartGeneration(u64),
+    /// Centers the price controls on this price, until the next trade.
+    SetReferencePrice(Price),
+    /// Announces that the auction continues in this phase, because its price is outside the collar.
+    ExtendAuction(TradingPhase),
+    /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.
+    CancelOffer(SessionId, OrderId),
 }
 
 /// Where a trading day ends in a partition's history.

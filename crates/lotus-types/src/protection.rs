@@ -1,6 +1,6 @@
 //! Requests, limits and operator actions that protect a firm from its own orders.
 
-use crate::{FirmId, OrderId, Report, SessionId, Side, Symbol};
+use crate::{FirmId, OrderId, Price, Report, SessionId, Side, Symbol};
 use serde::{Deserialize, Serialize};
 
 /// A member request that is served like a cancel, and that the partition answers instead of a book.
@@ -80,6 +80,14 @@ pub enum OperatorAction {
         firm: FirmId,
         /// `false` releases only the operator's switch, and leaves the firm's own as it is.
         is_engaged: bool,
+    },
+    /// Centers an instrument's price controls on `price`, until its next trade. The result is 1 in
+    /// the partition that lists `symbol`, if an order could have that price, and otherwise 0.
+    SetReferencePrice {
+        /// The instrument.
+        symbol: Symbol,
+        /// The new reference price.
+        price: Price,
     },
 }
 

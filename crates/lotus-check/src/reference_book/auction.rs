@@ -2,7 +2,7 @@
 
 use super::{ReferenceBook, ReferenceEvent};
 use lotus_types::{
-    Auction, BookControl, FeedEvent, Liquidity, Price, Quantity, Side, TradingPhase,
+    Auction, BookControl, CancelReason, FeedEvent, Liquidity, Price, Quantity, Side, TradingPhase,
 };
 use std::collections::BTreeSet;
 
@@ -41,20 +41,66 @@ impl ReferenceBook {
                 let event = FeedEvent::DayEnded { closing_price: self.last_price };
                 self.emit_event(event, [None, None]);
             }
+            BookControl::SetReferencePrice(price) => {
+                (self.operator_price, self.anchor) = (Some(price), None);
+            }
+            BookControl::ExtendAuction(phase) => self.enter_phase(phase),
+            BookControl::CancelOffer(session, order_id) => {
+                self.cancel_order(session, order_id, CancelReason::PriceProtection);
+            }
         }
         &self.events
     }
 
-    fn set_phase(&mut self, phase: TradingPhase) {
+    /// Returns the auction that a change to `phase` ends.
+    fn find_ending_auction(&self, phase: TradingPhase) -> Option<Auction> {
         use TradingPhase::*;
         match (self.phase, phase) {
-            (previous, _) if previous == phase => return,
-            (ReopeningAuction | VolatilityAuction, Continuous) => self.uncross(Auction::Reopening),
-            (_, Continuous) => self.uncross(Auction::Opening),
+            (ReopeningAuction | VolatilityAuction, Continuous) => Some(Auction::Reopening),
+            (_, Continuous) => Some(Auction::Opening),
             (ClosingAuction | ReopeningAuction | VolatilityAuction, Closed) => {
-                self.uncross(Auction::Closing);
+                Some(Auction::Closing)
             }
-            _ => {}
+            _ => None,
+        }
+    }
+
+    /// Returns the price at which a change to `phase` would trade.
+    pub fn find_uncross_price(&self, phase: TradingPhase) -> Option<Price> {
+        self.find_ending_auction(phase)?;
+        Some(self.find_auction_result()?.price)
+    }
+
+    /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
+    pub fn is_outside_collar(&self, price: Price, extension_count: u64) -> bool {
+        let center = self.get_reference_price().unwrap_or(price);
+        let get_width =
+            |basis_points| Some(self.worsen_price(center, Side::Buy, basis_points)?.0 - center.0);
+        let Some(step) = get_width(self.rules.auction_collar_bps) else { return false };
+        let mut width = step * (extension_count + 1).min(5);
+        if self.phase == TradingPhase::VolatilityAuction {
+            width += get_width(self.rules.volatility_band_bps).unwrap_or(0);
+        }
+        if let Some(reference_price) = self.get_reference_price() {
+            return price.0.abs_diff(reference_price.0) > width;
+        }
+        [&self.bids, &self.offers].into_iter().any(|orders| {
+            let distant_quantity: i128 = (orders.values())
+                .filter(|order| {
+                    order.accepts_price(price) && order.price.0.abs_diff(price.0) > width
+                })
+                .map(|order| i128::from(order.open_quantity.0))
+                .sum();
+            distant_quantity > self.evaluate_price(price).get_volume() / 2
+        })
+    }
+
+    fn set_phase(&mut self, phase: TradingPhase) {
+        if self.phase == phase {
+            return;
+        }
+        if let Some(auction) = self.find_ending_auction(phase) {
+            self.uncross(auction);
         }
         self.enter_phase(phase);
     }
@@ -111,7 +157,7 @@ impl ReferenceBook {
         } else if candidates.iter().all(|candidate| candidate.get_buy_surplus() < 0) {
             low
         } else {
-            self.last_price.unwrap_or(midpoint).clamp(low, high)
+            self.get_reference_price().unwrap_or(midpoint).clamp(low, high)
         };
         Some(self.evaluate_price(price))
     }

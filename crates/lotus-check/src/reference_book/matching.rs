@@ -6,14 +6,46 @@ use lotus_types::{
     SessionId, Side, TimeInForce, Timestamp, TradingPhase,
 };
 
-/// Returns the price that is `basis_points` worse than `price` for `side`, or `None` for 0.
-fn worsen_price(price: Price, side: Side, basis_points: u16) -> Option<Price> {
-    let distance = (u128::from(price.0) * u128::from(basis_points.min(10_000)) / 10_000) as u64;
-    let worse = if side == Side::Buy { price.0 + distance } else { price.0 - distance };
-    (basis_points > 0).then_some(Price(worse))
-}
-
 impl ReferenceBook {
+    /// Returns the price that is `basis_points` worse than `price` for `side`, or `None` for 0.
+    pub(super) fn worsen_price(
+        &self,
+        price: Price,
+        side: Side,
+        basis_points: u16,
+    ) -> Option<Price> {
+        let mut distance =
+            (u128::from(price.0) * u128::from(basis_points.min(10_000)) / 10_000) as u64;
+        if distance < self.instrument.tick_size.0 && !self.rules.is_format_1 {
+            distance = self.instrument.tick_size.0;
+        }
+        let worse =
+            if side == Side::Buy { price.0 + distance } else { price.0.saturating_sub(distance) };
+        (basis_points > 0).then_some(Price(worse))
+    }
+
+    /// Returns the limits of a market order on `side`.
+    fn iterate_market_limits(&self, side: Side) -> impl Iterator<Item = Price> + use<> {
+        let best_price = self.get_best_price(side.get_opposite());
+        let basis_points = self.rules.market_protection_bps;
+        let protection = best_price.and_then(|best| self.worsen_price(best, side, basis_points));
+        protection.into_iter().chain(self.get_band_limit(side))
+    }
+
+    /// Returns the price of the last offer that a market purchase of `quantity` reaches.
+    pub(crate) fn find_highest_purchase_price(&self, quantity: Quantity) -> Option<Price> {
+        let limit = self.iterate_market_limits(Side::Buy).min().unwrap_or(Price::MAX);
+        let (mut remaining_quantity, mut price) = (quantity.0, None);
+        for offer in self.offers.values() {
+            if remaining_quantity == 0 || offer.price > limit {
+                break;
+            }
+            remaining_quantity = remaining_quantity.saturating_sub(offer.open_quantity.0);
+            price = Some(offer.price);
+        }
+        price
+    }
+
     pub(super) fn is_crossing(&self, taker: &ReferenceOrder) -> bool {
         self.find_maker(taker).is_some()
     }
@@ -24,11 +56,12 @@ impl ReferenceBook {
     }
 
     pub(super) fn get_band_limit(&self, side: Side) -> Option<Price> {
-        let last_price = self.last_price.filter(|_| self.phase == TradingPhase::Continuous)?;
-        let best_price = self.get_best_price(side).unwrap_or(last_price);
-        let reference_price =
-            if side == Side::Buy { last_price.max(best_price) } else { last_price.min(best_price) };
-        worsen_price(reference_price, side, self.rules.price_band_bps)
+        let center =
+            self.get_reference_price().filter(|_| self.phase == TradingPhase::Continuous)?;
+        let best_price = self.get_best_price(side).unwrap_or(center);
+        let base_price =
+            if side == Side::Buy { center.max(best_price) } else { center.min(best_price) };
+        self.worsen_price(base_price, side, self.rules.price_band_bps)
     }
 
     /// Trades an acknowledged order, and then rests or cancels its remainder.
@@ -36,9 +69,7 @@ impl ReferenceBook {
         let (mut taker, side) = (order, order.side);
         let best_price = self.get_best_price(side.get_opposite());
         if is_market {
-            let basis_points = self.rules.market_protection_bps;
-            let protection = best_price.and_then(|best| worsen_price(best, side, basis_points));
-            for limit in protection.into_iter().chain(self.get_band_limit(side)) {
+            for limit in self.iterate_market_limits(side) {
                 if taker.accepts_price(limit) {
                     taker.price = limit;
                 }
@@ -48,7 +79,7 @@ impl ReferenceBook {
         let anchor = match self.anchor {
             _ if self.rules.volatility_band_bps == 0 => None,
             Some((_, since)) if now.0.saturating_sub(since.0) < window => self.anchor,
-            _ => self.last_price.or(best_price).map(|price| (price, now)),
+            _ => self.get_reference_price().or(best_price).map(|price| (price, now)),
         };
         let is_killed =
             taker.time_in_force == TimeInForce::FillOrKill && !self.can_fill(taker, anchor);
@@ -71,8 +102,9 @@ impl ReferenceBook {
 
     /// Tries the order on a copy of the orders that it can reach.
     fn can_fill(&self, mut taker: ReferenceOrder, anchor: Option<(Price, Timestamp)>) -> bool {
-        let Self { rules, last_sequence, last_price, .. } = *self;
-        let mut trial = Self { rules, last_sequence, last_price, ..Self::new(self.instrument) };
+        let Self { rules, last_sequence, last_price, operator_price, .. } = *self;
+        let mut trial =
+            Self { rules, last_sequence, last_price, operator_price, ..Self::new(self.instrument) };
         let mut copied_quantity = 0;
         for maker in self.get_side(taker.side.get_opposite()).values() {
             if copied_quantity >= taker.open_quantity.0 || !taker.accepts_price(maker.price) {
@@ -113,11 +145,11 @@ impl ReferenceBook {
                 }
             }
             let ReferenceOrder { reference, price, .. } = maker;
-            if self.last_price.is_none() {
+            if self.get_reference_price().is_none() {
                 anchor = anchor.map(|(_, since)| (price, since));
             }
             let [high, low] = [Side::Buy, Side::Sell]
-                .map(|side| worsen_price(anchor?.0, side, self.rules.volatility_band_bps));
+                .map(|side| self.worsen_price(anchor?.0, side, self.rules.volatility_band_bps));
             if high.is_some_and(|high| price > high) || low.is_some_and(|low| price < low) {
                 self.enter_phase(TradingPhase::VolatilityAuction);
                 break;
@@ -142,7 +174,7 @@ impl ReferenceBook {
         quantity: Quantity,
         liquidity: Liquidity,
     ) -> Option<(SessionId, ReportKind)> {
-        self.last_price = Some(price);
+        (self.last_price, self.operator_price) = (Some(price), None);
         order.open_quantity.0 -= quantity.0;
         order.displayed_quantity.0 = order.displayed_quantity.0.saturating_sub(quantity.0);
         order.executed_quantity.0 += quantity.0;

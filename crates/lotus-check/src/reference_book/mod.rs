@@ -99,6 +99,8 @@ pub struct ReferenceBook {
     rules: TradingRules,
     phase: TradingPhase,
     last_price: Option<Price>,
+    /// The operator's price, unless a trade has followed it.
+    operator_price: Option<Price>,
     /// Center of the volatility band, and the time of the first trade under it.
     anchor: Option<(Price, Timestamp)>,
     last_sequence: Sequence,
@@ -117,6 +119,7 @@ impl ReferenceBook {
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,
+            operator_price: None,
             anchor: None,
             last_sequence: Sequence(0),
             bids: BTreeMap::new(),
@@ -144,6 +147,26 @@ impl ReferenceBook {
     /// Returns the price of the latest trade.
     pub fn get_last_price(&self) -> Option<Price> {
         self.last_price
+    }
+
+    /// Returns the center of the price controls.
+    pub fn get_reference_price(&self) -> Option<Price> {
+        self.operator_price.or(self.last_price)
+    }
+
+    pub(crate) fn has_format_1_rules(&self) -> bool {
+        self.rules.is_format_1
+    }
+
+    /// Returns whether the rules exempt this replace of `order` as one that only reduces it.
+    pub(crate) fn is_reduction(
+        &self,
+        order: &ReferenceOrder,
+        price: Price,
+        total: Quantity,
+    ) -> bool {
+        let kept_quantity = if price == order.price { order.open_quantity.0 } else { 0 };
+        !self.rules.is_format_1 && total.0 <= order.executed_quantity.0 + kept_quantity
     }
 
     /// Returns the highest bid or the lowest offer.

@@ -60,8 +60,14 @@ impl ReferenceBook {
         Ok(&self.events)
     }
 
-    /// Checks `order`, whose open quantity is the total quantity of the request.
-    fn validate_order(&self, order: &ReferenceOrder, is_market: bool) -> Result<(), RejectReason> {
+    /// Checks `order`, whose open quantity is the total quantity of the request. `reduced` is the
+    /// order that it reduces.
+    fn validate_order(
+        &self,
+        order: &ReferenceOrder,
+        is_market: bool,
+        reduced: Option<ReferenceOrder>,
+    ) -> Result<(), RejectReason> {
         let is_valid = |value: u64, maximum: u64, step: u64| {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
         };
@@ -70,7 +76,9 @@ impl ReferenceBook {
         let (max_price, max_quantity) = self.rules.get_order_maximums();
         require(is_valid(quantity.0, max_quantity.0, lot_size.0), RejectReason::InvalidQuantity)?;
         require(
-            is_market || is_valid(price.0, max_price.0, tick_size.0),
+            is_market
+                || reduced.is_some_and(|old| old.price == price)
+                || is_valid(price.0, max_price.0, tick_size.0),
             RejectReason::InvalidPrice,
         )?;
         let is_unique = self.get_order(order.session, order.order_id).is_none();
@@ -79,7 +87,10 @@ impl ReferenceBook {
         let display = u64::from(options.display_quantity);
         let is_valid_iceberg =
             may_rest && display.is_multiple_of(lot_size.0) && quantity.0 <= 100 * display;
-        require(display == 0 || is_valid_iceberg, RejectReason::InvalidOptions)?;
+        require(
+            display == 0 || reduced.is_some() || is_valid_iceberg,
+            RejectReason::InvalidOptions,
+        )?;
         require(!options.is_post_only || may_rest, RejectReason::InvalidOptions)
     }
 
@@ -101,7 +112,7 @@ impl ReferenceBook {
         let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let is_continuous = self.phase == TradingPhase::Continuous;
         require(may_rest || is_continuous, RejectReason::AuctionInProgress)?;
-        self.validate_order(&order, limit.is_none())?;
+        self.validate_order(&order, limit.is_none(), None)?;
         if limit.is_some() {
             self.validate_new_price(&order)?;
         }
@@ -136,7 +147,8 @@ impl ReferenceBook {
     ) -> Result<(), RejectReason> {
         let mut new =
             ReferenceOrder { order_id: new_order_id, price, open_quantity: total_quantity, ..old };
-        self.validate_order(&new, false)?;
+        let reduced = Some(old).filter(|old| self.is_reduction(old, price, total_quantity));
+        self.validate_order(&new, false, reduced)?;
         if total_quantity <= old.executed_quantity {
             self.delete_order(&old, Some(request_id), CancelReason::Requested);
             return Ok(());

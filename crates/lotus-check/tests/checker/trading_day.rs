@@ -91,3 +91,52 @@ fn requires_the_delivery_of_an_uncross_unless_it_is_later_than_the_delivery_end_
     history.options.delivery_end_time = Some(Timestamp(LOG_TIME.0 - 1));
     history.assert_correct();
 }
+
+/// An opening auction whose price is 1.00, with a collar of 10% around `reference_price`. The offer,
+/// order 1 of `TAKER`, is worth 50 at that price.
+fn create_auction(reference_price: u64, max_order_notional: u64) -> History {
+    let mut history = History::new();
+    let rules = TradingRules { auction_collar_bps: 1000, ..TradingRules::default() };
+    history.apply_control(BookControl::SetRules(rules));
+    history.apply_control(BookControl::SetReferencePrice(Price(reference_price)));
+    history.set_market_phase(OpeningAuction);
+    history.submit_request(MAKER, create_order(1, Side::Buy, 10_000, 60));
+    history.submit_request(TAKER, create_order(1, Side::Sell, 100, 50));
+    let limits = RiskLimits { max_order_notional, ..RiskLimits::default() };
+    history
+        .journal
+        .push(JournalRecord::Protection(LOG_TIME, ProtectionEvent::DefaultLimits(limits)));
+    history
+}
+
+#[test]
+fn detects_an_uncross_outside_the_collar_and_a_needless_extension() {
+    let open_market = |extension_count| {
+        let mut history = create_auction(12_000, 0);
+        for _ in 0..extension_count {
+            history.journal.push(JournalRecord::MarketPhase(LOG_TIME, Continuous));
+            history.apply_control(BookControl::ExtendAuction(OpeningAuction));
+        }
+        history.set_market_phase(Continuous);
+        history
+    };
+    open_market(0).assert_violation("outside the collar");
+    open_market(1).assert_correct();
+    open_market(2).assert_violation("needs no extension");
+}
+
+#[test]
+fn detects_an_auction_sale_above_the_notional_limit_and_a_needless_cancel() {
+    let open_market = |max_order_notional, is_canceled| {
+        let mut history = create_auction(10_000, max_order_notional);
+        if is_canceled {
+            history.apply_control(BookControl::CancelOffer(TAKER, OrderId(1)));
+        }
+        history.set_market_phase(Continuous);
+        history
+    };
+    open_market(50, false).assert_correct();
+    open_market(49, true).assert_correct();
+    open_market(49, false).assert_violation("exceeds max_order_notional");
+    open_market(50, true).assert_violation("within max_order_notional");
+}

@@ -81,6 +81,11 @@ struct InstrumentDay {
 
 impl From<InstrumentDay> for trading_day::InstrumentDay {
     fn from(old: InstrumentDay) -> Self {
-        Self { phase: old.phase, auction_end: old.auction_end, is_probe: old.is_probe }
+        Self {
+            phase: old.phase,
+            auction_end: old.auction_end,
+            is_probe: old.is_probe,
+            extension: None,
+        }
     }
 }

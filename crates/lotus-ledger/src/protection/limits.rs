@@ -1,7 +1,9 @@
 //! Kill switches and risk limits: what decides whether a firm's order reaches the book.
 
-use lotus_book::Book;
-use lotus_types::{Action, FirmId, Price, Quantity, RejectReason, RiskLimits, Side};
+use lotus_book::{Book, RestingOrder};
+use lotus_types::{
+    Action, FirmId, Origin, Price, Quantity, RejectReason, RiskLimits, Side, TradingPhase,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -44,13 +46,32 @@ impl RiskTable {
         !self.firms.is_empty() || self.default_limits != RiskLimits::default()
     }
 
-    /// Checks an action of a session of `firm` that has `open_order_count` live orders.
+    /// Checks an action of a session that has `open_order_count` live orders. No limit stops a
+    /// replace that only reduces an order.
+    #[inline]
     pub(crate) fn check_order(
+        &self,
+        origin: Origin,
+        open_order_count: u32,
+        action: &Action,
+        book: &mut Book,
+    ) -> Result<(), RejectReason> {
+        match self.check_limits(origin.firm, open_order_count, action, book) {
+            Err(reason)
+                if reason != RejectReason::KillSwitch && is_reduction(origin, action, book) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn check_limits(
         &self,
         firm: FirmId,
         open_order_count: u32,
         action: &Action,
-        book: &Book,
+        book: &mut Book,
     ) -> Result<(), RejectReason> {
         let (side, price, quantity, can_add_order) = match *action {
             Action::New { side, price, quantity, time_in_force, .. } => {
@@ -75,8 +96,13 @@ impl RiskTable {
             return Err(RejectReason::QuantityLimit);
         }
         if limits.max_order_notional != 0
-            && compute_notional(estimate_price(book, side, price), quantity)
-                > scale_notional(limits.max_order_notional)
+            && exceeds_notional(
+                book,
+                side,
+                price,
+                quantity,
+                scale_notional(limits.max_order_notional),
+            )
         {
             return Err(RejectReason::NotionalLimit);
         }
@@ -86,9 +112,18 @@ impl RiskTable {
         Ok(())
     }
 
+    fn get_limits(&self, firm: FirmId) -> RiskLimits {
+        self.firms.get(&firm).and_then(|risk| risk.limits).unwrap_or(self.default_limits)
+    }
+
+    /// Returns whether selling the rest of `offer` at `price` exceeds `max_order_notional`.
+    pub(crate) fn exceeds_notional_at(&self, offer: &RestingOrder, price: Price) -> bool {
+        let limit = scale_notional(self.get_limits(offer.firm).max_order_notional);
+        limit != 0 && offer.traded_value + compute_notional(price, offer.open_quantity) > limit
+    }
+
     pub(crate) fn record_trade(&mut self, firm: FirmId, price: Price, quantity: Quantity) {
-        let limits = self.firms.get(&firm).and_then(|risk| risk.limits);
-        if limits.unwrap_or(self.default_limits).max_traded_notional != 0 {
+        if self.get_limits(firm).max_traded_notional != 0 {
             self.update_firm(firm, |risk| {
                 risk.traded_notional =
                     risk.traded_notional.saturating_add(compute_notional(price, quantity));
@@ -113,12 +148,36 @@ fn scale_notional(currency_units: u64) -> u128 {
     u128::from(currency_units) * u128::from(Price::SCALE)
 }
 
-/// Returns the price at which an order is valued. A sale trades at the best bid however low its
-/// limit is, so a low limit must not make it look small.
-fn estimate_price(book: &Book, side: Side, limit: Option<Price>) -> Price {
-    match side {
+#[cold]
+fn is_reduction(origin: Origin, action: &Action, book: &Book) -> bool {
+    let Action::Replace { order_id, price, quantity, .. } = *action else { return false };
+    let order = book.get_order(origin.session, order_id);
+    !book.get_rules().is_format_1 && order.is_some_and(|order| order.is_reduced_by(price, quantity))
+}
+
+/// Returns whether an order is worth more than `max_notional`. A sale trades at the market's price
+/// however low its `limit` is. In an auction the best bid can be far from that price.
+#[inline]
+fn exceeds_notional(
+    book: &mut Book,
+    side: Side,
+    limit: Option<Price>,
+    quantity: Quantity,
+    max_notional: u128,
+) -> bool {
+    let is_format_1 = book.get_rules().is_format_1;
+    let price = match side {
         Side::Buy => limit.or_else(|| book.get_best_price(Side::Sell)),
-        Side::Sell => limit.max(book.get_best_price(Side::Buy)),
+        Side::Sell if book.get_phase() == TradingPhase::Continuous || is_format_1 => {
+            limit.max(book.get_best_price(Side::Buy))
+        }
+        Side::Sell => limit.max(book.get_reference_price().or(book.get_best_price(Side::Buy))),
+    };
+    if compute_notional(price.unwrap_or_default(), quantity) > max_notional {
+        return true;
     }
-    .unwrap_or_default()
+    limit.is_none() && side == Side::Buy && !is_format_1 && {
+        let max_price = max_notional.checked_div(quantity.0.into()).unwrap_or(u128::MAX);
+        book.can_buy_above(Price(max_price.try_into().unwrap_or(u64::MAX)), quantity)
+    }
 }

@@ -112,7 +112,7 @@ impl Ledger {
             ProtectionCommand::Operator { command_id, action } => {
                 if self.protection.find_operator_result(command_id).is_none() {
                     step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
-                    self.apply_operator_action(action, Requester::Operator { command_id }, step);
+                    self.apply_operator_action(action, Requester::Operator { command_id }, step)?;
                 }
             }
             ProtectionCommand::Disconnect(connections) => {
@@ -142,7 +142,7 @@ impl Ledger {
         action: OperatorAction,
         requester: Requester,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) {
+    ) -> Result<(), ApplyError> {
         match action {
             OperatorAction::KillSwitch { firm, is_engaged } => {
                 let risk = &mut self.protection.risk;
@@ -165,7 +165,12 @@ impl Ledger {
                     requester,
                 );
             }
+            OperatorAction::SetReferencePrice { symbol, price } => {
+                let is_set = self.set_reference_price(symbol, price, step)?;
+                self.complete_request(requester, is_set.into(), step);
+            }
         }
+        Ok(())
     }
 
     fn end_sessions(

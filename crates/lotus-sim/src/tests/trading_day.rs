@@ -1,5 +1,8 @@
 //! Auctions, halts and the end of the day, across failures of the leader.
 
+mod early_close;
+mod limits;
+
 use super::scenarios::*;
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::Fault;

@@ -126,3 +126,26 @@ fn waits_for_leaders_before_it_ends_the_day() {
         venue.cluster.start().unwrap();
     });
 }
+
+#[test]
+fn holds_an_open_outside_the_collar_until_the_operator_sets_a_reference_price() {
+    let venue = Venue::start();
+    venue.run_steps(&[
+        ("admin reference-price MSFT 100", 1, "the symbol MSFT is not listed"),
+        ("admin reference-price AAPL 100.001", 1, "a multiple of the tick size 0.01"),
+        ("admin reference-price AAPL 0", 1, "must be in the range of order prices"),
+        ("admin reference-price AAPL 100", 0, "The reference price of AAPL is 100.00."),
+        ("order new buy AAPL 1 121", 3, "outside the price band"),
+        ("admin phase pre-open", 0, "pre-open"),
+        ("order new sell AAPL 1000000 0.04 --session 1", 3, "notional"),
+        ("order new buy AAPL 3000 100", 0, "accepted"),
+        ("order new sell AAPL 3001 0.04 --session 1", 0, "accepted"),
+        ("admin phase continuous", 0, "because 0.04 is outside the collar"),
+        ("admin resume AAPL --auction 0", 0, "AAPL: opening-auction, extended for"),
+        ("feed AAPL --count 1", 0, "opening auction, 3000 paired at 0.04"),
+        ("admin reference-price AAPL 0.04", 0, "is 0.04."),
+        ("admin resume AAPL --auction 0", 0, "AAPL: continuous"),
+        ("order new buy AAPL 2 0.05", 0, "1 at 0.04 as taker"),
+        ("order new sell AAPL 1 0.03 --session 1", 0, "1 at 0.05 as taker"),
+    ]);
+}

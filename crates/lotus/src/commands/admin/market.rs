@@ -21,7 +21,7 @@ pub enum Command {
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
     },
-    /// Set the market phase, until the schedule's next transition
+    /// Set the market phase, until the schedule's next transition; a close lasts for the day
     Phase {
         /// The new phase
         #[arg(ignore_case = true)]
@@ -40,7 +40,7 @@ pub enum Command {
     Resume {
         /// The instrument
         symbol: Symbol,
-        /// Length of the auction; also shortens one in progress [default: reopening_auction]
+        /// Length of the auction; also shortens one that is not extended [default: reopening_auction]
         #[arg(long = "auction", value_name = "SECONDS", value_parser = parse_seconds)]
         auction_length: Option<Duration>,
         #[command(flatten)]
@@ -85,7 +85,11 @@ pub fn run(command: Command) -> Result<()> {
                 PhaseArgument::Closed => TradingPhase::Closed,
             };
             let statuses = target.execute_request(MarketRequest::SetPhase { phase })?;
-            (format!("The market phase is {phase}."), statuses)
+            let mut lines = vec![format!("The market phase is {phase}.")];
+            let interruptions = statuses.iter().flat_map(|status| &status.interruptions);
+            let extensions = interruptions.filter(|found| found.price_outside_collar.is_some());
+            lines.extend(extensions.map(format_interruption));
+            (lines.join("\n"), statuses)
         }
         Command::Halt { symbol, target } => {
             let statuses = target.execute_request(MarketRequest::Halt { symbol })?;
@@ -156,11 +160,15 @@ fn format_instrument(symbol: Symbol, status: &MarketStatus) -> String {
     interruption.map_or_else(|| format!("{symbol}: {}", status.phase), format_interruption)
 }
 
-fn format_interruption(&Interruption { symbol, phase, remaining_ms }: &Interruption) -> String {
-    match remaining_ms {
-        Some(remaining_ms) => {
-            format!("{symbol}: {phase}, uncross in {} s", remaining_ms.div_ceil(1000))
-        }
-        None => format!("{symbol}: {phase}"),
+fn format_interruption(interruption: &Interruption) -> String {
+    let Interruption { symbol, phase, remaining_ms, price_outside_collar } = *interruption;
+    match (remaining_ms.map(|remaining_ms| remaining_ms.div_ceil(1000)), price_outside_collar) {
+        (Some(seconds), Some(price)) => format!(
+            "{symbol}: {phase}, extended for {seconds} s because {price} is outside the collar; \
+             `lotus admin reference-price {symbol} {price}` allows that price",
+            price = price.format_decimal()
+        ),
+        (Some(seconds), None) => format!("{symbol}: {phase}, uncross in {seconds} s"),
+        (None, _) => format!("{symbol}: {phase}"),
     }
 }

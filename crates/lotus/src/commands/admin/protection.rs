@@ -1,12 +1,12 @@
-//! The subcommands of `lotus admin` that stop a firm or cancel orders.
+//! The subcommands of `lotus admin` that stop a firm, cancel orders or set a reference price.
 
 use super::Target;
 use super::directory::Directory;
 use crate::arguments::SwitchOperation;
 use crate::output::print_result;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use lotus_admin::execute_operator_action;
-use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
+use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -25,6 +25,16 @@ pub enum Command {
     MassCancel {
         #[command(flatten)]
         filters: Filters,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Center an instrument's price bands and auction collar on a price, until its next trade
+    ReferencePrice {
+        /// The instrument
+        symbol: Symbol,
+        /// In currency units, such as 187.50
+        #[arg(value_parser = Price::parse_decimal)]
+        price: Price,
         #[command(flatten)]
         target: Target,
     },
@@ -59,6 +69,9 @@ pub fn run(command: Command) -> Result<()> {
             let (firm, session) = (firm.map(FirmId), session.map(SessionId));
             (target, OperatorAction::MassCancel { firm, session, symbol }, String::new())
         }
+        Command::ReferencePrice { symbol, price, target } => {
+            return set_reference_price(symbol, price, &target);
+        }
     };
     let config = target.load_config()?;
     // The files usually suffice, and asking the cluster can wait for a paused node.
@@ -68,11 +81,27 @@ pub fn run(command: Command) -> Result<()> {
     print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
 
+fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
+    let (config, price_text) = (target.load_config()?, price.format_decimal());
+    let action = OperatorAction::SetReferencePrice { symbol, price };
+    if execute_operator_action(&config, action, target.timeout)? == 0 {
+        let directory = Directory::fetch(&config)?;
+        check_names(&directory, action)?;
+        let tick_size = directory.instruments[&symbol].tick_size.format_decimal();
+        bail!(
+            "price {price_text} must be in the range of order prices and a multiple of the tick size {tick_size}"
+        );
+    }
+    let text = format!("The reference price of {symbol} is {price_text}.");
+    print_result(text, json!({ "symbol": symbol.to_string(), "reference_price": price_text }))
+}
+
 /// A mistyped id would otherwise look like a success.
 fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
     let (firm, session, symbol) = match action {
         OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
         OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
+        OperatorAction::SetReferencePrice { symbol, .. } => (None, None, Some(symbol)),
     };
     if let Some(session) = session {
         ensure!(
