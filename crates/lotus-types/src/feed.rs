@@ -68,7 +68,8 @@ pub enum FeedEvent {
     },
     /// The event did not change the visible book.
     Unchanged,
-    /// The instrument entered a phase. Before its first such event it trades continuously.
+    /// The instrument entered a phase, or its auction was extended. Before its first such event it
+    /// trades continuously.
     PhaseChanged {
         /// The phase from now on.
         phase: TradingPhase,

@@ -177,7 +177,8 @@ pub enum CancelReason {
     Expired,
     /// It would have traded with an order of the same firm.
     SelfTrade,
-    /// An order that cannot rest reached its protection price or the volatility band.
+    /// An order that cannot rest reached its protection price or the volatility band, or an offer
+    /// would have exceeded `max_order_notional` at an auction price.
     PriceProtection,
     /// A mass cancel of its firm removed it.
     MassCancel,
