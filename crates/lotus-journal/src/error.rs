@@ -66,6 +66,16 @@ impl Error {
             if *operation != "sync" && matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
+    /// In an open store, whose identity is established, another node's file is damage.
+    pub(crate) fn convert_wrong_identity(self) -> Self {
+        match self {
+            Self::WrongIdentity { path, actual, .. } => {
+                Self::Damaged { path, detail: format!("it belongs to {actual}") }
+            }
+            error => error,
+        }
+    }
+
     pub(crate) fn new_damage(path: &Path, detail: impl Into<String>) -> Self {
         Self::Damaged { path: path.to_owned(), detail: detail.into() }
     }

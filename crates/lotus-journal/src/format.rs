@@ -253,6 +253,25 @@ impl FrameCodec {
         })
     }
 
+    /// Returns the generation with which the first frame of the file `bytes` was written.
+    pub(crate) fn find_generation(label: FileLabel, bytes: &[u8]) -> Option<u64> {
+        let mut slots = bytes.chunks_exact(FRAME_ALIGNMENT).enumerate().skip(2);
+        let (index, slot) = slots.find(|(_, slot)| *slot != [0; FRAME_ALIGNMENT])?;
+        let (generation, offset) = ((&slot[8..]).get_u64_le(), index * FRAME_ALIGNMENT);
+        Self::new(label, generation).decode_frame(&bytes[offset..], offset as u64)?;
+        Some(generation)
+    }
+
+    /// Returns whether nothing in the file `bytes` shows that its last valid frame had no successor.
+    pub(crate) fn reaches_end(self, bytes: &[u8]) -> bool {
+        const BLOCK_SIZE: usize = 4096;
+        let end = self.scan_frames(bytes, 0).last().map_or(1, |frame| frame.get_end_offset());
+        [FRAME_ALIGNMENT, BLOCK_SIZE].into_iter().any(|alignment| {
+            let rest = bytes.get((end as usize).next_multiple_of(alignment)..).unwrap_or_default();
+            self.peek_frame_length(rest).unwrap_or(FRAME_HEADER_SIZE) > rest.len()
+        })
+    }
+
     /// Returns every valid frame in `bytes`, which start at the aligned file offset `offset`.
     /// Padding, stale frames and damaged frames are skipped; callers check continuity.
     pub fn scan_frames(self, bytes: &[u8], offset: u64) -> impl Iterator<Item = Frame<'_>> {

@@ -82,7 +82,7 @@ impl Archive {
         };
         let label = self.get_label(file);
         if *next_index == file.first_index {
-            handle.read_header(label)?;
+            handle.read_header(label).map_err(Error::convert_wrong_identity)?;
         }
         let (mut cursor, mut flow) =
             (self.find_cursor(file, *next_index), ControlFlow::Continue(()));

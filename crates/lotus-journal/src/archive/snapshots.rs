@@ -11,7 +11,7 @@ use crate::format::{
 };
 use crate::open_file::OpenFile;
 use crate::read_window::{ReadWindow, WINDOW_SIZE};
-use crate::{GroupId, OpenMode, Result};
+use crate::{Error, GroupId, OpenMode, Result};
 
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshot-";
 const RECEIVED_FILE_NAME: &str = "received-snapshot.tmp";
@@ -161,6 +161,7 @@ impl Archive {
     ) -> Result<T> {
         let handle = self.0.directory.open_file(&get_snapshot_name(index), OpenMode::Read);
         let result = handle.and_then(|handle| read(&handle, self.get_snapshot_label(index)));
+        let result = result.map_err(Error::convert_wrong_identity);
         if let Err(error) = &result
             && error.is_damage()
             && self.0.options.is_some()

@@ -1,14 +1,16 @@
 //! Rebuilds the state of every group from the manifest and the segments. Changes no file.
 //!
 //! The stream ends at its first gap. The gap is a torn tail unless some valid frame states that a
-//! later position had been synced, or a segment is missing; then it is damage.
+//! later position had been synced, or a segment is missing, truncated or misnamed; then it is damage.
 
 use std::collections::BTreeSet;
 
 use super::manifest::{MANIFEST_NAME, Manifest};
-use super::segments::{get_segment_label, get_segment_name, list_generations};
+use super::segments::{
+    INITIAL_SEGMENT_COUNT, get_segment_label, get_segment_name, list_generations, verify_segment,
+};
 use crate::directory::Directory;
-use crate::format::{FrameCodec, FrameHeader, Record, RecordKind, decode_file, decode_value};
+use crate::format::{FrameCodec, FrameHeader, Record, RecordKind, decode_value};
 use crate::{ArchiveEnd, Error, GroupId, Result, StoredGroup};
 
 pub(crate) struct LogReplay {
@@ -31,11 +33,19 @@ pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
     }
     let first_generation = manifest.first_generation;
 
-    let mut frames = Vec::new();
+    let (mut frames, mut was_written) = (Vec::new(), false);
     for &generation in &generations {
         let (name, label) = (get_segment_name(generation), get_segment_label(directory));
         let bytes = directory.read_file(&name)?;
-        catch_damage(decode_file(&bytes, label, &directory.path.join(name)), &mut damage)?;
+        catch_damage(verify_segment(directory, generation, &bytes), &mut damage)?;
+        if let Some(actual) = FrameCodec::find_generation(label, &bytes) {
+            was_written = true;
+            // A recycled file keeps frames only of a generation below all that remain.
+            if actual != generation && actual >= generations[0] {
+                let detail = format!("it holds the records of {}", get_segment_name(actual));
+                damage.get_or_insert(Error::new_damage(&directory.path.join(name), detail));
+            }
+        }
         if first_generation.is_none_or(|first| generation >= first) {
             let scan = FrameCodec::new(label, generation).scan_frames(&bytes, 0);
             frames.extend(scan.map(|frame| (frame.header, frame.payload.to_vec())));
@@ -49,12 +59,15 @@ pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
     };
     if let Some(first_generation) = first_generation {
         let replay_position = frames.iter().map(|frame| frame.0.replay_position).max().unwrap_or(0);
-        let has_start = frames.first().is_some_and(|frame| frame.0.position <= replay_position);
-        report(check_generations(&generations, first_generation, has_start));
+        // Position 0 in another segment than the first is the stream of another manifest.
+        let has_start =
+            frames.first().is_some_and(|frame| (1..=replay_position).contains(&frame.0.position));
+        let min_count = if frames.is_empty() { 1 } else { INITIAL_SEGMENT_COUNT };
+        report(check_generations(&generations, first_generation, has_start, min_count));
         let mut stream = Vec::new();
         report(join_frames(frames, replay_position, &mut stream));
         report(apply_records(&stream, &mut manifest));
-    } else if !frames.is_empty() {
+    } else if was_written || !frames.is_empty() {
         report(Err(format!("segments hold records, but no {MANIFEST_NAME} refers to them")));
     }
 
@@ -77,17 +90,25 @@ fn catch_damage<T>(result: Result<T>, damage: &mut Option<Error>) -> Result<Opti
 }
 
 /// The stream's first segments may be absent only if the rest has everything that replay needs.
-fn check_generations(generations: &[u64], first: u64, has_start: bool) -> Result<(), String> {
+/// Recycling keeps the number of segments, so fewer than `min_count` lack the last ones.
+fn check_generations(
+    generations: &[u64],
+    first: u64,
+    has_start: bool,
+    min_count: usize,
+) -> Result<(), String> {
     let current = &generations[generations.partition_point(|generation| *generation < first)..];
     let missing_generation = match current.first() {
         Some(&oldest) if oldest == first || has_start => {
-            current.windows(2).find(|pair| pair[1] != pair[0] + 1).map(|pair| pair[0] + 1)
+            let mut expected = (oldest..).take(current.len().max(min_count));
+            expected.find(|generation| current.binary_search(generation).is_err())
         }
         Some(oldest) => Some(oldest - 1),
         None => Some(first),
     };
-    missing_generation
-        .map_or(Ok(()), |missing| Err(format!("{} is missing", get_segment_name(missing))))
+    missing_generation.map(get_segment_name).map_or(Ok(()), |name| {
+        Err(format!("{name} is missing, or the {MANIFEST_NAME} is from another start"))
+    })
 }
 
 /// Collects the stream from `replay_position` to its first gap.

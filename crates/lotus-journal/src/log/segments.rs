@@ -2,7 +2,8 @@
 //!
 //! A segment's generation is in its name, and becomes durable before a frame is written with it.
 //! Generations only increase, so the frames left from a file's earlier use are invalid. Segments
-//! are recycled oldest first, so the generations in use are consecutive.
+//! are recycled oldest first, so the generations in use are consecutive. A segment's body states
+//! the length of the file, because a truncated stream would otherwise pass for a torn tail.
 
 use std::io;
 use std::ops::Range;
@@ -10,12 +11,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::directory::Directory;
 use crate::error::IoContext;
-use crate::format::{FILE_HEADER_SIZE, FileKind, FileLabel, FrameCodec, encode_file_header};
+use crate::format::{FileKind, FileLabel, FrameCodec, decode_file, encode_file_header};
 use crate::open_file::OpenFile;
-use crate::{Durability, OpenMode, Result, StoreOptions};
+use crate::{Durability, Error, OpenMode, Result, StoreOptions};
 
 /// Segments that a store starts with: three for what replay needs, and one spare.
-const INITIAL_SEGMENT_COUNT: usize = 4;
+pub(crate) const INITIAL_SEGMENT_COUNT: usize = 4;
+/// The default length of a segment of format 1, which has no body.
+const FORMAT_1_SEGMENT_SIZE: usize = 16 << 20;
 
 const SEGMENT_PREFIX: &str = "segment-";
 
@@ -29,6 +32,20 @@ pub(crate) fn list_generations(directory: &Directory) -> Result<Vec<u64>> {
 
 pub(crate) fn get_segment_label(directory: &Directory) -> FileLabel {
     FileLabel::new(FileKind::Segment, directory.identity)
+}
+
+/// Verifies the header and the length of the segment whose contents are `bytes`.
+pub(crate) fn verify_segment(directory: &Directory, generation: u64, bytes: &[u8]) -> Result<()> {
+    let (label, length) = (get_segment_label(directory), bytes.len());
+    let path = directory.path.join(get_segment_name(generation));
+    let detail = match decode_file(bytes, label, &path)?.try_into().map(u64::from_le_bytes) {
+        Ok(expected) if expected == length as u64 => return Ok(()),
+        Ok(expected) => format!("the file has {length} bytes, but was created with {expected}"),
+        Err(_) if length == FORMAT_1_SEGMENT_SIZE => return Ok(()),
+        Err(_) if !FrameCodec::new(label, generation).reaches_end(bytes) => return Ok(()),
+        Err(_) => format!("the records reach the end of the file's {length} bytes"),
+    };
+    Err(Error::new_damage(&path, detail))
 }
 
 /// A segment that is ready for writes.
@@ -46,14 +63,20 @@ pub(crate) struct SegmentFactory {
 }
 
 impl SegmentFactory {
+    /// Returns the file header and the body.
+    fn encode_header(&self) -> Vec<u8> {
+        let body = self.options.segment_size.to_le_bytes();
+        [&encode_file_header(get_segment_label(&self.directory), &body)[..], &body].concat()
+    }
+
     /// Writes a whole segment of zeros. A synchronous write to an extent that is merely allocated
     /// would also have to commit the file system's metadata.
     pub fn allocate_segment(&self, generation: u64) -> Result<Segment> {
-        let header = encode_file_header(get_segment_label(&self.directory), &[]);
+        let header = self.encode_header();
         let size = self.options.segment_size as usize;
         let zeros = vec![0; size.min(1 << 20)];
         let pieces = (0..size).step_by(zeros.len()).map(|offset| {
-            &zeros[offset.max(FILE_HEADER_SIZE) - offset..zeros.len().min(size - offset)]
+            &zeros[offset.max(header.len()) - offset..zeros.len().min(size - offset)]
         });
         self.directory
             .write_file(&get_segment_name(generation), [&header[..]].into_iter().chain(pieces))?;
@@ -90,14 +113,16 @@ impl SegmentFactory {
         quarantine_generation: u64,
     ) -> Result<Vec<Segment>> {
         let first_generation = first.generation;
-        let mut segments = vec![first];
+        let (mut segments, header) = (vec![first], self.encode_header());
         for old_generation in list_generations(&self.directory)? {
             let name = get_segment_name(old_generation);
             if old_generation < quarantine_generation {
                 self.directory.quarantine_file(&name)?;
             } else if old_generation < first_generation {
-                let length = self.directory.open_file(&name, OpenMode::Read)?.get_length()?;
-                if length == self.options.segment_size && segments.len() < INITIAL_SEGMENT_COUNT {
+                let file = self.directory.open_file(&name, OpenMode::Read)?;
+                let is_reusable = file.get_length()? == self.options.segment_size
+                    && file.read_range(0, header.len() as u64)? == header;
+                if is_reusable && segments.len() < INITIAL_SEGMENT_COUNT {
                     let generation = first_generation + segments.len() as u64;
                     segments.push(
                         self.recycle_segment(self.open_segment(old_generation)?, generation)?,

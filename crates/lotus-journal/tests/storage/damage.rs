@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use lotus_journal::format::{FILE_HEADER_SIZE, FRAME_HEADER_SIZE};
+use lotus_journal::format::{
+    FILE_HEADER_SIZE, FRAME_HEADER_SIZE, FileKind, FileLabel, encode_file_header,
+};
 use lotus_journal::*;
 
 use crate::node::*;
@@ -95,13 +97,101 @@ fn reports_a_corrupt_last_frame_of_a_segment_that_has_a_successor() {
 #[test]
 fn reports_missing_segments() {
     let entries = create_entries(1..=70, 1);
-    for (removed, intact_count) in [(0..1, 0), (1..2, 31), (2..3, 62), (0..3, 0), (0..4, 0)] {
+    for (removed, intact_count) in [
+        (0..1, 0),
+        (1..2, 31),
+        (2..3, 62),
+        (0..3, 0),
+        (0..4, 0),
+        (1..4, 31),
+        (2..4, 62),
+        (3..4, 70),
+    ] {
         let disk = create_log(&entries);
         for path in &find_files(&disk, "segment")[removed] {
             disk.remove_file(path).unwrap();
         }
         assert_damaged_with_prefix(&disk, &entries[..intact_count]);
     }
+}
+
+#[test]
+fn reports_truncated_segments_of_both_formats() {
+    let entries = create_entries(1..=20, 1);
+    for (has_body, extra_length) in [(true, 0), (true, 100), (false, 0), (false, 100)] {
+        let disk = create_log(&entries);
+        for path in find_files(&disk, "segment") {
+            let file = disk.open_file(&path, OpenMode::Write).unwrap();
+            if !has_body {
+                let label = FileLabel::new(FileKind::Segment, IDENTITY);
+                file.write_at(&encode_file_header(label, &[]), 0).unwrap();
+            }
+        }
+        assert_eq!(read_log(&read(&disk).unwrap(), GROUP).unwrap(), entries);
+
+        for path in find_files(&disk, "segment") {
+            let file = disk.open_file(&path, OpenMode::Write).unwrap();
+            file.set_length(16 * BLOCK_SIZE + extra_length).unwrap();
+        }
+
+        assert_damaged_with_prefix(&disk, &entries[..15]);
+    }
+}
+
+#[test]
+fn reports_the_active_segment_swapped_with_a_spare() {
+    let entries = create_entries(1..=40, 1);
+    let disk = create_log(&entries);
+    let paths = find_files(&disk, "segment");
+    let (active, spare, temporary) = (&paths[1], &paths[3], &paths[0].with_file_name("swap"));
+    for (from, to) in [(active, temporary), (spare, active), (temporary, spare)] {
+        disk.rename_file(from, to).unwrap();
+    }
+
+    assert_damaged_with_prefix(&disk, &entries[..31]);
+}
+
+#[test]
+fn reports_the_manifest_of_an_earlier_start() {
+    let disk = create_log(&create_entries(1..=5, 1));
+    let path = &find_files(&disk, "manifest")[0];
+    let old_file = disk.open_file(path, OpenMode::Read).unwrap();
+    let mut old_bytes = vec![0; old_file.get_length().unwrap() as usize];
+    old_file.read_at(&mut old_bytes, 0).unwrap();
+    let mut node = Node::with_disk(&disk);
+    node.journal.append(GROUP, Some(HardState { term: 2, ..HardState::default() }), &[]);
+    node.run_until_idle();
+    let disk = disk.copy_disk();
+
+    disk.open_file(path, OpenMode::Create).unwrap().write_at(&old_bytes, 0).unwrap();
+
+    assert_damaged_with_prefix(&disk, &[]);
+}
+
+#[test]
+fn reports_a_missing_manifest_although_nothing_was_written_since_the_start() {
+    let disk = create_log(&create_entries(1..=5, 1));
+    drop(open(&disk).unwrap());
+    disk.remove_file(&find_files(&disk, "manifest")[0]).unwrap();
+
+    assert_damaged_with_prefix(&disk, &[]);
+}
+
+#[test]
+fn replaces_an_archive_file_of_another_node() {
+    let entries = create_entries(1..=200, 1);
+    let disk = create_archived_log(&entries);
+    let identity = Identity { node_id: 4, ..IDENTITY };
+    let label = FileLabel { kind: FileKind::Entries, identity, group: GROUP, index: 1 };
+    let file = disk.open_file(&find_files(&disk, "entries")[0], OpenMode::Create).unwrap();
+    file.write_at(&encode_file_header(label, &[]), 0).unwrap();
+    let store = open(&disk).unwrap();
+
+    assert!(read_log(&store, GROUP).unwrap_err().is_damage());
+    store.get_archive(GROUP).isolate_damage().unwrap();
+    store.get_archive(GROUP).fill_gap(&entries).unwrap();
+
+    assert_eq!(read_log(&store, GROUP).unwrap(), entries);
 }
 
 #[test]
