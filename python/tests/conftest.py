@@ -8,6 +8,7 @@ import os
 import subprocess
 import time
 import tomllib
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -35,6 +36,15 @@ class Venue:
     def run_command(self, *arguments):
         command = [EXECUTABLE, *arguments, "--dir", self.directory]
         return subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=TIMEOUT).stdout
+
+    @contextmanager
+    def run_cluster(self, *arguments):
+        with subprocess.Popen([EXECUTABLE, "up", *arguments, "--dir", self.directory]) as process:
+            try:
+                self.wait_until_trading()
+                yield
+            finally:
+                process.terminate()
 
     def wait_until_trading(self):
         deadline = time.monotonic() + TIMEOUT
@@ -70,13 +80,9 @@ class Venue:
 @pytest.fixture
 def venue(tmp_path):
     venue = Venue(tmp_path / "cluster")
-    command = [EXECUTABLE, "up", "--nodes=3", "--partitions=3", "--dir", venue.directory]
-    with subprocess.Popen([*command, *(f"--set={setting}" for setting in SETTINGS)]) as process:
-        try:
-            venue.wait_until_trading()
-            yield venue
-        finally:
-            process.terminate()
+    settings = (f"--set={setting}" for setting in SETTINGS)
+    with venue.run_cluster("--nodes=3", "--partitions=3", *settings):
+        yield venue
 
 
 def pytest_pyfunc_call(pyfuncitem):

@@ -27,12 +27,31 @@ const HOMES: [u16; 3] = [0, 3, 6];
 const TARGET: u16 = 7;
 
 /// One connection of `SESSION`.
-struct Connection {
+pub(super) struct Connection {
     endpoint: EndpointId,
     input: Vec<u8>,
 }
 
 impl Connection {
+    /// Opens a connection to the feed port, and subscribes to the live messages of `partition`.
+    pub fn subscribe(simulation: &mut Simulation, node: HostIndex, partition: PartitionId) -> Self {
+        let (host, address) =
+            (simulation.plan.get_member_host(0), get_address(node, Service::Feed));
+        let endpoint = simulation.network.connect(host, address, simulation.now);
+        let connection = Self { endpoint, input: Vec::new() };
+        let login = ClientMessage::FeedLogin {
+            protocol_version: PROTOCOL_VERSION,
+            session: SESSION,
+            secret: SECRET,
+        };
+        connection.send_message(simulation, &login);
+        connection.send_message(
+            simulation,
+            &ClientMessage::Subscribe { partition, from_number: 0, count: 0 },
+        );
+        connection
+    }
+
     /// `serial` orders the logins of one script.
     fn log_in(simulation: &mut Simulation, gateway: HostIndex, serial: u64) -> Self {
         Self::log_in_with_positions(simulation, gateway, serial, Vec::new())
@@ -79,7 +98,7 @@ impl Connection {
     }
 
     /// Runs for `duration` and returns the messages that arrive.
-    fn receive_messages(
+    pub fn receive_messages(
         &mut self,
         simulation: &mut Simulation,
         duration: u64,

@@ -7,6 +7,7 @@ mod common;
 mod console;
 mod feed;
 mod fix;
+mod generations;
 mod http;
 mod inspection;
 mod itch;

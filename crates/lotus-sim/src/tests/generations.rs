@@ -1,0 +1,147 @@
+//! Two replicas lose acknowledged entries while the gateway and the clients keep running.
+
+use super::scenarios::*;
+use crate::market_data::MarketDataPlan;
+use crate::node::Damage;
+use crate::plan::Plan;
+use crate::random::{Random, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_client::StreamEvent;
+use lotus_partition::MarketRequest;
+use lotus_types::{ReportKind, Side, TradingPhase};
+
+fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
+    let leader = simulation.find_leader(PARTITION).expect("the partition has a leader");
+    simulation.nodes[leader]
+        .submit_market_request(MarketRequest::SetPhase { phase }, simulation.now);
+    simulation.run_for(5 * ROUND_TRIP)
+}
+
+fn count_fills(simulation: &Simulation) -> usize {
+    list_reports(simulation)
+        .iter()
+        .filter(|kind| matches!(kind, ReportKind::Executed { .. }))
+        .count()
+}
+
+/// Runs `script` without the third replica, wipes the other two, and forces the recovery. Returns
+/// the clients' events that would be violations without a forced recovery.
+fn lose_history(
+    simulation: &mut Simulation,
+    Roles { leader, successor, third }: Roles,
+    script: impl FnOnce(&mut Simulation) -> Verdict,
+) -> Result<Vec<String>, Vec<String>> {
+    simulation.start_fault(&create_kill(&[third]));
+    script(simulation)?;
+    let nodes = [leader, successor];
+    simulation.start_fault(&create_kill(&nodes));
+    nodes.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Wipe));
+    simulation.end_fault(&create_kill(&nodes));
+    simulation.end_fault(&create_kill(&[third]));
+    simulation.wait_until(5 * SECOND, |simulation| {
+        let is_forced = simulation.nodes[leader].force_recovery(PARTITION, simulation.now);
+        is_forced.then_some(()).ok_or("the replica cannot be forced".to_owned())
+    })?;
+    let (end_time, mut events) = (simulation.now + 3 * SECOND, Vec::new());
+    while simulation.now < end_time {
+        events.extend(simulation.run_for(end_time - simulation.now).err().unwrap_or_default());
+    }
+    let leader = simulation.find_leader(PARTITION).expect("the partition has recovered");
+    assert_eq!(simulation.nodes[leader].get_market_status()[0].phase, TradingPhase::Closed);
+    Ok(events)
+}
+
+#[test]
+fn stops_every_connected_client_whose_messages_a_forced_recovery_loses() {
+    for seed in 0..4 {
+        let add_receivers = |plan: &mut Plan| {
+            plan.market_data = Some(MarketDataPlan::generate(&mut Random::new(seed)))
+        };
+        let violations = run_script(seed, add_receivers, |simulation, roles| {
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            simulation.run_for(2 * SECOND)?;
+
+            let events = lose_history(simulation, roles, |simulation| {
+                send_action(simulation, create_order(2, Side::Sell, 10))?;
+                assert_eq!(count_fills(simulation), 2);
+                simulation.run_for(SECOND)
+            })?;
+
+            let expected = ["InvalidReportNumber", "HistoryLost", "GenerationStarted"];
+            assert_eq!(
+                events.iter().find(|event| !expected.iter().any(|text| event.contains(text))),
+                None
+            );
+            for text in ["InvalidReportNumber", "subscriber: Stopped"] {
+                assert!(
+                    events.iter().any(|event| event.contains(text)),
+                    "no event contains {text:?}"
+                );
+            }
+            for record in simulation.receivers.as_ref().unwrap().list_records(PARTITION) {
+                let last_event = record.events.last();
+                assert!(
+                    matches!(last_event, Some(StreamEvent::HistoryChanged(_))),
+                    "{:?}: {last_event:?}",
+                    record.start
+                );
+            }
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_nothing() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                set_phase(simulation, TradingPhase::ClosingAuction)?;
+                send_action(simulation, create_order(1, Side::Buy, 10))?;
+                send_action(simulation, create_order(2, Side::Sell, 10))?;
+
+                let events = lose_history(simulation, roles, |_| Ok(()))?;
+
+                assert_eq!(events.iter().find(|event| !event.contains("GenerationStarted")), None);
+                assert_eq!(count_fills(simulation), 0);
+                set_phase(simulation, TradingPhase::Continuous)?;
+                assert_eq!(count_fills(simulation), 2);
+                let report =
+                    simulation.members[simulation.plan.member_count].reports.last().unwrap();
+                assert!(report.number > crate::clock::WALL_TIME_ORIGIN / 1000, "{report:?}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn stops_a_partition_whose_log_ends_before_the_position_of_a_gateway() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, _| {
+                REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
+                send_action(simulation, create_order(1, Side::Buy, 10))?;
+                simulation.start_fault(&create_kill(&REPLICAS));
+                REPLICAS
+                    .iter()
+                    .for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
+                simulation.end_fault(&create_kill(&REPLICAS));
+                simulation.run_for(5 * SECOND)?;
+                let report_count = simulation.members[0].reports.len();
+
+                send_traffic(simulation, 100)?;
+
+                assert_eq!(simulation.members[0].reports.len(), report_count);
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}

@@ -1,0 +1,220 @@
+//! What every kind of client sees after one backup is restored twice.
+
+use crate::common::run_lotus;
+use crate::quickfix::QuickFix;
+use crate::venue::*;
+use lotus_client::{Client, SessionPosition};
+use lotus_protocol::{ClientMessage, Message, ServerMessage, SubscribeRejectReason};
+use lotus_types::{PartitionId, ReportKind, Side};
+use serde_json::Value;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+
+fn get_partition() -> PartitionId {
+    SYMBOL.get_partition(PARTITION_COUNT)
+}
+
+/// Stops `venue`, and starts a cluster from `backup`. It takes over the FIX engine's store.
+fn restore_venue(venue: Venue, backup: &Path) -> Venue {
+    venue.cluster.stop().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    run_lotus(&format!("restore --from {}", backup.display()), directory.path(), 0);
+    let store = venue.directory.path().join("store");
+    if store.exists() {
+        std::fs::rename(store, directory.path().join("store")).unwrap();
+    }
+    let venue = Venue::open(directory);
+    venue.assert_output(&format!("order new buy AAPL 1 100 --session 3 {RETRIES}"), 3, "closed");
+    venue.run_command("admin phase continuous", 0);
+    venue
+}
+
+fn connect_at(
+    venue: &Venue,
+    session: usize,
+    position: Option<SessionPosition>,
+) -> Result<Client, String> {
+    let mut options = venue.create_session_options(session, 1);
+    options.cancel_on_disconnect = false;
+    let mut client =
+        Client::connect(options, position, TIMEOUT).map_err(|error| error.to_string())?;
+    while !client.get_state().is_replay_complete() {
+        client.receive(TIMEOUT).map_err(|error| error.to_string())?.expect("the replay ends");
+    }
+    Ok(client)
+}
+
+fn sell_shares(venue: &Venue, quantity: u64) {
+    venue.run_command(&format!("order new sell AAPL {quantity} 100 --session 2 {RETRIES}"), 0);
+}
+
+/// Returns the report number and the sequence number of the next fill, which must have `expected_quantity`.
+fn receive_fill(client: &mut Client, expected_quantity: u64) -> (u64, u64) {
+    let report = receive_report(client);
+    let ReportKind::Executed { sequence, quantity, .. } = report.kind else { panic!("{report:?}") };
+    assert_eq!(quantity.0, expected_quantity);
+    (report.number, sequence.0)
+}
+
+/// Sends `request`, and returns the replies up to the first one that `is_last`.
+fn exchange_frames(
+    address: SocketAddr,
+    request: &[u8],
+    is_last: impl Fn(&ServerMessage) -> bool,
+) -> Vec<ServerMessage> {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.write_all(request).unwrap();
+    let (mut input, mut messages) = (Vec::new(), Vec::new());
+    for byte in std::io::BufReader::new(socket).bytes() {
+        input.push(byte.unwrap());
+        if let Some((message, _)) = ServerMessage::decode(&input).unwrap() {
+            input.clear();
+            if is_last(messages.push_mut(message)) {
+                break;
+            }
+        }
+    }
+    messages
+}
+
+/// Session 1 has one report from before the fork.
+fn check_version_1_clients(venue: &Venue, generation: u64, lost_feed_number: u64) {
+    let (partition, credentials) = (get_partition(), venue.get_credentials(1));
+    let leader = venue.wait_until_replicated().partitions[usize::from(partition.0)].leader.unwrap();
+    let node = &venue.cluster.get_config().nodes[usize::from(leader)];
+    let (session, secret) = (credentials.session, credentials.secret);
+    for from_number in [1, lost_feed_number + 1] {
+        let login = ClientMessage::FeedLogin { protocol_version: 1, session, secret };
+        let subscribe = ClientMessage::Subscribe { partition, from_number, count: 0 };
+        let request = [login.encode_frame(), subscribe.encode_frame()].concat();
+        let messages = exchange_frames(node.feed_address, &request, |message| match message {
+            ServerMessage::Feed(message) => message.number > generation,
+            _ => matches!(message, ServerMessage::SubscribeRejected { .. }),
+        });
+        let reason = SubscribeRejectReason::Expired;
+        assert_eq!(messages.last(), Some(&ServerMessage::SubscribeRejected { partition, reason }));
+    }
+
+    let last_report_number = 1_u64;
+    let epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let login = [
+        &[72, 0, 47, 0, 1, 0, 0x58, 0x4c, 1, 0, 1, 0, 1, 0, 0, 0][..],
+        &secret.0,
+        &epoch.to_le_bytes(),
+        &[0, 11, 0, 1, 0],
+        &partition.0.to_le_bytes(),
+        &last_report_number.to_le_bytes(),
+        &[1],
+    ];
+    let messages = exchange_frames(node.order_address, &login.concat(), |message| {
+        matches!(message, ServerMessage::Report(_))
+    });
+    assert!(
+        messages
+            .contains(&ServerMessage::ReportsExpired { partition, last_report_number: generation }),
+        "{messages:?}"
+    );
+    assert!(
+        matches!(messages.last(), Some(ServerMessage::Report(report)) if report.number == generation + 1),
+        "{messages:?}"
+    );
+    assert!(
+        !messages.iter().any(|message| matches!(message, ServerMessage::GenerationStarted { .. }))
+    );
+}
+
+#[test]
+fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
+    let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
+    let mut client = connect_at(&venue, 1, None).unwrap();
+    submit_action(&mut client, create_order(1, Side::Buy, 100, "100"));
+    let surviving_position = client.get_state().get_position().clone();
+    venue.run_operator_command(&format!("backup --to {}", backup.path().display()), 0);
+    sell_shares(&venue, 1);
+    let mut lost_fill = receive_fill(&mut client, 1);
+    let channel = format!("--channel {} --seconds 60", get_partition());
+
+    for quantity in [2, 3] {
+        client.log_out().unwrap();
+        let mut lost_position = surviving_position.clone();
+        lost_position.last_report_numbers[usize::from(get_partition().0)] = lost_fill.0;
+        let lost_feed_number =
+            venue.connect_subscriber().fetch_snapshot(SYMBOL, TIMEOUT).unwrap().next_number - 1;
+        let first_itch_message = format!("feed --itch {channel} --from 1 --count 1");
+        let lost_session = venue.run_command(&first_itch_message, 0)[..10].to_owned();
+
+        venue = restore_venue(venue, backup.path());
+        client = connect_at(&venue, 1, Some(surviving_position.clone())).unwrap();
+        sell_shares(&venue, quantity);
+        let fill = receive_fill(&mut client, quantity);
+        assert!(fill.0 > lost_fill.0 && fill.1 > lost_fill.1, "{fill:?} after {lost_fill:?}");
+        let position = client.log_out().unwrap().1;
+
+        let error = connect_at(&venue, 1, Some(lost_position)).map(drop).unwrap_err();
+        assert!(error.contains("reports after 1 are lost"), "{error}");
+        for (command, expected) in [
+            (format!("feed --from {}", lost_feed_number + 1), "the venue has lost"),
+            (format!("drop-copy --session 1 --from {}", lost_fill.0 + 1), "the venue has lost"),
+            (format!("feed --transport soup --from {}", lost_feed_number + 1), "history changed"),
+            (format!("feed --itch --day {} --from 1", &lost_session[5..]), "history changed"),
+        ] {
+            let text = venue.run_operator_command(&format!("{command} {channel} --timeout 60"), 1);
+            assert!(text.contains(expected), "{command}: {text}");
+        }
+        assert_ne!(venue.run_command(&first_itch_message, 0)[..10], lost_session);
+        let copies = venue
+            .run_command(&format!("drop-copy --session 1 {channel} --today --count 2 --json"), 0);
+        let get_number = |line| serde_json::from_str::<Value>(line).unwrap()["number"].clone();
+        assert_eq!(Vec::from_iter(copies.lines().map(get_number)), [1, fill.0]);
+        check_version_1_clients(&venue, fill.0 - 1, lost_feed_number);
+        (client, lost_fill) = (connect_at(&venue, 1, Some(position)).unwrap(), fill);
+    }
+
+    venue.cluster.stop().unwrap();
+    venue.run_operator_command("journal verify", 0);
+    assert!(venue.run_operator_command("journal book AAPL --json", 0).contains("\"quantity\":97"));
+}
+
+#[test]
+fn tells_a_fix_member_of_a_restore_and_declares_no_acknowledged_order_void() {
+    let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages("35=D|11=kept|55=AAPL|54=1|38=100|40=2|44=100|59=1", "150=0");
+    venue.run_operator_command(&format!("backup --to {}", backup.path().display()), 0);
+    let order = "35=D|55=AAPL|54=1|38=1|40=2|44=99";
+    let lost_order = fix.exchange_messages(&format!("{order}|11=lost"), "150=0");
+    sell_shares(&venue, 1);
+    let lost_fill = fix.expect_message("150=F|11=kept|14=1");
+    drop(fix);
+
+    venue = restore_venue(venue, backup.path());
+    sell_shares(&venue, 2);
+    let mut fix = QuickFix::log_on(&venue);
+    let (mut news_count, mut fill, mut is_lost_order_answered) = (0, None, false);
+    while news_count < PARTITION_COUNT || fill.is_none() || !is_lost_order_answered {
+        let message = fix.receive_message();
+        match message[&35].as_str() {
+            "B" => {
+                assert_eq!(message[&148], "History changed");
+                news_count += 1;
+            }
+            "j" => {
+                assert_eq!(message[&380], "0", "{message:?}");
+                is_lost_order_answered |= message[&379] == "lost";
+            }
+            _ if message[&150] == "F" => fill = Some(message),
+            _ => assert_eq!(message[&11], "kept"),
+        }
+    }
+
+    let fill = fill.unwrap();
+    assert_eq!(fill[&14], "2");
+    let new_order = fix.exchange_messages(&format!("{order}|11=new"), "150=0");
+    assert_ne!(new_order[&37], lost_order[&37]);
+    for tag in [17, 527] {
+        let values = [&lost_order, &lost_fill, &fill, &new_order].map(|message| &message[&tag]);
+        assert_eq!(std::collections::BTreeSet::from(values).len(), 4, "{values:?}");
+    }
+}
