@@ -55,8 +55,8 @@ impl StreamArguments {
                     eprintln!("warning: {address}: {reason}");
                 }
                 Some(SubscriberEvent::GenerationStarted { partition, fork }) => eprintln!(
-                    "warning: channel {partition} was restored or recovered after message {}",
-                    fork.last_number
+                    "warning: channel {partition} was restored or recovered after message {}, and continues after {}",
+                    fork.last_number, fork.generation
                 ),
                 Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
                 Some(event) => {

@@ -1,0 +1,53 @@
+# A history that went backwards
+
+## Problem
+
+After a restore or a forced recovery, a partition issued its lost numbers again. A native client missed new fills once
+the report numbers had passed its saved position. A FIX member discarded them as duplicate ExecIDs, and was told that
+acknowledged orders had never had an effect. The gateway lowered a FIX position to the end of the log without a word.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A generation counter in each login and subscription | Version 1, FIX and ITCH cannot send it. Two restores of one backup get the same count |
+| A random generation id, and a flag per session for old clients | The feed has no state per subscriber, and ExecIDs and trade ids still repeat |
+| Add a constant to every number | Two restores of one backup collide with each other |
+| **Continue every number at the Unix time in microseconds** | Chosen |
+
+A number then identifies its generation, so every position of every protocol is checked by one rule, and no login or saved
+position needs a new field. The ledger keeps each stream's last number before each generation. Nanoseconds would remove
+the limit of a million events per second on average, but exceed 2^53, which JSON readers round.
+
+ITCH sessions count from 1, so there the name changes instead. Five digits cannot both increase and differ between
+restores that are seconds apart, and released clients reject letters. The name is therefore the time modulo 22 hours.
+
+## The trigger
+
+A changed cluster id was the first idea. It misses a restore into a copy of the original `lotus init` directory, and
+says nothing about a forced recovery. A flag on the forced replica is lost in a crash, and another replica may lead.
+The term has neither fault: it is durable, and every later leader has one at least as high. Its upper 32 bits now count
+the overrides, and a leader whose ledger has seen fewer logs a generation before it serves.
+
+Starting a generation visits every session and order. Instead of a continuation, whose half-finished state every reader
+would have to handle, the live applier declines the command and rebuilds in the background. That also resets its rings and
+caches. The first version forgot that the rebuild fills a feed ring too; its assertion of consecutive numbers caught that.
+
+## What remains
+
+A deposed leader that is the only survivor can hold uncommitted entries whose numbers the lost majority used for other
+requests. Dropping them would lose acknowledged orders in the usual case, where the survivor merely has not learned the
+commit index. Renumbering them needs that index in the log, and a look-ahead in every replay. They keep their numbers,
+and the manual states the limit. This case is reasoned, not reproduced.
+
+## Evidence of loss
+
+A gateway sends its generation, fence count and report count with each fence. It has learned all three from committed
+output, so a log that ends before them stops the partition. So does a log that ends before a FIX position that the venue
+has stored. A native member's position is only a claim, and ends only its own login.
+
+## A current feed
+
+`is_current` meant that no fault was known, and a removed replica knows of none for an election timeout. It now needs a
+vote and evidence at most two heartbeats old. A timeout alone would still have been wrong for 200 ms of every move. A Raft
+heartbeat clamps its commit index to what the standby has, so it also says whether it did.
