@@ -106,6 +106,7 @@ fn split_at_byte(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
 }
 
 /// Names one report of a session, as `partition-number`. Every gateway gives it the same name.
+/// Parsing ignores the `-session` that follows it in an `ExecID`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReportId {
     /// The partition of the report.
@@ -117,6 +118,7 @@ pub struct ReportId {
 impl ParseValue<'_> for ReportId {
     fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
         let (partition, number) = split_at_byte(bytes, b'-').ok_or(FieldProblem::Malformed)?;
+        let number = split_at_byte(number, b'-').map_or(number, |(number, _session)| number);
         let partition =
             u64::parse_value(partition)?.try_into().or(Err(FieldProblem::OutOfRange))?;
         Ok(Self { partition: PartitionId(partition), number: u64::parse_value(number)? })

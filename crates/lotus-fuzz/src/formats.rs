@@ -84,7 +84,8 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     ];
     let kind =
         ReportKind::Rejected { request_id, order_id: OrderId(3), reason: RejectReason::Halted };
-    let labels = Some(Box::new(ReportLabels { request: Some(create_label()), order: None }));
+    let labels =
+        Some(Box::new(ReportLabels { request: Some(create_label()), ..Default::default() }));
     let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
     let downstream = [

@@ -200,7 +200,10 @@ impl Ledger {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
             }
-            Command::StartFormat2 => self.has_format_2_rules = true,
+            Command::StartFormat2 => {
+                self.has_format_2_rules = true;
+                self.sessions.labels.has_format_2_rules = true;
+            }
             Command::SetClusterId(cluster_id) => self.checkpoints.set_cluster_id(cluster_id),
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);

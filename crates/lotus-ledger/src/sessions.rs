@@ -246,7 +246,7 @@ impl SessionTable {
         }
         record.highest_request_id = record.highest_request_id.max(command.request_id);
         if let Some(label) = &command.label {
-            self.labels.start_request(command.session, command.request_id, label);
+            self.labels.start_request(command, label);
         }
         Some((record.firm, record.open_order_count))
     }

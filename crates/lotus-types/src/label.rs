@@ -1,7 +1,9 @@
 //! Text names for orders. Books know orders by number, so a protocol with text ids sends each
 //! request with a label, which is journaled and returned with the reports.
 
-use crate::{OrderId, OrderOptions, Price, Quantity, Report, Sequence, Side, TimeInForce};
+use crate::{
+    AveragePrice, OrderId, OrderOptions, Price, Quantity, Report, Sequence, Side, TimeInForce,
+};
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +104,46 @@ pub struct OrderLabel {
     pub terms: Option<(TimeInForce, OrderOptions)>,
 }
 
+/// How an order left the book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FinalStatus {
+    /// All of it traded.
+    Filled,
+    /// Its member or the venue canceled it.
+    Canceled,
+    /// Its trading day ended.
+    Expired,
+}
+
+/// What a partition keeps for a labeled order that has recently left the book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedOrder {
+    /// How it left the book.
+    pub status: FinalStatus,
+    /// See [`OrderLabel::entry_sequence`].
+    pub entry_sequence: Sequence,
+    /// Side of the order.
+    pub side: Side,
+    /// Total quantity.
+    pub quantity: Quantity,
+    /// Quantity that has traded, also under earlier order ids.
+    pub executed_quantity: Quantity,
+    /// Mean price of `executed_quantity`.
+    pub average_price: AveragePrice,
+}
+
+/// The state of the order that a rejected request names, if it has no live label.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TargetState {
+    /// The session has never had an order with that id in the instrument.
+    #[default]
+    NeverEntered,
+    /// The order has left the book.
+    Finished(FinishedOrder),
+    /// The order may have existed, but its state is not retained.
+    Unknown,
+}
+
 /// The labels that belong to one report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportLabels {
@@ -109,6 +151,10 @@ pub struct ReportLabels {
     pub request: Option<RequestLabel>,
     /// The label of the order after the report.
     pub order: Option<OrderLabel>,
+    /// Only for a rejected cancel, replace or status request.
+    pub target: TargetState,
+    /// Whether a command of format 1 caused the report, which then keeps its id of that release.
+    pub is_format_1: bool,
 }
 
 /// A report with its labels. They are boxed, so that a report without any grows by one word.
@@ -116,7 +162,7 @@ pub struct ReportLabels {
 pub struct LabeledReport {
     /// The report.
     pub report: Report,
-    /// `None` if neither its request nor its order has a label.
+    /// `None` stands for the default.
     pub labels: Option<Box<ReportLabels>>,
 }
 

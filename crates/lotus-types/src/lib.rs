@@ -25,8 +25,8 @@ pub use cache::prefetch;
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
 pub use label::{
-    Account, ClientOrderId, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH, OrderLabel, ReportLabels,
-    RequestKind, RequestLabel, RestatedTerms,
+    Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,
+    OrderLabel, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
 };
 pub use market::{
     Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,

@@ -108,7 +108,11 @@ impl Connection {
                     let text: &str = message.get_field(tag::TEXT)?;
                     return Ok(Some(create_logout(LogoutReason::InvalidReportNumber, text)));
                 }
-                BUSINESS_MESSAGE_REJECT => ledger.handle_refusal(message, events)?,
+                BUSINESS_MESSAGE_REJECT
+                    if message.get_field(tag::BUSINESS_REJECT_REASON) != Ok("1") =>
+                {
+                    ledger.handle_refusal(message, events)?
+                }
                 _ => ledger.handle_report(message, events)?,
             }
             Ok(None)

@@ -1,7 +1,8 @@
 //! Exactly-once accounting of a FIX session's requests and reports, across connections.
 
 use super::messages::{
-    RequestName, get_request_type, read_reason, read_report, read_request_name, write_request,
+    RequestName, get_request_type, has_name, read_reason, read_report, read_request_name,
+    read_text_value, write_request,
 };
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
 use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
@@ -160,13 +161,29 @@ impl Ledger {
         let id_tag = match message.get_type() {
             _ if message.find_field(tag::EXEC_TYPE)? == Some("I") => tag::SECONDARY_ORDER_ID,
             message_type::EXECUTION_REPORT => tag::EXEC_ID,
-            message_type::ORDER_CANCEL_REJECT => tag::SECONDARY_ORDER_ID,
+            message_type::ORDER_CANCEL_REJECT | message_type::BUSINESS_MESSAGE_REJECT => {
+                tag::SECONDARY_ORDER_ID
+            }
             _ => tag::ORDER_ID,
         };
-        // An earlier client of the session may have used names that are not numbers.
-        let name = read_request_name(message).unwrap_or(None);
-        let index = name.and_then(|name| self.find_by_name(name));
-        let Ok(ReportId { partition, number }) = message.get_field(id_tag) else {
+        let (index, id, timestamp) = if message.get_type() == message_type::BUSINESS_MESSAGE_REJECT
+        {
+            let (id, timestamp) =
+                (read_text_value(message, "id="), read_text_value(message, "time="));
+            // An earlier client of the session may have used the same message number.
+            let index = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?);
+            let name = message.get_field(tag::BUSINESS_REJECT_REF_ID)?;
+            (index.filter(|&index| has_name(&self.entries[index].request, name)), id, timestamp)
+        } else {
+            // An earlier client of the session may have used names that are not numbers.
+            let name = read_request_name(message).unwrap_or(None);
+            (
+                name.and_then(|name| self.find_by_name(name)),
+                message.get_field(id_tag),
+                message.get_field(tag::TRANSACT_TIME),
+            )
+        };
+        let Ok(ReportId { partition, number }) = id else {
             if let Some(index) = index
                 && let reason = read_reason(message)?
                 && let Some((Request { request_id, .. }, partition)) =
@@ -187,7 +204,7 @@ impl Ledger {
         let request = index.map(|index| &self.entries[index].request);
         let report = Report {
             number,
-            timestamp: message.get_field(tag::TRANSACT_TIME)?,
+            timestamp: timestamp?,
             symbol: match request {
                 Some(request) if id_tag == tag::SECONDARY_ORDER_ID => request.symbol,
                 _ => message.get_field(tag::SYMBOL)?,

@@ -2,10 +2,10 @@
 //!
 //! An order's `ClOrdID` is its order id in decimal. Other requests are named `symbol-request_id`.
 
-use lotus_fix::{FieldError, FieldProblem, Message, Writer, message_type, tag};
+use lotus_fix::{FieldError, FieldProblem, Message, ParseValue, Writer, message_type, tag};
 use lotus_types::{
     Action, CancelReason, CancelScope, Liquidity, OrderId, OrderOptions, ProtectionAction,
-    Quantity, ReportKind, Request, RequestId, Sequence,
+    Quantity, RejectReason, ReportKind, Request, RequestId, Sequence,
 };
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
@@ -66,6 +66,15 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
     };
 }
 
+/// Returns whether `name` is the `ClOrdID` of `request`.
+pub(super) fn has_name(request: &Request, name: &str) -> bool {
+    let order_id = request.action.get_created_order_id().unwrap_or(request.action.get_order_id());
+    match name.rsplit_once('-') {
+        Some((_, id)) => id.parse() == Ok(request.request_id.0),
+        None => name.parse() == Ok(order_id.0),
+    }
+}
+
 /// How a response names its request.
 pub(super) enum RequestName {
     Id(RequestId),
@@ -98,6 +107,17 @@ pub(super) fn read_reason<T: DeserializeOwned>(message: &Message) -> Result<T, F
     T::deserialize(name.into_deserializer()).map_err(|_: value::Error| error)
 }
 
+/// Reads the value after `prefix` in the `Text` of a `BusinessMessageReject`.
+pub(super) fn read_text_value<'a, T: ParseValue<'a>>(
+    message: &Message<'a>,
+    prefix: &str,
+) -> Result<T, FieldError> {
+    let text: &str = message.get_field(tag::TEXT)?;
+    let value = text.split("; ").find_map(|part| part.strip_prefix(prefix));
+    let value = value.ok_or(FieldProblem::Missing).and_then(|text| T::parse_value(text.as_bytes()));
+    value.map_err(|problem| FieldError { tag: tag::TEXT, problem })
+}
+
 /// Returns the report that `message` encodes. `request` is the one that it answers.
 pub(super) fn read_report(
     message: &Message,
@@ -105,8 +125,12 @@ pub(super) fn read_report(
 ) -> Result<ReportKind, FieldError> {
     let request_id = request.map_or(RequestId(0), |request| request.request_id);
     let is_rejection = match message.get_type() {
-        message_type::EXECUTION_REPORT => message.get_field::<&str>(tag::ORD_STATUS)? == "8",
-        message_type::ORDER_CANCEL_REJECT => true,
+        // The native protocol rejects a status request for a finished order.
+        message_type::EXECUTION_REPORT => matches!(
+            (message.get_field(tag::EXEC_TYPE)?, message.get_field(tag::LEAVES_QTY)?),
+            ("8", _) | ("I", Quantity(0))
+        ),
+        message_type::ORDER_CANCEL_REJECT | message_type::BUSINESS_MESSAGE_REJECT => true,
         _ if message.get_field::<u32>(tag::MASS_CANCEL_RESPONSE)? == 0 => true,
         _ => {
             let canceled_count = message.get_field(tag::TOTAL_AFFECTED_ORDERS)?;
@@ -115,7 +139,12 @@ pub(super) fn read_report(
     };
     if is_rejection {
         let order_id = request.map_or(OrderId(0), |request| request.action.get_order_id());
-        return Ok(ReportKind::Rejected { request_id, order_id, reason: read_reason(message)? });
+        let reason =
+            match (message.find_field(tag::EXEC_TYPE)?, message.find_field(tag::ORD_STATUS)?) {
+                (Some("I"), Some("2" | "4" | "C")) => RejectReason::UnknownOrder,
+                _ => read_reason(message)?,
+            };
+        return Ok(ReportKind::Rejected { request_id, order_id, reason });
     }
     let original_id = message.find_field(tag::ORIG_CL_ORD_ID)?;
     // The name of a cancel is not an order id.

@@ -2,7 +2,7 @@
 
 use super::application::{Application, Delivery, PartitionProgress, is_replayed};
 use super::in_doubt::get_request_key;
-use super::responses::{Response, ResponseId, get_rejection_type, write_business_reject};
+use super::responses::{Response, ResponseId, write_business_reject};
 use super::{Acceptor, AcceptorContext, REPLAY_COMPLETE_ID, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
@@ -100,10 +100,14 @@ impl Acceptor {
                 (RefuseReason::Unavailable, 0)
             }
             Decline::Invalid(reason) => {
-                let labels = &ReportLabels { request: Some(*label), order: None };
-                let id = ResponseId::Request(application.logon.epoch, label.message_number);
+                let labels = &ReportLabels { request: Some(*label), ..Default::default() };
+                let id = ResponseId::Request(
+                    application.logon.epoch,
+                    label.message_number,
+                    application.logon.session,
+                );
                 let response = Response { id, symbol, time: sender.output.wall_time, labels };
-                let header = (get_rejection_type(label.kind), Delivery::default());
+                let header = (response.get_rejection_type(label.kind), Delivery::default());
                 return application.send_response(sender, header, |writer| {
                     response.write_rejection(writer, label, reason)
                 });
@@ -156,8 +160,12 @@ impl Application {
         self.confirmation.count_message();
         self.report_log.add_report(sender.link.get_next_outbound(), ReportId { partition, number });
 
-        let labels = labels.as_deref().unwrap_or(&ReportLabels { request: None, order: None });
-        let id = ResponseId::Report(ReportId { partition, number });
+        let default_labels = ReportLabels::default();
+        let labels = labels.as_deref().unwrap_or(&default_labels);
+        let id = match labels.is_format_1 {
+            true => ResponseId::Format1Report(ReportId { partition, number }),
+            false => ResponseId::Report(ReportId { partition, number }, self.logon.session),
+        };
         let response = Response { id, symbol, time: report.timestamp, labels };
         let delivery = Delivery { is_report: true, is_resend };
         match (&labels.request, report.kind) {
@@ -177,7 +185,7 @@ impl Application {
             (Some(request), ReportKind::Rejected { reason, .. }) => {
                 self.send_response(
                     sender,
-                    (get_rejection_type(request.kind), delivery),
+                    (response.get_rejection_type(request.kind), delivery),
                     |writer| {
                         response.write_rejection(writer, request, reason);
                     },
@@ -222,7 +230,7 @@ impl Application {
         if let (Some(refusal), 0) = (refusal, canceled_count) {
             return self.refuse_request(sender, request, refusal, is_resend);
         }
-        let id = ResponseId::Request(self.logon.epoch, request.message_number);
+        let id = ResponseId::Request(self.logon.epoch, request.message_number, self.logon.session);
         let (symbol, labels) = (Symbol([0; 8]), &ReportLabels::default());
         let response = Response { id, symbol, time: sender.output.wall_time, labels };
         let delivery = Delivery { is_report: false, is_resend };

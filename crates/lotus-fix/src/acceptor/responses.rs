@@ -4,9 +4,9 @@
 use super::requests::get_message_type;
 use crate::{FormatValue, ReportId, ValueBuffer, Writer, message_type, tag};
 use lotus_types::{
-    AveragePrice, CancelReason, Liquidity, OrderId, OrderLabel, OrderOptions, Quantity,
-    RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel, Sequence, Side, Symbol,
-    Timestamp,
+    AveragePrice, CancelReason, FinalStatus, FinishedOrder, Liquidity, OrderId, OrderOptions,
+    Quantity, RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel, Sequence,
+    SessionId, Side, Symbol, TargetState, Timestamp,
 };
 use std::fmt::Display;
 
@@ -18,18 +18,21 @@ const REJECTED: &str = "8";
 /// `ExecID`, or `SecondaryOrderID` in a status report or a message without that field.
 #[derive(Clone, Copy)]
 pub(super) enum ResponseId {
-    Report(ReportId),
+    Report(ReportId, SessionId),
+    /// A report that the member may have got from format 1, and must recognize if it is repeated.
+    Format1Report(ReportId),
     /// The login epoch and the number of the request, for a response that is no single report.
-    Request(u64, u32),
+    Request(u64, u32, SessionId),
 }
 
 impl FormatValue for ResponseId {
     fn format_value(&self, buffer: &mut ValueBuffer) {
         match *self {
-            Self::Report(id) => id.format_value(buffer),
-            Self::Request(epoch, number) => {
+            Self::Report(id, session) => (id, session.0).format_value(buffer),
+            Self::Format1Report(id) => id.format_value(buffer),
+            Self::Request(epoch, number, session) => {
                 buffer.push(b'R');
-                (epoch, number).format_value(buffer);
+                ((epoch, number), session.0).format_value(buffer);
             }
         }
     }
@@ -136,16 +139,55 @@ impl Response<'_> {
         self.labels.order.as_ref().map(|order| order.client_order_id.as_str())
     }
 
+    fn get_finished_order(&self) -> Option<FinishedOrder> {
+        match self.labels.target {
+            TargetState::Finished(order) => Some(order),
+            _ => None,
+        }
+    }
+
+    /// Returns the `OrdStatus` of the order that a rejected request names, unless it is unknown.
+    fn find_target_status(&self, kind: RequestKind) -> Option<&'static str> {
+        Some(match (self.labels.order, self.labels.target) {
+            // A status report also needs the quantities, which only the book has.
+            (Some(_), _) if kind == RequestKind::Status => return None,
+            (Some(order), _) if order.has_executed => "1",
+            (Some(_), _) => "0",
+            (None, TargetState::NeverEntered) => REJECTED,
+            (None, TargetState::Finished(order)) => match order.status {
+                FinalStatus::Filled => "2",
+                FinalStatus::Canceled => "4",
+                FinalStatus::Expired => "C",
+            },
+            (None, TargetState::Unknown) => return None,
+        })
+    }
+
+    /// Returns the `MsgType` that rejects a request. FIX 4.4 has no `OrdStatus` for an unknown
+    /// state, so that takes a message without the field.
+    pub fn get_rejection_type(&self, kind: RequestKind) -> &'static str {
+        match kind {
+            RequestKind::New(_) => message_type::EXECUTION_REPORT,
+            RequestKind::CancelInstrument | RequestKind::CancelAll => {
+                message_type::ORDER_MASS_CANCEL_REPORT
+            }
+            _ if self.find_target_status(kind).is_none() => message_type::BUSINESS_MESSAGE_REJECT,
+            RequestKind::Status => message_type::EXECUTION_REPORT,
+            RequestKind::Cancel | RequestKind::Replace(_) => message_type::ORDER_CANCEL_REJECT,
+        }
+    }
+
     /// Writes `OrderID`, and the `Account` of the order or else of the request.
     fn write_order_id(&self, writer: &mut Writer) {
-        let ReportLabels { request, order } = self.labels;
+        let ReportLabels { request, order, .. } = self.labels;
         let account = order.as_ref().map(|order| &order.account);
         let account = account.or(request.as_ref().map(|request| &request.account));
         if let Some(account) = account.filter(|account| !account.is_empty()) {
             writer.put_text(tag::ACCOUNT, account.as_str());
         }
-        match self.labels.order {
-            Some(OrderLabel { entry_sequence, .. }) => {
+        let live_sequence = order.map(|order| order.entry_sequence);
+        match live_sequence.or(self.get_finished_order().map(|order| order.entry_sequence)) {
+            Some(entry_sequence) => {
                 writer.put_value(tag::ORDER_ID, (self.symbol, entry_sequence.0))
             }
             None => writer.put_text(tag::ORDER_ID, NO_ORDER_ID),
@@ -174,28 +216,64 @@ impl Response<'_> {
         }
     }
 
-    /// Writes the body of the message, of type [`get_rejection_type`], that rejects `request`.
+    /// Writes the body of the message, of type [`Self::get_rejection_type`], that rejects `request`.
     pub fn write_rejection(
         &self,
         writer: &mut Writer,
         request: &RequestLabel,
         reason: RejectReason,
     ) {
-        match request.kind {
-            RequestKind::New(_) | RequestKind::Status => {
-                self.write_order_rejection(writer, request, reason);
-            }
-            RequestKind::Cancel | RequestKind::Replace(_) => {
-                self.write_cancel_rejection(writer, request, reason);
-            }
-            RequestKind::CancelInstrument | RequestKind::CancelAll => {
+        match (request.kind, self.find_target_status(request.kind)) {
+            (RequestKind::New(_), _) => self.write_order_rejection(writer, request, reason),
+            (RequestKind::CancelInstrument | RequestKind::CancelAll, _) => {
                 // The dictionary declares this field as one character, so "99" would not validate.
                 let code = (reason == RejectReason::UnknownSymbol).then_some(1_u32);
                 writer.put_optional(tag::MASS_CANCEL_REJECT_REASON, code);
                 self.write_mass_cancel_report(writer, request, 0, false);
             }
+            (_, None) => return self.write_rejection_without_status(writer, request, reason),
+            (RequestKind::Status, Some(status)) => match self.get_finished_order() {
+                Some(order) => return self.write_final_status(writer, request, status, order),
+                None => self.write_order_rejection(writer, request, reason),
+            },
+            (RequestKind::Cancel | RequestKind::Replace(_), Some(status)) => {
+                self.write_cancel_rejection(writer, request, reason, status)
+            }
         }
         writer.put_explanation(format_args!("{reason:?}: {reason}"));
+    }
+
+    fn write_rejection_without_status(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        reason: RejectReason,
+    ) {
+        let (mut id, mut time) = (ValueBuffer::new(), ValueBuffer::new());
+        self.id.format_value(&mut id);
+        self.time.format_value(&mut time);
+        let (id, time) = (id.escape_ascii(), time.escape_ascii());
+        let text =
+            format_args!("{reason:?}: {reason}; see the order's last report; id={id}; time={time}");
+        write_business_reject(writer, request, 1, text);
+    }
+
+    fn write_final_status(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        status: &str,
+        order: FinishedOrder,
+    ) {
+        let FinishedOrder { side, quantity, executed_quantity, average_price, .. } = order;
+        writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
+        writer.put_value(tag::ORDER_QTY, quantity);
+        let unfilled = create_unfilled_state(OrderId(0), side, Quantity(0));
+        self.write_state(
+            writer,
+            ["I", status],
+            OrderState { executed_quantity, average_price, ..unfilled },
+        );
     }
 
     fn write_order_rejection(
@@ -234,16 +312,13 @@ impl Response<'_> {
         writer: &mut Writer,
         request: &RequestLabel,
         reason: RejectReason,
+        status: &str,
     ) {
         let code: u32 = match reason {
+            _ if self.get_finished_order().is_some() => 0,
             RejectReason::UnknownOrder | RejectReason::UnknownSymbol => 1,
             RejectReason::DuplicateOrderId => 6,
             _ => 99,
-        };
-        let status = match self.labels.order {
-            Some(OrderLabel { has_executed: false, .. }) => "0",
-            Some(_) => "1",
-            None => REJECTED,
         };
         let request_code = if request.kind == RequestKind::Cancel { "1" } else { "2" };
         self.write_order_id(writer);
@@ -306,17 +381,6 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
             OrderState { order_id, side, open_quantity, executed_quantity, average_price }
         }
         _ => create_unfilled_state(order_id, side, open_quantity),
-    }
-}
-
-/// Returns the `MsgType` that rejects a request.
-pub(super) fn get_rejection_type(kind: RequestKind) -> &'static str {
-    match kind {
-        RequestKind::New(_) | RequestKind::Status => message_type::EXECUTION_REPORT,
-        RequestKind::Cancel | RequestKind::Replace(_) => message_type::ORDER_CANCEL_REJECT,
-        RequestKind::CancelInstrument | RequestKind::CancelAll => {
-            message_type::ORDER_MASS_CANCEL_REPORT
-        }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Gateway {
     partition_count: u16,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
+    /// Whether reports are of commands that were logged in format 1.
+    pub is_format_1: bool,
 }
 
 impl Gateway {
@@ -156,7 +158,11 @@ impl Gateway {
         };
         let report = LabeledReport {
             report: Report { number, timestamp: Timestamp(0), symbol: request.symbol, kind },
-            labels: Some(Box::new(ReportLabels { request: Some(request.label), order: None })),
+            labels: Some(Box::new(ReportLabels {
+                request: Some(request.label),
+                is_format_1: self.is_format_1,
+                ..Default::default()
+            })),
         };
         self.run(|acceptor, context| {
             acceptor.handle_report(context, &report);

@@ -39,7 +39,7 @@ fn answers_resent_orders_from_the_replay_and_never_executes_them() {
     gateway.complete_replay(2);
 
     gateway.expect_messages(&[
-        "35=8|97=Y|11=journaled|17=0-2",
+        "35=8|97=Y|11=journaled|17=0-2-7",
         "35=j|97=Y|45=5|379=lost|380=4",
         "35=0|112=ReplayComplete",
         "35=1",
@@ -135,7 +135,7 @@ fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
     gateway.send("35=2|34=5|7=10|16=0");
     assert_eq!(gateway.context.effects, [Effect::Rewind(vec![1])]);
     gateway.accept_order(&request, 2);
-    gateway.expect_messages(&["35=4|34=10|36=20003", "35=1", "35=8|34=20004|97=Y|17=0-2"]);
+    gateway.expect_messages(&["35=4|34=10|36=20003", "35=1", "35=8|34=20004|97=Y|17=0-2-7"]);
 }
 
 #[test]
@@ -221,7 +221,7 @@ fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
         let kind = ReportKind::MassCanceled { request_id: min_request_id, canceled_count };
         let report = LabeledReport {
             report: Report { number: 1, timestamp: Timestamp(0), symbol, kind },
-            labels: Some(Box::new(ReportLabels { request: Some(label), order: None })),
+            labels: Some(Box::new(ReportLabels { request: Some(label), ..Default::default() })),
         };
 
         gateway.log_on("34=3");
@@ -247,4 +247,20 @@ fn accepts_a_checked_logon_although_the_previous_connection_has_advanced() {
     gateway.log_on("34=2");
 
     gateway.expect_messages(&["35=A|34=100004"]);
+}
+
+#[test]
+fn names_the_session_in_each_exec_id_except_one_from_before_the_upgrade() {
+    let mut gateway = Gateway::start();
+    gateway.is_format_1 = true;
+    gateway.enter_order(2, "a", 1);
+    gateway.is_format_1 = false;
+    let request = gateway.enter_order(3, "b", u64::MAX);
+    gateway.run(|acceptor, context| {
+        let decline = Decline::Invalid(RejectReason::UnknownSymbol);
+        acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+        Ok(())
+    });
+
+    gateway.expect_messages(&["17=0-1", "17=0-18446744073709551615-7", "17=R1800000000000000-3-7"]);
 }

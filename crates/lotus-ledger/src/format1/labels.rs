@@ -19,7 +19,7 @@ impl From<LabelTable> for labels::LabelTable {
         Self {
             orders: convert_values(old.orders),
             session_filter: old.session_filter,
-            request: None,
+            ..Self::default()
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Converted snapshots against replays of the same log, and the switch to format 2.
 
 use crate::encoding::{Item, append_encoded};
-use crate::{Command, EntryHeader, Replay};
+use crate::{Command, EntryHeader, OutputSink, Replay, RoutedReport};
 use lotus_types::Timestamp;
 
 /// Returns four entries of format 1, each with the format 1 snapshot after it. They contain limits,
@@ -36,4 +36,21 @@ fn starts_format_2_rules_at_the_logged_command_and_keeps_them_in_snapshots() {
 
     let restored = Replay::decode_snapshot(&replay.encode_snapshot(), 2).unwrap();
     assert!(restored.ledger.has_format_2_rules());
+}
+
+/// Collects the `is_format_1` of each report.
+impl OutputSink for Vec<bool> {
+    fn handle_report(&mut self, report: &RoutedReport) {
+        self.push(report.labels.as_ref().is_some_and(|labels| labels.is_format_1));
+    }
+}
+
+#[test]
+fn marks_every_report_so_that_it_keeps_its_exec_id() {
+    let (mut replay, mut flags) = (Replay::new(1), Vec::<bool>::new());
+    for (index, (entry, _)) in (1..).zip(list_entries_and_snapshots()) {
+        replay.ledger.apply_entry(index, entry, &mut replay.books, &mut flags).unwrap();
+    }
+
+    assert!(!flags.is_empty() && !flags.contains(&false), "{flags:?}");
 }

@@ -56,7 +56,7 @@ fn cancels_an_order_whose_resent_replace_was_refused_for_an_unknown_arrival_time
 fn delivers_reports_in_order_when_a_gap_exceeds_the_resend_limit() {
     let violations = find_violations(0, enable_scripted_fix, |simulation, _| {
         // The member queues the messages after report 2, and repeats its ResendRequest after 1 s.
-        simulation.members[0].garble_messages(&["17=0-2", "35=2"]);
+        simulation.members[0].garble_messages(&["17=0-2-0", "35=2"]);
         for order_id in 1..=1200 {
             send_actions(simulation, &[create_order(order_id, Side::Buy, 10)]);
             if order_id == 20 {

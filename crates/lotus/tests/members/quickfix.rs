@@ -1,9 +1,13 @@
 //! Stock QuickFIX, which validates every message against its stock dictionary.
 
+mod order_states;
+mod refusals;
+
 use crate::venue::*;
 use lotus_testing::{Tool, get_repository_path, run_tool};
 use lotus_types::{ReportKind, Side, Symbol};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Once;
 use std::time::Duration;
@@ -26,19 +30,24 @@ impl QuickFix {
     }
 
     fn start(venue: &Venue) -> Self {
+        Self::start_at(venue, &venue.cluster.get_config().list_fix_addresses(), 1)
+    }
+
+    fn start_at(venue: &Venue, addresses: &[SocketAddr], heartbeat_seconds: u32) -> Self {
         static BUILD: Once = Once::new();
         let script = get_repository_path("scripts/build-quickfix-client");
         BUILD.call_once(|| _ = run_tool(&mut Command::new(script)));
         let [store, path] = ["store", "client.cfg"].map(|name| venue.directory.path().join(name));
         let example = std::fs::read_to_string(get_repository_path("examples/quickfix/client.cfg"));
         let mut settings = (example.unwrap().replace("SenderCompID=1", "SenderCompID=0"))
+            .replace("HeartBtInt=1", &format!("HeartBtInt={heartbeat_seconds}"))
             .replace("target/quickfix/store", store.to_str().unwrap());
         let config = venue.cluster.get_config();
         if config.settings.force_tls {
             settings = (settings.replace("#Certification", "Certification"))
                 .replace("cluster/tls/ca.pem", config.get_ca_file().to_str().unwrap());
         }
-        for (node, address) in config.list_fix_addresses().iter().enumerate() {
+        for (node, address) in addresses.iter().enumerate() {
             settings =
                 settings.replace(&format!("=7{node}04\n"), &format!("={}\n", address.port()));
         }
@@ -103,8 +112,8 @@ fn trades_with_every_request_type() {
         ("35=G|41=second|11=x|55=AAPL|54=1|38=9|40=2|44=1.001", "35=9|39=1|434=2|102=99|11=x"),
         ("35=D|11=second|55=AAPL|54=1|38=1|40=2|44=100", "150=8|39=8|103=6|37=NONE"),
         ("35=F|41=second|11=c|55=AAPL|54=1|38=80", "150=4|39=4|11=c|41=second|38=80|151=0|14=40"),
-        ("35=F|41=second|11=d|55=AAPL|54=1|38=80", "35=9|11=d|41=second|39=8|434=1|102=1"),
-        ("35=H|11=second|55=AAPL|54=1", "150=I|39=8|103=5"),
+        ("35=F|41=second|11=d|55=AAPL|54=1|38=80", "35=9|11=d|41=second|39=4|434=1|102=0"),
+        ("35=H|11=second|55=AAPL|54=1", "150=I|39=4|38=80|151=0|14=40|6=101.5"),
         ("35=D|11=e|55=NOPE|54=1|38=1|40=2|44=1", "150=8|103=1|11=e|55=NOPE"),
         ("35=q|11=f|530=1|55=NOPE", "35=r|531=0|532=1"),
         ("35=D|11=g|55=AAPL|54=1|38=1|40=3|99=5", "35=3|371=99|372=D|373=2"),
@@ -230,7 +239,7 @@ fn resumes_from_a_position_that_is_older_than_the_retained_history() {
     fix.exchange_messages("35=F|41=resting|11=c|55=AAPL|54=1", "150=4|41=resting|14=7");
     fix.0.wait_for_success();
     // The notice is not repeated.
-    QuickFix::log_on(&venue).exchange_messages("35=H|11=resting|55=AAPL|54=1", "150=I|39=8");
+    QuickFix::log_on(&venue).exchange_messages("35=H|11=resting|55=AAPL|54=1", "150=I|39=4|14=7");
 }
 
 /// What a trading application knows once it has dropped the duplicates.

@@ -1,13 +1,19 @@
 //! The text names of a partition's live orders, so that any gateway can name an order in a report.
 
+mod recent_orders;
+
+use crate::RequestCommand;
 use lotus_types::{
-    Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestLabel,
-    SessionId, Symbol,
+    Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestKind,
+    RequestLabel, SessionId, Symbol, TargetState,
 };
+use recent_orders::{RecentOrders, Resolution};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 const FILTER_WORD_COUNT: usize = 1024;
+/// Bounds the work of rejecting a cancel that follows a long chain of failed replaces.
+const MAX_LOOKUP_COUNT: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LabelTable {
@@ -18,7 +24,16 @@ pub(crate) struct LabelTable {
     pub(crate) session_filter: Vec<u64>,
     /// The labeled request that is being applied, until its outcome is reported.
     #[serde(skip)]
-    pub(crate) request: Option<(SessionId, RequestId, RequestLabel)>,
+    pub(crate) request: Option<PendingRequest>,
+    /// Has each session that has sent a label in format 2.
+    pub(crate) recent_orders: BTreeMap<SessionId, RecentOrders>,
+    pub(crate) has_format_2_rules: bool,
+}
+
+pub(crate) struct PendingRequest {
+    key: (SessionId, Option<RequestId>),
+    label: RequestLabel,
+    previous_order_ids: Box<[OrderId]>,
 }
 
 impl LabelTable {
@@ -28,11 +43,15 @@ impl LabelTable {
         (session.0 as usize / 64 % FILTER_WORD_COUNT, 1 << (session.0 % 64))
     }
 
-    pub fn start_request(&mut self, session: SessionId, id: RequestId, label: &RequestLabel) {
-        let (index, bit) = Self::get_filter_position(session);
+    pub fn start_request(&mut self, command: &RequestCommand, label: &RequestLabel) {
+        let (index, bit) = Self::get_filter_position(command.session);
         self.session_filter.resize(FILTER_WORD_COUNT, 0);
         self.session_filter[index] |= bit;
-        self.request = Some((session, id, *label));
+        self.request = Some(PendingRequest {
+            key: (command.session, Some(command.request_id)),
+            label: *label,
+            previous_order_ids: command.previous_order_ids.clone(),
+        });
     }
 
     /// Follows `report`'s change to its order, and returns its labels.
@@ -43,19 +62,63 @@ impl LabelTable {
         report: &Report,
     ) -> Option<Box<ReportLabels>> {
         let (index, bit) = Self::get_filter_position(session);
-        self.session_filter.get(index).filter(|&word| word & bit != 0)?;
+        if self.has_format_2_rules {
+            self.session_filter.get(index).filter(|&word| word & bit != 0)?;
+        }
         self.find_labels(session, report)
     }
 
     #[inline(never)]
     fn find_labels(&mut self, session: SessionId, report: &Report) -> Option<Box<ReportLabels>> {
-        let request = (self.request)
-            .take_if(|(sender, id, _)| {
-                *sender == session && report.kind.get_request_id() == Some(*id)
-            })
-            .map(|(.., label)| label);
+        let pending =
+            self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
+        let request = pending.as_ref().map(|request| request.label);
         let order = self.update_order(session, report, request.as_ref());
-        (request.is_some() || order.is_some()).then(|| Box::new(ReportLabels { request, order }))
+        let mut labels = ReportLabels {
+            request,
+            order,
+            is_format_1: !self.has_format_2_rules,
+            ..Default::default()
+        };
+        let recent_orders = match request {
+            Some(_) if self.has_format_2_rules => {
+                Some(self.recent_orders.entry(session).or_insert_with(|| RecentOrders::new(report)))
+            }
+            _ => self.recent_orders.get_mut(&session),
+        };
+        match (recent_orders, pending, report.kind) {
+            (None, ..) => {}
+            (_, Some(request), ReportKind::Rejected { order_id, .. })
+                if !matches!(request.label.kind, RequestKind::New(_)) =>
+            {
+                let order_ids = std::iter::once(order_id).chain(request.previous_order_ids);
+                (labels.order, labels.target) = self.find_target(session, report.symbol, order_ids);
+            }
+            (Some(recent_orders), ..) => recent_orders.handle_report(report, order.as_ref()),
+        }
+        (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels))
+    }
+
+    /// Returns the live label or else the state of the first of `order_ids` that has named an order.
+    fn find_target(
+        &self,
+        session: SessionId,
+        symbol: Symbol,
+        mut order_ids: impl Iterator<Item = OrderId>,
+    ) -> (Option<OrderLabel>, TargetState) {
+        let recent_orders = &self.recent_orders[&session];
+        let find_label = |order_id| self.orders.get(&(session, order_id, symbol)).copied();
+        let target = order_ids.by_ref().take(MAX_LOOKUP_COUNT).find_map(|order_id| {
+            let live_id = find_label(order_id).map(|_| Resolution::Renamed(order_id));
+            Some(match live_id.or_else(|| recent_orders.resolve_id(order_id, symbol))? {
+                Resolution::Renamed(order_id) => (find_label(order_id), TargetState::Unknown),
+                Resolution::Final(state) => (None, state),
+            })
+        });
+        target.unwrap_or_else(|| match order_ids.next() {
+            Some(_) => (None, TargetState::Unknown),
+            None => (None, recent_orders.get_default_state()),
+        })
     }
 
     fn update_order(

@@ -1,0 +1,63 @@
+//! Answers about orders that are not live under the id in the request.
+
+use super::QuickFix;
+use crate::fix::RawSession;
+use crate::venue::*;
+use lotus_types::Side;
+
+const BUY: &str = "55=AAPL|54=1|38=9|40=2|44=100";
+
+fn create_cancel(name: &str) -> String {
+    format!("35=F|41={name}|11=cancel|55=AAPL|54=1")
+}
+
+fn create_status_request(name: &str) -> String {
+    format!("35=H|11={name}|55=AAPL|54=1")
+}
+
+#[test]
+fn reports_the_final_state_of_recent_orders_and_no_state_of_older_ones() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages(&format!("35=D|11=a|{BUY}"), "150=0|17=0-1-0");
+    fix.exchange_messages(&create_cancel("never"), "35=9|39=8|102=1|37=NONE");
+    fix.exchange_messages(&format!("35=G|41=a|11=b|{BUY}"), "150=5");
+    fix.exchange_messages(&create_cancel("a"), "35=9|39=0|102=1|37=AAPL-1");
+    fix.exchange_messages(&create_status_request("a"), "35=j|379=a|380=1");
+    let mut seller = RawSession::log_on(&venue, 1, [1, 1], 1);
+    seller.send("D", "11=a|55=AAPL|54=2|38=9|40=2|44=100");
+    seller.expect_messages(&["35=A", "150=0|17=0-1-1"]);
+    fix.expect_message("150=F|39=2");
+
+    fix.exchange_messages(&format!("35=G|41=b|11=c|{BUY}"), "35=9|39=2|102=0|434=2");
+    for name in ["a", "b", "c"] {
+        fix.exchange_messages(&create_cancel(name), "35=9|39=2|102=0|37=AAPL-1");
+    }
+    for index in 0..128 {
+        let expected = "150=I|39=2|37=AAPL-1|38=9|14=9|151=0|6=100";
+        fix.exchange_messages(&create_status_request("b"), expected);
+        fix.exchange_messages(&format!("35=D|11={index}|{BUY}|59=3"), "150=0");
+        fix.expect_message("150=4");
+    }
+
+    for request in [create_cancel("b"), create_status_request("b")] {
+        assert!(!fix.exchange_messages(&request, "35=j|380=1").contains_key(&39));
+    }
+    fix.exchange_messages(&create_cancel("0"), "35=9|39=4|102=0");
+    fix.exchange_messages(&format!("35=D|11=9|{BUY}"), "150=0");
+    venue.run_command("admin phase closed", 0);
+    venue.run_command("admin end-day", 0);
+    fix.expect_message("150=C");
+    fix.exchange_messages(&create_status_request("9"), "150=I|39=C");
+}
+
+#[test]
+fn reports_no_state_of_an_order_from_the_native_protocol() {
+    let venue = Venue::start();
+    submit_action(&mut venue.connect_client(0, 1), create_order(7, Side::Buy, 9, "100"));
+    let mut fix = QuickFix::log_on(&venue);
+    fix.expect_message("150=0|11=7");
+
+    let replace = "35=G|41=7|11=b|55=AAPL|54=1|38=9|40=2|44=100.001";
+    assert!(fix.exchange_messages(replace, "35=j|380=1")[&58].starts_with("InvalidPrice"));
+}
