@@ -139,19 +139,17 @@ impl FixSession {
                     SessionEvent::Refused { request_id, reason },
                 );
             }
-            message_type => {
-                let (report, exec_id) = match message_type {
-                    "8" => (message.decode_execution_report()?, message.get_text(17)?),
-                    "9" => (message.decode_rejection()?, message.get_text(198)?),
-                    _ => return None,
-                };
+            _ => {
+                let (report, exec_id) = message.decode_report()?;
                 self.workload.handle_report(&report);
                 let is_possible_duplicate = message.has_flag(43) || message.has_flag(97);
                 let header = ReportHeader::Fix {
                     exec_id_hash: compute_hash(exec_id),
                     is_possible_duplicate,
                 };
-                let partition = get_request_partition(report.order_id, partition_count);
+                // One of the two ids may be 0, and both belong to the same partition.
+                let partition =
+                    get_request_partition(report.request_id.max(report.order_id), partition_count);
                 context.record_event(partition, session, SessionEvent::Reported { header, report });
             }
         }

@@ -110,22 +110,25 @@ impl<'a> Message<'a> {
         format!("{whole}{fraction:0<scale$}").parse().ok().filter(|_| fraction.len() <= scale)
     }
 
-    /// Decodes an `OrderCancelReject`.
-    pub fn decode_rejection(&self) -> Option<Report> {
-        let symbol = Symbol::NONE;
-        let (request_id, order_id) = (self.get_integer(11)?, self.get_integer(41)?);
-        // `CxlRejReason` is "too late to cancel" or "unknown order".
-        (self.get_integer(102)? <= 1).then_some(Report {
-            symbol,
-            sequence: 0,
-            request_id,
-            order_id,
-            body: ReportBody::Rejected,
-        })
+    /// Returns a journaled report and its `ExecID`.
+    pub fn decode_report(&self) -> Option<(Report, &'a str)> {
+        let (request_id, exec_id) = match self.get_text(35)? {
+            "8" => return self.decode_execution_report().zip(self.get_text(17)),
+            // `CxlRejReason` is "too late to cancel" or "unknown order".
+            "9" if self.get_integer(102)? <= 1 => (self.get_integer(11)?, self.get_text(198)?),
+            // The same rejection, when the venue no longer retains the order's final state.
+            "j" if self.get_integer(380)? == 1 && self.get_reason()? == "UnknownOrder" => {
+                let mut parts = self.get_text(58)?.split("; ");
+                (self.get_integer(379)?, parts.find_map(|part| part.strip_prefix("id="))?)
+            }
+            _ => return None,
+        };
+        let (symbol, body) = (Symbol::NONE, ReportBody::Rejected);
+        Some((Report { symbol, sequence: 0, request_id, order_id: 0, body }, exec_id))
     }
 
     /// Decodes an `ExecutionReport`, whose `OrdStatus` must agree with its quantities.
-    pub fn decode_execution_report(&self) -> Option<Report> {
+    fn decode_execution_report(&self) -> Option<Report> {
         let side = Side::decode(self.get_text(54)?.parse().ok()?)?;
         let (client_order_id, open_quantity) = (self.get_integer(11)?, self.get_integer(151)?);
         let totals = Totals {
