@@ -116,6 +116,9 @@ impl PartitionChecker {
                 self.subscribers.check_snapshots(&self.model, &mut self.violations);
                 let is_required = self.options.requires_delivery(*timestamp);
                 self.subscribers.set_delivery_required(is_required, &self.model);
+                if let lotus_types::BookControl::StartGeneration(generation) = *control {
+                    self.start_generation(generation);
+                }
                 self.model.check_control(*timestamp, *symbol, *control, &mut self.violations);
             }
             JournalRecord::Skipped(symbol) => {
@@ -142,6 +145,18 @@ impl PartitionChecker {
                 self.model.check_feed_message(*message, &mut self.violations);
                 self.subscribers.check_message(message, &mut self.violations);
             }
+        }
+    }
+
+    /// Must precede the model's step, which forgets where each stream had arrived.
+    fn start_generation(&mut self, generation: u64) {
+        if std::mem::replace(&mut self.drop_copies.generation, generation) == generation {
+            return;
+        }
+        let create_fork = |last_number| lotus_types::Fork { last_number, generation };
+        self.subscribers.gaps.apply_fork(create_fork(self.model.get_last_feed_number()));
+        for (&session, history) in &mut self.sessions {
+            history.gaps.apply_fork(create_fork(self.model.get_last_report_number(session)));
         }
     }
 

@@ -9,6 +9,7 @@ pub(crate) struct DropCopies {
     /// What subscribers of each firm received under each number, until the journal shows it.
     received: BTreeMap<(FirmId, u64), Vec<DropCopy>>,
     report_counts: BTreeMap<FirmId, u64>,
+    pub(crate) generation: u64,
 }
 
 impl DropCopies {
@@ -28,7 +29,7 @@ impl DropCopies {
         violations: &mut Violations,
     ) {
         let number = self.report_counts.entry(firm).or_default();
-        *number += 1;
+        *number = self.generation.max(*number) + 1;
         let expected = DropCopy { number: *number, session, report };
         for actual in self.received.remove(&(firm, *number)).unwrap_or_default() {
             if actual != expected {

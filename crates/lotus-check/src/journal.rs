@@ -73,6 +73,11 @@ impl JournalModel {
         self.output.last_feed_number
     }
 
+    pub(crate) fn get_last_report_number(&self, session: SessionId) -> u64 {
+        let number = self.output.last_report_numbers.get(&session).copied().unwrap_or(0);
+        number.max(self.output.generation)
+    }
+
     pub(crate) fn list_instrument(&mut self, instrument: Instrument) {
         self.books
             .entry(instrument.symbol)

@@ -24,6 +24,7 @@
 
 mod checker;
 mod drop_copy;
+mod gaps;
 mod journal;
 mod protection;
 mod recording;

@@ -50,6 +50,7 @@ pub(crate) struct SessionHistory {
     /// Received reports that the journal has not shown yet.
     reports: CompactQueue<Report>,
     received_numbers: Option<(u64, u64)>,
+    pub(crate) gaps: crate::gaps::Gaps,
     is_caught_up: bool,
     /// The resolution of the timestamps in `reports`, in nanoseconds.
     timestamp_resolution: u64,
@@ -67,6 +68,7 @@ impl SessionHistory {
             next_index: 0,
             reports: CompactQueue::default(),
             received_numbers: None,
+            gaps: Default::default(),
             is_caught_up: false,
             timestamp_resolution: 1,
             last_order_requests: FxHashMap::default(),
@@ -124,10 +126,11 @@ impl SessionHistory {
             self.received_numbers.unwrap_or((report.number, report.number.wrapping_sub(1)));
         if report.number != last.wrapping_add(1) {
             let session = self.session;
-            add_violation!(violations, "session {session} received {report:?} after number {last}");
+            let description = format!("session {session} received {report:?} after number {last}");
             if report.number <= last {
-                return;
+                return add_violation!(violations, "{description}");
             }
+            self.gaps.add_gap(last, report.number, description);
         }
         self.received_numbers = Some((first, report.number));
         self.reports.push_back(report);
@@ -309,6 +312,7 @@ impl SessionHistory {
 
     /// Checks what remains after the end of the journal.
     pub(crate) fn check_end(&self, violations: &mut Violations) {
+        self.gaps.check_end(violations);
         let session = self.session;
         for TrackedRequest { sent, outcome, state, .. } in &self.requests {
             let is_journaled = matches!(state, JournalState::Succeeded | JournalState::Rejected);

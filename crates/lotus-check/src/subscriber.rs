@@ -22,6 +22,7 @@ struct Stream {
 #[derive(Default)]
 pub(crate) struct Subscribers {
     streams: BTreeMap<SubscriberId, Stream>,
+    pub(crate) gaps: crate::gaps::Gaps,
     /// Number of the first message after the last one that the subscribers must have received.
     first_trailing_number: Option<u64>,
     /// Unchecked snapshots by `next_number`.
@@ -49,10 +50,16 @@ impl Subscribers {
             SubscriberEvent::Message(message) => {
                 let expected = stream.next_number.unwrap_or(message.number);
                 if message.number != expected {
-                    add_violation!(
-                        violations,
-                        "{subscriber:?} received {message:?} instead of number {expected}"
-                    );
+                    let description =
+                        format!("{subscriber:?} received {message:?} instead of number {expected}");
+                    match message.number < expected {
+                        true => add_violation!(violations, "{description}"),
+                        false => self.gaps.add_gap(
+                            expected.saturating_sub(1),
+                            message.number,
+                            description,
+                        ),
+                    }
                 }
                 if message.number >= expected {
                     stream.next_number = Some(message.number.saturating_add(1));
@@ -136,6 +143,7 @@ impl Subscribers {
 
     /// Checks what remains after the end of the journal.
     pub(crate) fn check_end(&mut self, model: &JournalModel, violations: &mut Violations) {
+        self.gaps.check_end(violations);
         self.check_snapshots(model, violations);
         for (subscriber, Snapshot { next_number, .. }) in self.snapshots.values().flatten() {
             add_violation!(

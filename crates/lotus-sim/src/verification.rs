@@ -225,8 +225,11 @@ impl Simulation {
                     .map_err(|cause| format!("channel {partition}: {cause}"))?;
             }
             self.check_drop_copy_delivery(partition, journal)?;
-            let is_feed = |record: &&JournalRecord| matches!(record, JournalRecord::Feed(_));
-            let expected = Some(journal.iter().filter(is_feed).count() as u64 + 1);
+            let last_number = journal.iter().rev().find_map(|record| match record {
+                JournalRecord::Feed(message) => Some(message.number),
+                _ => None,
+            });
+            let expected = Some(last_number.unwrap_or(0) + 1);
             let get_number = |subscriber: &Subscriber| subscriber.get_next_number(partition);
             if let Some(actual) =
                 self.subscribers.iter().map(get_number).find(|number| *number < expected)

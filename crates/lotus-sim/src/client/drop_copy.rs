@@ -38,7 +38,7 @@ impl DropCopyClient {
                         .get_partition_mut(partition)
                         .record_drop_copy(self.firm, copy);
                 }
-                SubscriberEvent::Subscribed { .. } => {}
+                SubscriberEvent::Subscribed { .. } | SubscriberEvent::GenerationStarted { .. } => {}
                 SubscriberEvent::Disconnected { ref reason, .. }
                     if !super::is_protocol_violation(reason) => {}
                 _ => context.violations.push(format!("drop copy: {event:?}")),

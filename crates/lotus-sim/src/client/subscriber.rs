@@ -112,6 +112,8 @@ impl Subscriber {
                 self.record_event(partition, Recorded::Snapshot(snapshot), context);
                 self.record_event(partition, Recorded::Started(next_number), context);
             }
+            // The checker compares the jump in the numbers with the journal.
+            SubscriberEvent::GenerationStarted { .. } => {}
             SubscriberEvent::Disconnected { ref reason, .. }
                 if !super::is_protocol_violation(reason) => {}
             _ => context.violations.push(format!("subscriber: {event:?}")),

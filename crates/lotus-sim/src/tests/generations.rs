@@ -10,7 +10,7 @@ use lotus_client::StreamEvent;
 use lotus_partition::MarketRequest;
 use lotus_types::{ReportKind, Side, TradingPhase};
 
-fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
+pub(super) fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
     let leader = simulation.find_leader(PARTITION).expect("the partition has a leader");
     simulation.nodes[leader]
         .submit_market_request(MarketRequest::SetPhase { phase }, simulation.now);
@@ -67,7 +67,7 @@ fn stops_every_connected_client_whose_messages_a_forced_recovery_loses() {
                 simulation.run_for(SECOND)
             })?;
 
-            let expected = ["InvalidReportNumber", "HistoryLost", "GenerationStarted"];
+            let expected = ["InvalidReportNumber", "HistoryLost"];
             assert_eq!(
                 events.iter().find(|event| !expected.iter().any(|text| event.contains(text))),
                 None
@@ -105,7 +105,7 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
 
                 let events = lose_history(simulation, roles, |_| Ok(()))?;
 
-                assert_eq!(events.iter().find(|event| !event.contains("GenerationStarted")), None);
+                assert_eq!(events, Vec::<String>::new());
                 assert_eq!(count_fills(simulation), 0);
                 set_phase(simulation, TradingPhase::Continuous)?;
                 assert_eq!(count_fills(simulation), 2);
