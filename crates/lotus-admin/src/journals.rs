@@ -5,7 +5,7 @@ use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{ClusterId, Identity, OsFileSystem, StoreContents, read_identity, read_store};
 use lotus_partition::audit::ClusterJournals;
 use lotus_partition::journal_copy::CopyName;
-use lotus_placement::Layout;
+use lotus_placement::{Layout, check_founding};
 use lotus_types::NodeId;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -31,11 +31,12 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         read_store(Arc::new(OsFileSystem), &node.data_directory, identity)
     };
     let (mut stores, mut errors, mut empty_nodes) = (Vec::new(), Vec::new(), Vec::new());
-    let mut missing_nodes = Vec::new();
+    let (mut missing_nodes, placement) = (Vec::new(), crate::compute_placement(config));
     let nodes = config.iterate_members().filter(|node| node.has_role(Role::Matching));
     for (node, result) in crate::map_concurrently(nodes, |node| (node, read_node(node))) {
         match result {
             Ok(store) if !store.list_groups().is_empty() => {
+                check_founding(&store, NodeId(node.id), &placement)?;
                 stores.push((node.id, store));
                 continue;
             }

@@ -1,20 +1,28 @@
-//! One file of a data directory that belongs to no group and is replaced as a whole.
+//! The files of a data directory that belong to no group and are replaced as a whole.
 
-use crate::Result;
+use std::path::Path;
+use std::sync::Arc;
+
 use crate::directory::Directory;
 use crate::format::{FileKind, FileLabel};
+use crate::{FileSystem, Identity, Result};
 
 const FILE_NAME: &str = "state";
+const FOUNDING_FILE_NAME: &str = "founding";
 
 /// The state that a node needs before it starts any group. Every method blocks.
 #[derive(Clone)]
 pub struct StateFile(pub(crate) Directory);
 
 impl StateFile {
+    /// Returns the state of the data directory `directory` without locking or reading it.
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, identity: Identity) -> Self {
+        Self(Directory::new(file_system, directory, identity))
+    }
+
     /// Returns the verified contents, or `None` if the file was never written.
     pub fn read(&self) -> Result<Option<Vec<u8>>> {
-        let is_present = self.0.list_names()?.iter().any(|name| name == FILE_NAME);
-        is_present.then(|| self.0.read_body(FILE_NAME, self.get_label())).transpose()
+        self.read_file(FILE_NAME, self.get_label())
     }
 
     /// Replaces the contents atomically and durably.
@@ -22,8 +30,27 @@ impl StateFile {
         self.0.write_body(FILE_NAME, self.get_label(), bytes)
     }
 
+    /// Returns the values that were fixed at the cluster's creation, if they were recorded.
+    pub fn read_founding_record(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(FOUNDING_FILE_NAME, self.get_founding_label())
+    }
+
+    /// Replaces that record atomically and durably.
+    pub fn write_founding_record(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(FOUNDING_FILE_NAME, self.get_founding_label(), bytes)
+    }
+
     pub(crate) fn check_compatibility(&self) -> Result<()> {
         self.0.check_compatibility(FILE_NAME, self.get_label())
+    }
+
+    fn read_file(&self, name: &str, label: FileLabel) -> Result<Option<Vec<u8>>> {
+        let is_present = self.0.list_names()?.iter().any(|other| other == name);
+        is_present.then(|| self.0.read_body(name, label)).transpose()
+    }
+
+    fn get_founding_label(&self) -> FileLabel {
+        FileLabel { index: 1, ..self.get_label() }
     }
 
     fn get_label(&self) -> FileLabel {

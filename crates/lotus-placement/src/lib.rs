@@ -9,6 +9,7 @@
 
 mod change;
 mod compaction;
+mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gossip;
@@ -25,6 +26,7 @@ mod submission;
 mod voter;
 
 pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};
+pub use founding::{FoundingError, check_founding, check_founding_record, record_founding};
 pub use handle::{Control, ControlOptions, ControlStatus};
 pub use hosting::GroupHost;
 pub use layout::{JoinedNode, Layout, LayoutChange};

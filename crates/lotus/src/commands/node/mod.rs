@@ -5,13 +5,17 @@ mod logging;
 mod options;
 mod restart;
 
-use anyhow::{Context, Result, bail};
-use lotus_admin::Interrupt;
+use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::{Interrupt, compute_placement};
 use lotus_config::ClusterConfig;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
-use lotus_journal::{ClusterId, Identity, LogDevice, OsFileSystem, open_store};
+use lotus_journal::{
+    ClusterId, FileSystem, Identity, LogDevice, OsFileSystem, StateFile, open_store,
+};
 use lotus_node::Node;
+use lotus_placement::{check_founding, check_founding_record, record_founding};
 use lotus_runtime::{ExitReason, System};
+use lotus_types::NodeId;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,6 +41,9 @@ pub struct Arguments {
     /// The format of log lines
     #[arg(long, value_name = "FORMAT", env = "LOTUS_LOG_FORMAT", default_value = "text")]
     log_format: logging::LogFormat,
+    /// Only check the configuration, certificate and disk space for a start; the node may be running
+    #[arg(long = "check")]
+    is_check_only: bool,
 }
 
 /// Everything that the scheduler thread owns.
@@ -55,10 +62,13 @@ impl RunningNode {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
+    if arguments.is_check_only {
+        return check_start(&config, node_id);
+    }
     arguments.cpu.map(lotus_admin::avoid_pinned_cpus).transpose()?;
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
-    let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
     config.settings.busy_poll |= arguments.cpu.is_some();
     let log_guard = logging::start_logging(arguments.log_level, arguments.log_format);
     let driver_options = options::create_driver_options(&config, node_id)?;
@@ -112,6 +122,27 @@ fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Resul
     Ok(())
 }
 
+/// Performs the steps of a start that need neither the node's ports nor its directory lock.
+fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
+    options::create_driver_options(config, node_id)?;
+    options::create_node_options(config, node_id)?;
+    let directory = &config.nodes[usize::from(node_id)].data_directory;
+    let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
+    let file_system = Arc::new(OsFileSystem);
+    if let Ok(Some(actual)) = lotus_journal::read_identity(file_system.clone(), directory) {
+        let path = directory.display();
+        ensure!(actual == identity, "{path} belongs to {actual}, not to {identity}");
+        let available_size = file_system.read_available_bytes(directory)?;
+        let required_size = config.settings.journal_segment_size;
+        ensure!(
+            available_size >= required_size,
+            "{path} has {available_size} free bytes, but a start needs {required_size}"
+        );
+    }
+    let state_file = StateFile::new(file_system, directory, identity);
+    Ok(check_founding_record(&state_file, &compute_placement(config))?)
+}
+
 fn start_node(
     config: &ClusterConfig,
     node_id: u16,
@@ -124,6 +155,9 @@ fn start_node(
     let store_options = options::create_store_options(&config.settings);
     let mut store = open_store(file_system.clone(), directory, identity, store_options)
         .with_context(|| format!("cannot open the journal in {}", directory.display()))?;
+    let placement = compute_placement(config);
+    check_founding(&store, NodeId(node_id), &placement)?;
+    record_founding(&store.get_state_file(), &placement)?;
 
     let mut driver = Driver::new(driver_options).context("cannot start the I/O driver")?;
     let cause = format!("version {}, process id {}", env!("CARGO_PKG_VERSION"), std::process::id());

@@ -57,6 +57,30 @@ fn check_report_replay(venue: &Venue, session: usize, expected_count: u64) {
     assert_eq!(offset, bytes.len(), "session {session} had more than {expected_count} reports");
 }
 
+/// Nodes and offline tools must refuse a cluster file that gives another placement.
+fn check_fixed_values(directory: &Path) {
+    let path = directory.join("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let count_line = text.lines().find(|line| line.starts_with("partition_count")).unwrap();
+    let mut edits = vec![
+        (count_line, "partition_count = 1", "partition_count"),
+        (count_line, "partition_count = 24", "partition_count"),
+    ];
+    if directory.join("node-0/data/founding").exists() {
+        edits.push(("zone = 2", "zone = 7", "the zone of node 2 is 7"));
+    }
+    for (old, new, expected) in edits {
+        fs::write(&path, text.replace(old, new)).unwrap();
+        let mut node = Command::new("timeout");
+        node.args(["60", crate::common::LOTUS, "node", "--node", "0", "--config"]).arg(&path);
+        let node_error = String::from_utf8(node.output().unwrap().stderr).unwrap();
+        for error in [node_error, run_lotus("journal verify", directory, 1)] {
+            assert!(error.contains(expected) && error.contains("fixed at creation"), "{error}");
+        }
+    }
+    fs::write(&path, text).unwrap();
+}
+
 fn check_fixture(path: &Path) {
     const BOOK: [&str; 2] = ["69@100.00 45@99.50", "85@101.00 11@103.00 20@104.00"];
     let temporary_directory = tempfile::tempdir().unwrap();
@@ -76,6 +100,7 @@ fn check_fixture(path: &Path) {
     }
 
     assign_free_ports(&directory.join("cluster.toml"));
+    check_fixed_values(directory);
     let venue = Venue::open(temporary_directory);
     assert_eq!(list_levels(&venue.run_command("book AAPL --json", 0)), BOOK);
     venue.assert_output("order status AAPL 1 --session 3", 1, "the secret is wrong");
