@@ -10,7 +10,7 @@ use lotus_placement::Layout;
 use lotus_transport::NodeState;
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,22 +28,15 @@ pub fn merge_nodes(config: &ClusterConfig, layout: &Layout) -> Vec<NodeConfig> {
 
 /// Returns the members of the cluster according to the first node that answers, or else to `config`.
 pub fn discover_nodes(config: &ClusterConfig) -> Vec<NodeConfig> {
-    let (sender, receiver) = std::sync::mpsc::channel();
-    for node in config.iterate_members() {
-        let client =
-            AdminClient::for_cluster(config, node.admin_address).with_timeout(STATUS_TIMEOUT);
-        let sender = sender.clone();
-        std::thread::spawn(move || {
-            client.get_json("/layout").map(|layout| sender.send(layout).is_ok())
-        });
-    }
-    drop(sender);
-    let nodes = receiver.recv().map(|layout| merge_nodes(config, &layout));
-    nodes
-        .unwrap_or_else(|_| config.nodes.clone())
-        .into_iter()
-        .filter(|node| !node.removed)
-        .collect()
+    list_members(
+        config,
+        crate::broadcast::probe_nodes(config).iter().find_map(|(_, layout)| layout),
+    )
+}
+
+pub(crate) fn list_members(config: &ClusterConfig, layout: Option<Layout>) -> Vec<NodeConfig> {
+    let nodes = layout.map_or_else(|| config.nodes.clone(), |layout| merge_nodes(config, &layout));
+    nodes.into_iter().filter(|node| !node.removed).collect()
 }
 
 /// Changes the nodes of a running cluster, and keeps the local cluster file up to date.
@@ -80,6 +73,29 @@ impl NodeAdministration {
         Ok(AdminClient::for_cluster(&self.config, node.admin_address))
     }
 
+    /// Returns the client with which to register `node`. Fails if the node would get no certificate.
+    fn select_registration_client(&self, node: &NodeConfig) -> Result<AdminClient> {
+        let (config, id) = (&self.config, node.id);
+        if !config.needs_certificate(node) || config.can_provide_certificate(id) {
+            if config.get_certificate_file(id).exists() {
+                config.load_tls_server(node, SystemTime::now())?;
+            }
+            return self.select_client();
+        }
+        let path = format!("/nodes/{id}/has-certificate");
+        let mut clients = (self.status.iterate_answers())
+            .map(|(node, _)| AdminClient::for_cluster(config, node.admin_address));
+        clients.find(|client| client.get_json(&path).unwrap_or(false)).with_context(|| {
+            format!(
+                "no node has tls/ca.key, so nothing was registered; where that key is kept, run \
+                 `lotus certificate --dir DIR --node {id} --host {}`, copy tls/node-{id}.* into {} \
+                 and repeat this command",
+                node.peer_address.ip(),
+                config.get_ca_file().with_file_name("").display()
+            )
+        })
+    }
+
     /// Registers a node, by default in the zone with the fewest matching nodes, and writes its
     /// files. If a joined node has the same peer address, it completes that registration instead.
     pub fn add_node(
@@ -88,7 +104,8 @@ impl NodeAdministration {
         zone: Option<u16>,
         roles: &[Role],
     ) -> Result<NodeConfig> {
-        let (client, mut nodes) = (self.select_client()?, self.list_nodes());
+        self.select_client()?;
+        let mut nodes = self.list_nodes();
         let mut node = NodeConfig::new(nodes.len() as u16, addresses);
         let is_same = |other: &&NodeConfig| {
             other.joined && !other.removed && other.peer_address == node.peer_address
@@ -104,6 +121,7 @@ impl NodeAdministration {
             node.roles.retain(|role| roles.is_empty() || roles.contains(role));
             nodes.push(node.clone());
             self.config.check_nodes(&nodes)?;
+            let client = self.select_registration_client(&node)?;
             let files: ClusterFiles = client.post_json("/nodes", &node)?;
             lotus_config::write_cluster_files(&self.config.path.with_file_name(""), &files)?;
         }

@@ -67,9 +67,22 @@ impl ClusterConfig {
         Ok(server)
     }
 
+    /// Returns whether any listener of `node` uses TLS.
+    pub fn needs_certificate(&self, node: &NodeConfig) -> bool {
+        !self.list_tls_hosts(node).is_empty()
+    }
+
+    /// Returns whether this directory has the certificate of a node or can issue it.
+    pub fn can_provide_certificate(&self, node_id: u16) -> bool {
+        let ca_file = self.get_ca_file();
+        self.get_certificate_file(node_id).exists()
+            || get_key_file(&ca_file).exists()
+            || !ca_file.exists()
+    }
+
     /// Issues a certificate if `node` needs one and has none. It need not be in the cluster file.
     pub fn issue_missing_certificate(&self, node: &NodeConfig) -> Result<(), ConfigError> {
-        if self.list_tls_hosts(node).is_empty() || self.get_certificate_file(node.id).exists() {
+        if !self.needs_certificate(node) || self.get_certificate_file(node.id).exists() {
             return Ok(());
         }
         let hosts = node.list_addresses().into_iter().map(|(_, address)| address.ip());

@@ -131,6 +131,12 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
         addresses[0].port()
     );
     cluster.assert_failure(&format!("{join}/peer.secret"), 1, "401");
+    let [key_file, offline_key_file] =
+        ["cluster/tls/ca.key", "ca.key"].map(|name| cluster.get_path(name));
+    std::fs::rename(&key_file, &offline_key_file).unwrap();
+    cluster.assert_failure(&format!("{join}/admin.secret"), 1, "--node 3 --host 127.0.0.1");
+    assert_eq!(cluster.fetch_status().nodes.len(), 3);
+    std::fs::rename(&offline_key_file, &key_file).unwrap();
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     let machine = LocalCluster::open(&cluster.get_path("machine")).unwrap();
@@ -166,6 +172,11 @@ fn restarts_every_node_in_turn_but_none_while_another_is_down() {
     assert_eq!(list_incarnations().union(&old_incarnations).count(), 6);
     let restart = "admin rolling-restart --dir cluster --node 0";
     cluster.assert_failure(&format!("{restart} --command false"), 1, "--command failed for node 0");
+    let incarnations = list_incarnations();
+    let node_file = cluster.get_path("cluster/node-2/node.toml");
+    std::fs::write(node_file, "cluster_file = \"missing.toml\"\nnode = 2").unwrap();
+    cluster.assert_failure("admin rolling-restart --dir cluster", 1, "missing.toml");
+    assert_eq!(list_incarnations(), incarnations);
     cluster.open_cluster().stop_nodes(&[2]).unwrap();
     cluster.assert_failure(restart, 1, "refusing to restart node 0");
 }

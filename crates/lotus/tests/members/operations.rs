@@ -5,6 +5,7 @@ use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_config::Durability;
 use lotus_types::{PartitionId, Symbol};
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 impl Venue {
     /// A replica can also be forced while a link is still coming up, so this waits until every
@@ -195,6 +196,25 @@ fn halts_only_the_instrument_whose_command_panics_on_every_replica() {
     let text = venue.run_command(&format!("order {RETRIES} new sell AAPL 5 99"), 3);
     assert!(text.contains("halted"), "{text}");
     venue.verify_journals();
+}
+
+#[test]
+fn sends_no_command_to_an_unresponsive_node_or_with_another_partition_count() {
+    let venue = Venue::start();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = venue.cluster.get_config().clone();
+    config.nodes[2].admin_address = listener.local_addr().unwrap();
+    config.settings.failure_timeout = lotus_config::Settings::default().failure_timeout;
+
+    lotus_admin::fetch_market_status(&config).unwrap();
+
+    listener.set_nonblocking(true).unwrap();
+    let read_request = |stream| BufReader::new(stream).lines().next().unwrap().unwrap();
+    let requests = Vec::from_iter(listener.incoming().map_while(Result::ok).map(read_request));
+    assert_eq!(requests, ["GET /layout HTTP/1.1"]);
+    config.partition_count = 2;
+    let error = lotus_admin::fetch_market_status(&config).unwrap_err().to_string();
+    assert!(error.contains("partition_count is 2, but the cluster was created with 3"), "{error}");
 }
 
 #[test]

@@ -39,6 +39,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     for node in &nodes {
         check_redundancy(&cluster.status, node.id)?;
     }
+    nodes.iter().try_for_each(|node| check_start(&cluster.config, node))?;
     for node in &nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
@@ -47,6 +48,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
         let incarnation = get_incarnation(&cluster.status);
+        check_start(&cluster.config, node)?;
         restart_node(&cluster.config, node, command.as_deref())?;
         wait_until(&mut cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
@@ -64,6 +66,11 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         print_result(format!("Restarted node {id}."), json!({ "node": id, "state": "restarted" }))?;
     }
     Ok(())
+}
+
+fn check_start(config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
+    (AdminClient::for_cluster(config, node.admin_address).get_json("/restart"))
+        .with_context(|| format!("refusing to stop node {}, which might not start again", node.id))
 }
 
 fn restart_node(config: &ClusterConfig, node: &NodeConfig, command: Option<&str>) -> Result<()> {

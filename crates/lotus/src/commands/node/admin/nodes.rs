@@ -1,5 +1,5 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
-//! `POST /nodes/{node}/state` and `POST /restart`.
+//! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state` and `/restart`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
@@ -21,7 +21,8 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/cluster-files", get(get_cluster_files))
         .route("/nodes", post(add_node))
         .route("/nodes/{node}/state", post(set_node_state))
-        .route("/restart", post(restart_node))
+        .route("/restart", get(check_restart).post(restart_node))
+        .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
 }
 
@@ -38,6 +39,10 @@ async fn get_cluster_files(Extension(config): Config) -> Answer<ClusterFiles> {
     tracing::warn!("sending the cluster's configuration and secrets to a joining machine");
     let files = config.collect_files();
     files.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+}
+
+async fn has_certificate(Extension(config): Config, Path(id): Path<u16>) -> Json<bool> {
+    Json(config.can_provide_certificate(id))
 }
 
 /// Answers with the node's certificate if it needs one and this node has the authority's key.
@@ -77,6 +82,11 @@ async fn set_node_state(
     }
     api.submit_change(Change::Layout(LayoutChange::SetNodeState(NodeId(id), state))).await?;
     get_layout(State(api)).await
+}
+
+async fn check_restart() -> Answer<()> {
+    let result = tokio::task::spawn_blocking(crate::commands::node::restart::check_restart).await;
+    result.map_err(create_refusal)?.map(Json).map_err(|error| create_refusal(format!("{error:#}")))
 }
 
 async fn restart_node(State(api): State<Api>) -> Answer<()> {
