@@ -6,7 +6,8 @@ mod logins;
 mod reference;
 
 pub use connection::{Acceptor, Connection, Logout, authenticate, check_credentials};
-pub use logins::{Grant, LoginRecord, Logins, SecretHashes};
+pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, Logins, SecretHashes};
 pub use reference::{
-    FirmLimits, FirmRecord, Reference, ReferenceChange, ReferenceError, ReferenceRecord,
+    AffectedLogins, FirmLimits, FirmRecord, Importer, ListingRecord, PreparedChange, RecordKey,
+    Reference, ReferenceChange, ReferenceError, ReferenceRecord, StoredRecords,
 };

@@ -1,11 +1,24 @@
 //! The credentials of all sessions. A node keeps only hashes of the secrets.
+//!
+//! The logins are divided into a fixed number of pages, each one record of the control group, so
+//! that neither the number of records nor the cost of one change grows with the number of logins.
 
 use lotus_itch::soup::Password;
 use lotus_placement::Control;
 use lotus_types::{FirmId, Secret, SessionId};
-use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+/// The number of pages. It and the page of each session are part of the stored format.
+pub const LOGIN_PAGE_COUNT: u16 = 2048;
+
+/// Returns the page of `session`. The hash also spreads ids that have a common stride.
+pub(crate) fn get_page_index(session: SessionId) -> u16 {
+    let hash = u64::from(session.0).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let hash = (hash ^ hash >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    (hash >> 48) as u16 % LOGIN_PAGE_COUNT
+}
 
 /// What a node needs to verify a secret. A secret has 256 random bits, so a fast hash without a
 /// salt reveals nothing about it.
@@ -23,6 +36,18 @@ impl SecretHashes {
     pub fn compute(secret: &Secret) -> Self {
         let soup_password = hash_secret(Password::derive(secret).expose_bytes());
         Self { secret: hash_secret(&secret.0), soup_password }
+    }
+
+    /// The inverse of [`to_bytes`](Self::to_bytes).
+    pub fn from_bytes(bytes: [u8; 64]) -> Self {
+        let halves = bytes.as_chunks().0;
+        Self { secret: halves[0].into(), soup_password: halves[1].into() }
+    }
+
+    /// Returns both hashes, for a logins file.
+    pub fn to_bytes(self) -> [u8; 64] {
+        let halves = [self.secret, self.soup_password];
+        std::array::from_fn(|index| halves[index / 32].as_bytes()[index % 32])
     }
 }
 
@@ -53,24 +78,60 @@ pub struct Grant {
     record: Option<LoginRecord>,
 }
 
-/// The credentials of all sessions. Collect it from `(session, firm, secret)`.
-#[derive(Clone, Default)]
+/// The logins of one page, in order of session.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LoginPage(pub Vec<(SessionId, LoginRecord)>);
+
+impl LoginPage {
+    fn search_index(&self, session: SessionId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&session, |&(session, _)| session)
+    }
+
+    pub fn find_record(&self, session: SessionId) -> Option<LoginRecord> {
+        Some(self.0[self.search_index(session).ok()?].1)
+    }
+
+    pub fn insert_record(&mut self, session: SessionId, record: LoginRecord) {
+        match self.search_index(session) {
+            Ok(index) => self.0[index].1 = record,
+            Err(index) => self.0.insert(index, (session, record)),
+        }
+    }
+}
+
+/// The credentials of all sessions.
 pub struct Logins {
-    pub(super) records: RefCell<FxHashMap<SessionId, LoginRecord>>,
-    pub(super) revoked_firms: RefCell<FxHashSet<FirmId>>,
+    pages: Box<[RefCell<LoginPage>]>,
+    /// The page and session of each login without hashes.
+    revoked_sessions: RefCell<BTreeSet<(u16, SessionId)>>,
+    pub(crate) revoked_firms: RefCell<BTreeSet<FirmId>>,
     /// The version up to which the control group's records are applied.
-    pub(super) version: Cell<u64>,
+    pub(crate) version: Cell<u64>,
+    /// Whether those include the last record of the initial import.
+    pub(crate) is_imported: Cell<bool>,
     /// The source of the records, from the node's start until it has caught up with them.
-    pub(super) awaited_control: RefCell<Option<Control>>,
+    awaited_control: RefCell<Option<Control>>,
 }
 
 impl Logins {
+    pub(crate) fn new(control: Control) -> Self {
+        Self {
+            pages: vec![RefCell::default(); LOGIN_PAGE_COUNT.into()].into(),
+            revoked_sessions: RefCell::default(),
+            revoked_firms: RefCell::default(),
+            version: Cell::new(0),
+            is_imported: Cell::new(false),
+            awaited_control: RefCell::new(Some(control)),
+        }
+    }
+
     /// Returns whether the node has applied its peers' records since it started. Until then it may
     /// accept a replaced secret and refuse the new one, so it must decide no login.
     pub fn has_caught_up(&self) -> bool {
         let mut control = self.awaited_control.borrow_mut();
         control.take_if(|control| {
-            control.get_status().has_synchronized_layout
+            self.is_imported.get()
+                && control.get_status().has_synchronized_layout
                 && control.list_changes(self.version.get(), 1).is_empty()
         });
         control.is_none()
@@ -101,31 +162,67 @@ impl Logins {
     }
 
     /// A session that this node does not know is not revoked: it may have just been added.
-    pub fn is_revoked(&self, session: SessionId) -> bool {
-        self.find_valid_record(session).is_none() && self.records.borrow().contains_key(&session)
+    pub fn is_revoked(&self, session: SessionId, firm: FirmId) -> bool {
+        self.revoked_firms.borrow().contains(&firm)
+            || self.revoked_sessions.borrow().contains(&(get_page_index(session), session))
     }
 
-    /// Returns the sessions of `firm`.
-    pub fn list_sessions(&self, firm: FirmId) -> Vec<SessionId> {
-        let records = self.records.borrow();
-        let of_firm = records.iter().filter(|(_, record)| record.firm == firm);
-        let mut sessions: Vec<_> = of_firm.map(|(&session, _)| session).collect();
-        sessions.sort_unstable();
-        sessions
+    /// Returns the login of `session`, even if it is revoked.
+    pub fn find_record(&self, session: SessionId) -> Option<LoginRecord> {
+        self.pages[usize::from(get_page_index(session))].borrow().find_record(session)
+    }
+
+    /// Passes each session of one page to `visit`, with its firm.
+    pub fn visit_page(&self, page_index: u16, mut visit: impl FnMut(SessionId, FirmId)) {
+        let page = self.pages[usize::from(page_index)].borrow();
+        page.0.iter().for_each(|(session, record)| visit(*session, record.firm));
+    }
+
+    pub(crate) fn list_revoked_sessions(&self, page_index: u16) -> Vec<SessionId> {
+        let range = (page_index, SessionId(0))..=(page_index, SessionId(u32::MAX));
+        self.revoked_sessions.borrow().range(range).map(|&(_, session)| session).collect()
+    }
+
+    pub(crate) fn copy_page(&self, page_index: u16) -> LoginPage {
+        self.pages[usize::from(page_index)].borrow().clone()
+    }
+
+    /// Returns the existing sessions that `page` changes. A page never loses a session.
+    pub(crate) fn replace_page(&self, page_index: u16, page: LoginPage) -> Vec<SessionId> {
+        let mut current_page = self.pages[usize::from(page_index)].borrow_mut();
+        let (mut revoked_sessions, mut changed) = (self.revoked_sessions.borrow_mut(), Vec::new());
+        for &(session, record) in &page.0 {
+            if current_page.find_record(session).is_some_and(|previous| previous != record) {
+                revoked_sessions.remove(&(page_index, session));
+                changed.push(session);
+            }
+            if record.hashes.is_none() {
+                revoked_sessions.insert((page_index, session));
+            }
+        }
+        *current_page = page;
+        changed
     }
 
     fn find_valid_record(&self, session: SessionId) -> Option<LoginRecord> {
-        let record = *self.records.borrow().get(&session)?;
+        let record = self.find_record(session)?;
         (record.hashes.is_some() && !self.revoked_firms.borrow().contains(&record.firm))
             .then_some(record)
     }
 }
 
-impl FromIterator<(SessionId, FirmId, Secret)> for Logins {
-    fn from_iter<I: IntoIterator<Item = (SessionId, FirmId, Secret)>>(logins: I) -> Self {
-        let records = logins.into_iter().map(|(session, firm, secret)| {
-            (session, LoginRecord { firm, hashes: Some(SecretHashes::compute(&secret)) })
-        });
-        Self { records: RefCell::new(records.collect()), ..Self::default() }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spreads_a_million_sessions_of_any_stride_evenly() {
+        for stride in [1, 1000, 2048, 4096] {
+            let mut counts = [0; LOGIN_PAGE_COUNT as usize];
+            for index in 0..1_000_000 {
+                counts[usize::from(get_page_index(SessionId(index * stride)))] += 1;
+            }
+            assert!(counts.iter().all(|&count| count < 600), "stride {stride}");
+        }
     }
 }

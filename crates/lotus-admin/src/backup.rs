@@ -4,11 +4,9 @@
 //! data and the settings. Its description is written last, so a directory without one is incomplete.
 
 use crate::journals::read_copies;
-use crate::{
-    AdminClient, ClusterStatus, LocalCluster, LocalClusterOptions, fetch_reference_records,
-};
+use crate::reference::{BackupReference, back_up_reference};
+use crate::{AdminClient, ClusterStatus, LocalCluster, LocalClusterOptions};
 use anyhow::{Context, Result, ensure};
-use lotus_access::{LoginRecord, ReferenceRecord, SecretHashes};
 use lotus_config::{
     ClusterConfig, ReferenceData, Settings, WriteMode, create_directories, open_text, write_file,
 };
@@ -16,19 +14,16 @@ use lotus_journal::{ClusterId, GroupId, Identity, OsFileSystem, restore_store};
 use lotus_types::PartitionId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The file of a backup that holds the changes of reference data on the running cluster.
-pub const BACKUP_RECORDS_FILE: &str = "reference.json";
 /// The version of the description and of the set of files.
 const BACKUP_FORMAT_VERSION: u16 = 2;
 const DESCRIPTION_FILE: &str = "backup.json";
-const REFERENCE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
 
@@ -48,6 +43,9 @@ struct BackupDescription {
     node_count: u16,
     partition_count: u16,
     settings: Settings,
+    /// Where the operator keeps the members' secrets, which the backup does not hold.
+    #[serde(default)]
+    logins_file: Option<PathBuf>,
 }
 
 /// Writes a backup into the new or empty `directory`, which the nodes must reach by the same path.
@@ -79,16 +77,7 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
     })?;
     read_copies(directory).context("the backup directory must be shared with every node")?;
 
-    let paths = REFERENCE_FILES.map(|name| directory.join(name));
-    let (mut reference_data, mut records) =
-        (config.load_reference_data()?, fetch_reference_records(config)?);
-    withhold_changed_logins(&mut reference_data, &mut records);
-    reference_data.write_files(paths.each_ref())?;
-    write_file(
-        &directory.join(BACKUP_RECORDS_FILE),
-        &serde_json::to_vec(&records)?,
-        WriteMode::Create,
-    )?;
+    let settings = back_up_reference(config, directory)?;
     let description = BackupDescription {
         format_version: BACKUP_FORMAT_VERSION,
         node_count: nodes
@@ -96,30 +85,11 @@ pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
             .filter(|node| node.state != lotus_transport::NodeState::Removed)
             .count() as u16,
         partition_count: config.partition_count,
-        settings: config.settings.clone(),
+        settings,
+        logins_file: Some(config.logins_file.clone()),
     };
     let text = serde_json::to_vec_pretty(&description)?;
     Ok(write_file(&directory.join(DESCRIPTION_FILE), &text, WriteMode::Create)?)
-}
-
-/// Leaves each login that was changed, or whose firm is revoked, only in `records`. Its secret
-/// must not work on a restored cluster before they are imported.
-fn withhold_changed_logins(reference_data: &mut ReferenceData, records: &mut Vec<ReferenceRecord>) {
-    let (mut changed_sessions, mut revoked_firms) = (BTreeSet::new(), BTreeSet::new());
-    for record in records.iter() {
-        match record {
-            ReferenceRecord::Login(session, _) => _ = changed_sessions.insert(*session),
-            ReferenceRecord::Firm(id, firm) if firm.is_revoked => _ = revoked_firms.insert(*id),
-            ReferenceRecord::Firm(..) | ReferenceRecord::Instrument(_) => {}
-        }
-    }
-    let logins = &mut reference_data.logins;
-    logins.retain(|login| !changed_sessions.contains(&login.session));
-    for login in logins.extract_if(.., |login| revoked_firms.contains(&login.firm)) {
-        let hashes = Some(SecretHashes::compute(&login.secret));
-        records
-            .push(ReferenceRecord::Login(login.session, LoginRecord { firm: login.firm, hashes }));
-    }
 }
 
 /// Reads a JSON file that an editor may have saved with a byte-order mark.
@@ -142,9 +112,9 @@ fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
 /// Gives the cluster in `directory`, which must never have been started, the journals and the
 /// reference data of a backup. If there is none, it creates a local one with the backup's settings.
 pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<()> {
-    let BackupDescription { node_count, partition_count, settings, .. } =
+    let BackupDescription { node_count, partition_count, settings, logins_file, .. } =
         read_description(backup_directory)?;
-    let reference_data = read_reference_data(backup_directory)?;
+    let reference = BackupReference::read(backup_directory, logins_file.as_deref())?;
     let archives: BTreeMap<_, _> = (read_copies(backup_directory)?.iter())
         .map(|(name, store)| {
             (GroupId(name.partition.0), store.get_archive(GroupId(name.partition.0)))
@@ -155,7 +125,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<()> 
         node_count,
         partition_count: Some(partition_count),
         settings,
-        reference_data,
+        reference_data: ReferenceData::default(),
     };
     let cluster = match LocalCluster::exists(directory) {
         true => LocalCluster::open(directory)?,
@@ -182,15 +152,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<()> 
             })
         })?;
     }
-    let paths = [&config.instruments_file, &config.firms_file, &config.logins_file];
-    Ok(options.reference_data.write_files(paths)?)
-}
-
-fn read_reference_data(directory: &Path) -> Result<ReferenceData> {
-    let [instruments, firms, logins] = REFERENCE_FILES.map(|name| directory.join(name));
-    let firms = lotus_config::read_firms(&firms)?;
-    let logins = lotus_config::read_logins(&logins, &firms, || None)?;
-    Ok(ReferenceData { instruments: lotus_config::read_instruments(&instruments)?, firms, logins })
+    reference.restore_files(config)
 }
 
 fn run_in_parallel<T: Send>(

@@ -23,7 +23,7 @@ mod trades;
 mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
-pub use backup::{BACKUP_RECORDS_FILE, BackupRequest, back_up_cluster, read_json, restore_cluster};
+pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
@@ -40,8 +40,12 @@ pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
 pub use ports::reserve_addresses;
 pub use protection::{execute_operator_action, fetch_firm_risks};
 pub use reference::{
-    ChangeResponse, RecordPage, ReferenceVersions, apply_reference_changes, fetch_reference_records,
+    BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
+    ReferenceFiles, ReferenceVersions, commit_reference_changes, load_initial_records,
+    prepare_settings_change, wait_for_reference_version,
 };
-pub use status::{ClusterStatus, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse};
+pub use status::{
+    ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
+};
 pub use threads::map_concurrently;
 pub use trades::visit_trades;

@@ -30,7 +30,9 @@ pub use files::{
 };
 pub use logins::{Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins};
 pub use nodes::{ClusterFiles, write_cluster_files};
-pub use reference::{Firm, ReferenceData, escape_cell, read_firms, read_instruments};
+pub use reference::{
+    Firm, ReferenceData, escape_cell, has_only_known_columns, read_firms, read_instruments,
+};
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};
 pub use settings::{Durability, Settings};

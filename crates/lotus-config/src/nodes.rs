@@ -61,14 +61,17 @@ impl ClusterConfig {
         Ok(text)
     }
 
-    /// Returns the cluster file, the secrets and reference data that it names, and the CA file.
+    /// Returns the cluster file, its two secrets and the CA file. A node that joins gets the
+    /// instruments, firms and logins from the control group.
     pub fn collect_files(&self) -> Result<ClusterFiles, ConfigError> {
         let (mut document, mut files) = (read_document(&self.path)?, ClusterFiles::new());
-        for (_, item) in document.iter_mut().filter(|(key, _)| key.ends_with("_file")) {
+        for (key, item) in document.iter_mut().filter(|(key, _)| key.ends_with("_file")) {
             let path = self.path.with_file_name(item.as_str().unwrap_or_default());
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
             *item = toml_edit::value(&name);
-            files.insert(name, read_whole_text(&path)?);
+            if key.ends_with("_secret_file") {
+                files.insert(name, read_whole_text(&path)?);
+            }
         }
         files.insert(CLUSTER_FILE_NAME.to_owned(), document.to_string());
         let ca_file = self.get_tls_options().ca_file;

@@ -5,6 +5,7 @@ use lotus_types::{FirmId, Instrument, Quantity};
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::hash::Hash;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 const INSTRUMENT_COLUMNS: [&str; 3] = ["symbol", "tick_size", "lot_size"];
@@ -71,6 +72,14 @@ pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
         }
         Ok((id, Firm { id, name: unescape_cell(text) }))
     })
+}
+
+/// Returns whether the first line of a CSV file is a header as this crate writes it. Rewriting such a
+/// file from its rows loses nothing.
+pub fn has_only_known_columns(path: &Path) -> Result<bool, ConfigError> {
+    let header = BufReader::new(crate::open_text(path)?).lines().next().and_then(Result::ok);
+    let columns = [&INSTRUMENT_COLUMNS[..], &FIRM_COLUMNS, &crate::logins::COLUMNS].concat();
+    Ok(header.is_some_and(|header| header.split(',').all(|name| columns.contains(&name))))
 }
 
 /// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.

@@ -109,7 +109,8 @@ impl Settings {
         Table::try_from(self).expect("every setting has a TOML representation")
     }
 
-    fn create_venue_table(&self) -> Table {
+    /// Returns the venue settings by key.
+    pub fn create_venue_table(&self) -> Table {
         self.create_table().into_iter().filter(|(key, _)| !NODE_KEYS.contains(&&**key)).collect()
     }
 

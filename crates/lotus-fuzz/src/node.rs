@@ -3,11 +3,12 @@
 use crate::chunks::{create_step, join_chunks, split_steps};
 use crate::protocol::decode_output;
 use crate::samples::{self, CREDENTIALS, INSTRUMENT, get_address};
+use lotus_access::{FirmRecord, LoginRecord, ReferenceRecord, SecretHashes};
 use lotus_journal::{
     Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
 };
 use lotus_node::{Node, NodeOptions};
-use lotus_options::VenueOptions;
+use lotus_options::{RulesParser, VenueOptions};
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_replication::ReplicaOptions;
 use lotus_runtime::testing::Harness;
@@ -50,7 +51,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let nodes: Vec<_> =
         (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
     let options = NodeOptions {
-        market: Default::default(),
+        rules_parser: RulesParser::new(|_| Ok(Default::default())),
         retention: Default::default(),
         cluster: ClusterOptions {
             node: NodeId(node),
@@ -70,13 +71,21 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         itch_address: Some(get_address(FIRST_ITCH_PORT + node)),
         mold: Default::default(),
         feed_addresses: list_addresses(FIRST_FEED_PORT),
-        instruments: vec![INSTRUMENT],
-        firms: Vec::new(),
-        logins: [(CREDENTIALS.session, FirmId(1), CREDENTIALS.secret), OTHER_MEMBER]
-            .into_iter()
-            .collect(),
+        load_initial_records: std::rc::Rc::new(|| Ok(Some(create_records()))),
     };
     Node::start(&harness.get_supervisor(index), options, &mut store)
+}
+
+fn create_records() -> Vec<ReferenceRecord> {
+    let mut records = vec![INSTRUMENT.into(), ReferenceRecord::Settings(String::new())];
+    for (session, firm, secret) in
+        [(CREDENTIALS.session, FirmId(1), CREDENTIALS.secret), OTHER_MEMBER]
+    {
+        let (name, hashes) = (format!("Firm {firm}"), Some(SecretHashes::compute(&secret)));
+        records.push(ReferenceRecord::Firm(firm, FirmRecord { name, ..FirmRecord::default() }));
+        records.push(ReferenceRecord::Login(session, LoginRecord { firm, hashes }));
+    }
+    records
 }
 
 /// Starts the nodes and waits until every gateway accepts orders.

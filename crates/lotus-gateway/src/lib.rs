@@ -175,9 +175,10 @@ impl Gateway {
         directory.keys().map(|&id| (id, true)).chain(ended.map(|id| (id, false))).collect()
     }
 
-    /// Applies a change of its login or firm to the session's connection, if it has one here.
-    pub fn apply_login_change(&self, session: SessionId) {
-        let Some(address) = self.find_session(session) else { return };
+    /// Applies a change of its login or firm to the session's connection. Returns false if it has
+    /// none here.
+    pub fn apply_login_change(&self, session: SessionId) -> bool {
+        let Some(address) = self.find_session(session) else { return false };
         let _ = address.call(|session, context| {
             session.run_as_member(context, |member| {
                 member.throttle = self.create_throttle(member.firm);
@@ -185,11 +186,12 @@ impl Gateway {
                 is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
             });
         });
+        true
     }
 
     fn create_throttle(&self, firm: FirmId) -> Option<Box<throttle::Throttle>> {
         let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
-        let limits = self.reference.find_rate_limits(firm).unwrap_or(self.options.rate_limits);
+        let limits = self.reference.get_rate_limits(firm);
         throttle::Throttle::new(limits, bucket, self.get_partition_count())
     }
 

@@ -123,6 +123,7 @@ impl Ledger {
             MarketCommand::Halt(instrument) => {
                 self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
             }
+            MarketCommand::Resume { instrument, .. } if self.is_delisted(instrument) => {}
             MarketCommand::Resume { instrument, auction_ms } => {
                 self.resume_instrument(instrument, auction_ms, step)?;
             }

@@ -23,12 +23,14 @@ impl Dispatcher {
     /// Returns false for the attach of a revoked session, from a gateway whose records are older.
     #[inline]
     fn admit_item(&self, item: &Upstream) -> bool {
-        let &Upstream::Attach { session, cancel_on_disconnect, .. } = item else { return true };
+        let &Upstream::Attach { session, firm, cancel_on_disconnect, .. } = item else {
+            return true;
+        };
         if cancel_on_disconnect {
             let _ = (self.presence)
                 .call(|presence, context| presence.handle_attach(session, context.get_time()));
         }
-        !self.logins.is_revoked(session)
+        !self.logins.is_revoked(session, firm)
     }
 
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {

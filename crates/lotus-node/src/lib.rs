@@ -20,5 +20,5 @@ mod status;
 
 pub use node::Node;
 pub use operator::OperatorCommand;
-pub use options::NodeOptions;
+pub use options::{NodeOptions, RecordLoader};
 pub use status::{GatewayStatus, NodeStatus};

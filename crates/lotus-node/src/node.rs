@@ -42,16 +42,14 @@ impl Node {
             control,
             replica,
             venue,
-            market,
+            rules_parser,
             retention,
             order_address,
             fix_address,
             feed_addresses,
             itch_address,
             mold,
-            instruments,
-            firms,
-            logins,
+            load_initial_records,
         } = options;
         let system = root.get_system();
         let cluster_id = cluster.cluster_id.0;
@@ -68,26 +66,17 @@ impl Node {
 
         let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
         let partition_count = peers.get_placement().get_group_count() as u16;
+        let reference =
+            Reference::new(control.clone(), cluster_id, partition_count, rules_parser.clone());
         let options =
-            PartitionOptions { peers: peers.clone(), venue, market, retention, cluster_id };
+            PartitionOptions { peers: peers.clone(), venue, rules_parser, retention, cluster_id };
         let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
-        let all_instruments = instruments.clone();
         let start_partition = move |supervisor: &Supervisor, id| {
-            let mut instruments = all_instruments.clone();
-            instruments.retain(|instrument| instrument.symbol.get_partition(partition_count) == id);
-            Partition::start(supervisor, &shared_replicas, id, instruments, options.clone())
+            Partition::start(supervisor, &shared_replicas, id, options.clone())
         };
         let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
         control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
-        let reference = Reference::load(
-            control.clone(),
-            cluster_id,
-            partition_count,
-            &instruments,
-            firms,
-            logins,
-        );
         let logins = reference.logins.clone();
         let gateway = order_address.map(|address| {
             Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())
@@ -112,8 +101,13 @@ impl Node {
             },
         );
         let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence, logins });
-        let follower =
-            Follower::start(root, reference.clone(), dispatcher.clone(), partition_count);
+        let follower = Follower::start(
+            root,
+            reference.clone(),
+            dispatcher.clone(),
+            partition_count,
+            &load_initial_records,
+        );
         peers.register(Service::Application, dispatcher.clone());
         Self {
             root: root.clone(),
@@ -168,6 +162,7 @@ impl Node {
             node: self.peers.get_local_node(),
             membership: self.peers.get_status(),
             control: self.control.get_status(),
+            has_reference_data: self.reference.logins.has_caught_up(),
             disk: self.journal.get_disk_status(),
             partitions: self
                 .list_partitions()

@@ -1,14 +1,17 @@
 //! What a node needs to know to trade.
 
-use lotus_access::Logins;
+use lotus_access::ReferenceRecord;
 use lotus_feed::MoldOptions;
-use lotus_options::VenueOptions;
-use lotus_partition::{MarketOptions, RetentionOptions};
+use lotus_options::{RulesParser, VenueOptions};
+use lotus_partition::RetentionOptions;
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_transport::ClusterOptions;
-use lotus_types::{FirmId, Instrument};
 use std::net::SocketAddr;
+use std::rc::Rc;
+
+/// Reads the settings, instruments, firms and logins from a node's files, if it has them all.
+pub type RecordLoader = Rc<dyn Fn() -> Result<Option<Vec<ReferenceRecord>>, String>>;
 
 /// The parameters of [`Node::start`](crate::Node::start).
 #[derive(Clone)]
@@ -21,8 +24,8 @@ pub struct NodeOptions {
     pub replica: ReplicaOptions,
     /// Deadlines and limits of trading.
     pub venue: VenueOptions,
-    /// The trading rules and the schedule.
-    pub market: MarketOptions,
+    /// Interprets the venue settings that the control group stores.
+    pub rules_parser: Rc<RulesParser>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
     /// Where members log in, or `None` if the node is not a gateway.
@@ -35,10 +38,6 @@ pub struct NodeOptions {
     pub itch_address: Option<SocketAddr>,
     /// The MoldUDP64 lines.
     pub mold: MoldOptions,
-    /// The instruments of all partitions. A new leader lists those that its log lacks.
-    pub instruments: Vec<Instrument>,
-    /// The firms and their names.
-    pub firms: Vec<(FirmId, String)>,
-    /// The members' credentials.
-    pub logins: Logins,
+    /// Called at the start unless the node has stored the venue settings, which are imported last.
+    pub load_initial_records: RecordLoader,
 }

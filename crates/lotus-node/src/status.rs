@@ -17,6 +17,8 @@ pub struct NodeStatus {
     pub membership: MembershipStatus,
     /// Its view of the control group.
     pub control: ControlStatus,
+    /// Whether it has the venue's settings and logins, and so can decide a login.
+    pub has_reference_data: bool,
     /// The space on its disk.
     pub disk: DiskStatus,
     /// Its replicas.
@@ -38,7 +40,9 @@ impl NodeStatus {
             return Err("the node is isolated");
         }
         self.check_restoration()?;
-        if !self.partitions.iter().all(can_serve) {
+        if !self.has_reference_data {
+            Err("the node is fetching the reference data")
+        } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
         } else if self.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
             // The outage of one partition must not take every gateway out of service.

@@ -1,6 +1,9 @@
 //! The deadlines and limits of trading, which gateways, partitions and the feed share.
 
-use lotus_types::{RateLimits, RiskLimits};
+mod rules;
+
+pub use rules::{MarketOptions, ProtectionOptions, RulesParser, VenueRules};
+
 use std::time::Duration;
 
 /// Deadlines and limits of trading.
@@ -27,10 +30,6 @@ pub struct VenueOptions {
     pub cancel_on_disconnect: bool,
     /// How long such a session may be without a connection.
     pub disconnect_grace_period: Duration,
-    /// The limits on the orders of a firm that has none of its own.
-    pub risk_limits: RiskLimits,
-    /// The request rates of a firm that has none of its own.
-    pub rate_limits: RateLimits,
     /// A deliberate defect, for showing that a checker detects it.
     #[cfg(feature = "planted-bugs")]
     pub planted_bug: Option<PlantedBug>,
@@ -52,8 +51,6 @@ impl Default for VenueOptions {
             firm_window: 4096,
             cancel_on_disconnect: false,
             disconnect_grace_period: Duration::from_secs(10),
-            risk_limits: RiskLimits::default(),
-            rate_limits: RateLimits::default(),
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
         }

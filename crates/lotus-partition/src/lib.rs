@@ -44,20 +44,20 @@ pub use drop_copy::ReadResult;
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::{Depth, RecentTrade};
-pub use market_control::{Interruption, MarketError, MarketOptions, MarketRequest, MarketStatus};
+pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
 pub use publisher::Publisher;
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 
 use instrument::Owners;
 use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
-use lotus_options::VenueOptions;
+use lotus_options::{RulesParser, VenueOptions};
 use lotus_replication::{Group, Replicas};
 use lotus_runtime::{
     Address, Class, ExitReason, JobPanic, ProcessHandle, ProcessOptions, Restart, Strategy,
     Supervisor, SupervisorOptions, System,
 };
 use lotus_transport::{GroupId, Peers};
-use lotus_types::{Instrument, PartitionId};
+use lotus_types::PartitionId;
 use retention::Retention;
 use sequencer::Sequencer;
 use std::cell::Cell;
@@ -70,8 +70,8 @@ pub struct PartitionOptions {
     pub peers: Peers,
     /// Deadlines and limits of trading.
     pub venue: VenueOptions,
-    /// The trading rules and the schedule.
-    pub market: MarketOptions,
+    /// Derives the trading rules and the schedule from the logged settings.
+    pub rules_parser: Rc<RulesParser>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
     /// The id of the cluster that writes the log.
@@ -97,13 +97,11 @@ pub struct Partition {
     pub peers: Peers,
     /// Deadlines and limits of trading.
     pub options: VenueOptions,
-    market: MarketOptions,
+    rules_parser: Rc<RulesParser>,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
     cluster_id: [u8; 16],
     hash_seed: u64,
-    /// The configured instruments of this partition.
-    instruments: Vec<Instrument>,
     /// The command on which a book failed last, until a rebuild gets past it.
     last_failure: Cell<Option<CommandPosition>>,
 }
@@ -114,7 +112,6 @@ impl Partition {
         parent: &Supervisor,
         replicas: &Replicas,
         id: PartitionId,
-        instruments: Vec<Instrument>,
         options: PartitionOptions,
     ) -> Rc<Self> {
         let system = parent.get_system();
@@ -146,7 +143,7 @@ impl Partition {
             system: system.clone(),
             peers: options.peers,
             options: options.venue,
-            market: options.market,
+            rules_parser: options.rules_parser,
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),
@@ -154,7 +151,6 @@ impl Partition {
             retention_options: options.retention,
             cluster_id: options.cluster_id,
             hash_seed: system.generate_random(),
-            instruments,
             last_failure: Cell::new(None),
         });
         partition.group.subscribe(partition.applier.get_waker());

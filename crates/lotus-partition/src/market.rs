@@ -11,7 +11,8 @@ use lotus_ledger::{
     Books, Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
 };
-use lotus_runtime::Time;
+use lotus_options::VenueRules;
+use lotus_runtime::{ExitReason, Time};
 use lotus_transport::GroupId;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use std::rc::Rc;
@@ -46,6 +47,8 @@ pub(super) struct MarketController {
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
+    /// The logged settings at the last poll, and the rules that they define.
+    rules: Option<(Box<str>, Rc<VenueRules>)>,
 }
 
 /// Log time never decreases, so the next entry has this timestamp or a later one.
@@ -79,7 +82,10 @@ fn convert_request(
     request: MarketRequest,
     ledger: &Ledger,
 ) -> Result<Option<MarketCommand>, MarketError> {
-    let find = |symbol| ledger.find_instrument(symbol).ok_or(MarketError::UnknownSymbol(symbol));
+    let find = |symbol| {
+        let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
+        index.ok_or(MarketError::UnknownSymbol(symbol))
+    };
     let command = match request {
         MarketRequest::SetPhase { phase } if !phase.is_market_phase() => {
             return Err(MarketError::InvalidPhase(phase));
@@ -104,6 +110,27 @@ fn convert_request(
 }
 
 impl MarketController {
+    /// Returns whether the log has settings, and the rules and phase that they define are proposed.
+    #[inline]
+    pub fn has_rules(&self) -> bool {
+        self.rules.is_some()
+    }
+
+    fn follow_settings(
+        &mut self,
+        ledger: &Ledger,
+        partition: &Partition,
+    ) -> Option<Rc<VenueRules>> {
+        let settings = ledger.get_settings()?;
+        if self.rules.as_ref().is_none_or(|(previous, _)| **previous != *settings) {
+            let stop_node = |cause| partition.system.stop_node(ExitReason::Error(cause));
+            let rules = partition.rules_parser.parse_rules(settings).map_err(stop_node).ok()?;
+            (self.rules, self.next_transition_time) =
+                (Some((settings.into(), rules)), Timestamp(0));
+        }
+        self.rules.as_ref().map(|(_, rules)| rules.clone())
+    }
+
     /// Proposes what is due. Returns when to call it again, unless an entry is applied earlier.
     #[inline]
     pub fn poll(&mut self, ledger: &Ledger, partition: &Rc<Partition>, now: Time) -> Option<Time> {
@@ -122,12 +149,14 @@ impl MarketController {
         partition: &Rc<Partition>,
         now: Time,
     ) -> Time {
-        let (day, options) = (&ledger.trading_day, &partition.market);
+        let day = &ledger.trading_day;
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
             return self.next_batch_time;
         }
+        let Some(venue_rules) = self.follow_settings(ledger, partition) else { return Time::MAX };
+        let options = &venue_rules.market;
         let (wall_time, log_time) = (partition.get_wall_time().0, get_log_time(ledger, partition));
         let rules = ledger.restrict_rules(options.rules);
         if rules != options.rules && !std::mem::replace(&mut self.has_logged_range, true) {
@@ -303,7 +332,8 @@ fn fill_batch(
 fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
-    let interruptions = (day.instruments.iter().zip(ledger.get_instruments()))
+    let interruptions = (indexes.clone().filter(|&index| !ledger.is_delisted(index)))
+        .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]))
         .filter(|(state, _)| state.phase == TradingPhase::Halted || state.auction_end.is_some())
         .map(|(state, instrument)| Interruption {
             symbol: instrument.symbol,

@@ -1,28 +1,7 @@
-//! The configuration of the trading day, and an operator's view of it and requests to it.
+//! An operator's view of the trading day, and requests to it.
 
-use lotus_types::{PartitionId, Price, Symbol, TradingCalendar, TradingPhase, TradingRules};
+use lotus_types::{PartitionId, Price, Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use std::time::Duration;
-
-/// What a leader puts into the log. Replicas apply only what is logged, so nodes whose options
-/// differ still agree.
-#[derive(Clone, Debug)]
-pub struct MarketOptions {
-    /// Logged by a new leader if they differ from the rules in force.
-    pub rules: TradingRules,
-    /// How often each instrument in an auction publishes its indicative price.
-    pub imbalance_interval: Duration,
-    /// Without one, only operators change the market phase, which starts as continuous trading.
-    pub calendar: Option<Arc<dyn TradingCalendar>>,
-}
-
-impl Default for MarketOptions {
-    fn default() -> Self {
-        let imbalance_interval = Duration::from_secs(1);
-        Self { rules: TradingRules::default(), imbalance_interval, calendar: None }
-    }
-}
 
 /// An operator's request, the JSON body of `POST /market`. Repeating one is harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ mod node;
 mod plan;
 mod protection;
 mod random;
+mod reference;
 mod runner;
 mod schedule;
 mod simulation;

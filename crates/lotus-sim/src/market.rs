@@ -4,7 +4,8 @@ use crate::clock::WALL_TIME_ORIGIN;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::Simulation;
 use lotus_node::OperatorCommand;
-use lotus_partition::{Interruption, MarketOptions, MarketRequest, MarketStatus};
+use lotus_options::MarketOptions;
+use lotus_partition::{Interruption, MarketRequest, MarketStatus};
 use lotus_types::{
     Instrument, OperatorAction, PartitionId, SelfTradePrevention, Timestamp, TradingCalendar,
     TradingPhase, TradingRules, Transition,

@@ -8,8 +8,8 @@ use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_node::NodeOptions;
-use lotus_options::VenueOptions;
-use lotus_partition::{MarketOptions, RetentionOptions};
+use lotus_options::{MarketOptions, ProtectionOptions, VenueOptions, VenueRules};
+use lotus_partition::RetentionOptions;
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_transport::{ClusterOptions, DetectorOptions, Placement, PlacementNode};
@@ -55,6 +55,11 @@ pub(crate) struct Plan {
     /// The share of requests that are mass cancels, kill switch or status requests.
     pub protection_percent: u32,
     pub market: MarketOptions,
+    pub protection: ProtectionOptions,
+    /// The rules of [`EDITED_SETTINGS`](crate::reference::EDITED_SETTINGS).
+    pub edited_rules: VenueRules,
+    /// The nodes whose files have those settings and one more instrument.
+    pub edited_nodes: Vec<HostIndex>,
     pub retention: RetentionOptions,
     /// Whether members use order options and an operator interrupts trading.
     pub has_market_features: bool,
@@ -102,6 +107,9 @@ impl Plan {
             },
             protection_percent: 0,
             market: MarketOptions::default(),
+            protection: ProtectionOptions::default(),
+            edited_rules: VenueRules::default(),
+            edited_nodes: Vec::new(),
             retention: RetentionOptions::default(),
             has_market_features: false,
             fix_garble_percent: None,
@@ -209,10 +217,6 @@ impl Plan {
         }
         let list_addresses =
             |service| (0..node_count).map(|node| get_address(node, service)).collect();
-        let create_probe_instrument =
-            |&symbol| Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
-        let probe_instruments = self.probe_symbols.iter().map(create_probe_instrument);
-        let create_login = |index| (SessionId(index), self.get_firm(index as usize), SECRET);
         NodeOptions {
             cluster: ClusterOptions {
                 node: NodeId(node as u16),
@@ -226,16 +230,14 @@ impl Plan {
             control: self.control,
             replica: self.replica,
             venue: self.venue,
-            market: self.market.clone(),
+            rules_parser: self.create_rules_parser(),
             retention: self.retention.clone(),
             order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
             fix_address: Some(get_address(node, Service::Fix)),
             itch_address: Some(get_address(node, Service::Itch)),
             mold: self.create_mold_options(),
             feed_addresses: list_addresses(Service::Feed),
-            instruments: self.instruments.iter().copied().chain(probe_instruments).collect(),
-            firms: (0..3).map(|firm| (lotus_types::FirmId(firm), format!("Firm {firm}"))).collect(),
-            logins: (0..=self.member_count as u32).map(create_login).collect(),
+            load_initial_records: self.create_record_loader(node),
         }
     }
 

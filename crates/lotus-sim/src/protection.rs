@@ -19,8 +19,8 @@ impl Plan {
         self.protection_percent = random.choose(&[1, 4, 12]);
         self.venue.cancel_on_disconnect = true;
         self.venue.disconnect_grace_period = Duration::from_millis(random.choose(&[20, 100, 300]));
-        self.venue.risk_limits = generate_risk_limits(random);
-        self.venue.rate_limits = RateLimits {
+        self.protection.risk_limits = generate_risk_limits(random);
+        self.protection.rate_limits = RateLimits {
             session_rate: random.choose(&[0, 600]),
             firm_rate: random.choose(&[0, 800]),
             mass_cancel_rate: random.choose(&[0, 10]),
@@ -76,7 +76,7 @@ pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> Ope
 pub(crate) fn generate_reference_change(plan: &Plan, random: &mut Random) -> ReferenceChange {
     if random.draw_chance(50) {
         let limits =
-            FirmLimits { risk: generate_risk_limits(random), rates: plan.venue.rate_limits };
+            FirmLimits { risk: generate_risk_limits(random), rates: plan.protection.rate_limits };
         let firm = plan.get_firm(random.draw_index(plan.member_count));
         return ReferenceChange::SetFirmLimits(firm, random.draw_chance(80).then_some(limits));
     }
@@ -89,16 +89,6 @@ pub(crate) fn generate_reference_change(plan: &Plan, random: &mut Random) -> Ref
 }
 
 impl Simulation {
-    /// Submits `change` at `node`, and returns whether that node is running.
-    pub fn change_reference(&mut self, node: usize, change: ReferenceChange) -> bool {
-        self.network.wake_host(node, self.now);
-        let submission = self.nodes[node].access_venue(self.now, |node| {
-            node.get_control()
-                .submit(node.prepare_reference_change(change).expect("a valid change"))
-        });
-        submission.is_some()
-    }
-
     /// Passes `command` to every running node, and returns the partitions that have completed it.
     pub fn poll_operator_command(
         &mut self,

@@ -1,11 +1,21 @@
-//! An operator's changes to the reference data, and the rules that they must keep.
+//! Changes to the reference data, and the rules that they must keep.
 
-use super::{FirmLimits, FirmRecord, Reference, ReferenceRecord};
-use crate::{LoginRecord, SecretHashes};
+use super::{
+    BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
+};
+use crate::logins::{LoginPage, LoginRecord, SecretHashes, get_page_index};
 use lotus_ledger::encoding::append_encoded;
-use lotus_placement::{Change, RecordWrite};
-use lotus_types::{FirmId, Instrument, SessionId};
+use lotus_placement::{MAX_CHANGE_LENGTH, RecordWrite};
+use lotus_types::{FirmId, Instrument, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
+use std::mem::discriminant;
+
+/// A million logins give an average of 488.
+const MAX_PAGE_LOGIN_COUNT: usize = 800;
+/// The bytes of one commit. The remainder is for its header and the import's own record.
+const MAX_WRITES_LENGTH: usize = MAX_CHANGE_LENGTH - 256;
+/// The most bytes of a [`RecordWrite`] beside its key and value.
+const WRITE_OVERHEAD: usize = 16;
 
 /// One change. Repeating it has no further effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +23,8 @@ use serde::{Deserialize, Serialize};
 pub enum ReferenceChange {
     /// Lists an instrument, or changes its tick and lot size.
     ListInstrument(Instrument),
+    /// Cancels an instrument's orders and rejects new ones.
+    DelistInstrument(Symbol),
     /// Adds a firm with this name.
     AddFirm(FirmId, String),
     /// Revokes a firm, or with `false` admits it again.
@@ -23,8 +35,76 @@ pub enum ReferenceChange {
     AddLogin(SessionId, FirmId, SecretHashes),
     /// Gives a login a new secret, or with `None` revokes it.
     SetSecret(SessionId, Option<SecretHashes>),
-    /// Writes a record that another cluster exported.
+    /// Replaces the venue settings, unless another operator has changed them meanwhile.
+    ReplaceSettings {
+        /// The text on which the change is based.
+        previous: String,
+        /// The new text.
+        settings: String,
+    },
+    /// Writes a whole record.
     Import(ReferenceRecord),
+}
+
+impl ReferenceChange {
+    /// Returns the key of the record that it changes.
+    pub fn get_key(&self) -> RecordKey {
+        match *self {
+            Self::ListInstrument(Instrument { symbol, .. }) | Self::DelistInstrument(symbol) => {
+                RecordKey::Instrument(symbol)
+            }
+            Self::AddFirm(firm, _)
+            | Self::SetFirmRevoked(firm, _)
+            | Self::SetFirmLimits(firm, _) => RecordKey::Firm(firm),
+            Self::AddLogin(session, ..) | Self::SetSecret(session, _) => RecordKey::Login(session),
+            Self::ReplaceSettings { .. } => RecordKey::Settings,
+            Self::Import(ref record) => record.get_key(),
+        }
+    }
+
+    /// Returns the record that replaces `current`.
+    fn create_record(self, current: Option<ReferenceRecord>) -> Result<ReferenceRecord, String> {
+        use ReferenceRecord::{Firm, Listing, Login, Settings};
+        let key = self.get_key();
+        Ok(match (self, current) {
+            (Self::ListInstrument(instrument), _) => instrument.into(),
+            (Self::DelistInstrument(_), Some(Listing(listing))) => {
+                Listing(ListingRecord { is_delisted: true, ..listing })
+            }
+            (Self::AddFirm(firm, name), Some(Firm(_, record))) => match record.name == name {
+                true => Firm(firm, record),
+                false => return Err(format!("{key} exists as {:?}", record.name)),
+            },
+            (Self::AddFirm(firm, name), _) => Firm(firm, FirmRecord { name, ..Default::default() }),
+            (Self::SetFirmRevoked(firm, is_revoked), Some(Firm(_, record))) => {
+                Firm(firm, FirmRecord { is_revoked, ..record })
+            }
+            (Self::SetFirmLimits(firm, limits), Some(Firm(_, record))) => {
+                Firm(firm, FirmRecord { limits, ..record })
+            }
+            (Self::AddLogin(session, firm, hashes), current) => {
+                let record = Login(session, LoginRecord { firm, hashes: Some(hashes) });
+                if current.is_some_and(|current| current != record) {
+                    return Err(format!("{key} exists"));
+                }
+                record
+            }
+            (Self::SetSecret(session, hashes), Some(Login(_, record))) => {
+                Login(session, LoginRecord { hashes, ..record })
+            }
+            (Self::ReplaceSettings { previous, settings }, Some(Settings(current))) => {
+                if current != previous && current != settings {
+                    return Err("another command has just changed the settings; try again".into());
+                }
+                Settings(settings)
+            }
+            (Self::Import(Login(_, new)), Some(Login(_, current))) if new.firm != current.firm => {
+                return Err(format!("{key} belongs to firm {}", current.firm));
+            }
+            (Self::Import(record), _) => record.upgrade_format(),
+            _ => return Err(format!("{key} does not exist")),
+        })
+    }
 }
 
 /// Why a [`ReferenceChange`] is invalid.
@@ -32,66 +112,105 @@ pub enum ReferenceChange {
 #[error("{0}")]
 pub struct ReferenceError(String);
 
+/// The first changes of a list, as one commit of the control group.
+#[derive(Default)]
+pub struct PreparedChange {
+    /// What to submit. That fails with a conflict if this node's view of a record is out of date.
+    pub writes: Vec<RecordWrite>,
+    /// The record that results from each of those changes.
+    pub records: Vec<ReferenceRecord>,
+}
+
 impl Reference {
-    /// Validates `change` and returns the conditional write to submit to the control group.
-    pub fn prepare_change(&self, change: ReferenceChange) -> Result<Change, ReferenceError> {
-        let record = self.create_record(change).map_err(ReferenceError)?;
-        self.validate_record(&record).map_err(ReferenceError)?;
-        let (key, mut value) = (record.get_key(), Vec::new());
-        append_encoded(&mut value, &record);
+    /// Validates as many of the first `changes` as one commit holds.
+    pub fn prepare_changes(
+        &self,
+        changes: impl IntoIterator<Item = ReferenceChange>,
+    ) -> Result<PreparedChange, ReferenceError> {
+        let (mut changes, mut prepared) =
+            (changes.into_iter().peekable(), PreparedChange::default());
+        let (instrument_counts, mut length) = (self.instrument_counts.clone(), 0);
+        // A commit has one kind of record, so a login is validated after its firm is applied.
+        let kind = changes.peek().map(|change| discriminant(&change.get_key()));
+        while prepared.writes.len() < BATCH_LENGTH
+            && let Some(key) = changes.peek().map(ReferenceChange::get_key)
+            && Some(discriminant(&key)) == kind
+            && let stored_key = key.format_stored_key()
+            && prepared.writes.iter().all(|write| write.key != stored_key)
+        {
+            let (mut records, mut value) = (Vec::new(), Vec::new());
+            if let RecordKey::Login(session) = key {
+                let index = get_page_index(session);
+                let mut page = self.logins.copy_page(index);
+                while let Some(RecordKey::Login(session)) =
+                    changes.peek().map(ReferenceChange::get_key)
+                    && let Some(change) = changes.next_if(|_| get_page_index(session) == index)
+                {
+                    let record = self.change_page(&mut page, session, change);
+                    records.push(record.map_err(ReferenceError)?);
+                }
+                append_encoded(&mut value, &page);
+            } else if let Some(change) = changes.next() {
+                let record = change.create_record(self.find_record(key)).map_err(ReferenceError)?;
+                self.validate_record(&record, &instrument_counts).map_err(ReferenceError)?;
+                append_encoded(&mut value, &record);
+                records.push(record);
+            }
+            length += stored_key.len() + value.len() + WRITE_OVERHEAD;
+            if length > MAX_WRITES_LENGTH && prepared.writes.is_empty() {
+                return Err(ReferenceError(format!("{key}: over {MAX_WRITES_LENGTH} bytes")));
+            } else if length > MAX_WRITES_LENGTH {
+                break;
+            }
+            prepared.writes.push(self.create_write(stored_key, value));
+            prepared.records.extend(records);
+        }
+        Ok(prepared)
+    }
+
+    pub(super) fn create_write(&self, key: String, value: Vec<u8>) -> RecordWrite {
         let version = self.control.get_record(&key).map_or(0, |record| record.version);
         let expected_version = Some(version.min(self.get_version()));
-        Ok(Change::WriteRecords(vec![RecordWrite { key, value: value.into(), expected_version }]))
+        RecordWrite { key, value: value.into(), expected_version }
     }
 
-    fn find_firm(&self, firm: FirmId) -> Result<FirmRecord, String> {
-        self.firms.borrow().get(&firm).cloned().ok_or_else(|| format!("firm {firm} does not exist"))
+    fn change_page(
+        &self,
+        page: &mut LoginPage,
+        session: SessionId,
+        change: ReferenceChange,
+    ) -> Result<ReferenceRecord, String> {
+        let current = page.find_record(session).map(|login| ReferenceRecord::Login(session, login));
+        let record = change.create_record(current)?;
+        self.validate_record(&record, &[])?;
+        if let ReferenceRecord::Login(_, login) = record {
+            page.insert_record(session, login);
+        }
+        if page.0.len() > MAX_PAGE_LOGIN_COUNT {
+            return Err(format!("session {session} exceeds the limit of about 1.4 million logins"));
+        }
+        Ok(record)
     }
 
-    fn find_login(&self, session: SessionId) -> Result<LoginRecord, String> {
-        let record = self.logins.records.borrow().get(&session).copied();
-        record.ok_or_else(|| format!("session {session} does not exist"))
-    }
-
-    fn create_record(&self, change: ReferenceChange) -> Result<ReferenceRecord, String> {
-        use ReferenceRecord::{Firm, Login};
-        Ok(match change {
-            ReferenceChange::ListInstrument(instrument) => ReferenceRecord::Instrument(instrument),
-            ReferenceChange::AddFirm(firm, name) => match self.find_firm(firm) {
-                Ok(record) if record.name == name => Firm(firm, record),
-                Ok(record) => return Err(format!("firm {firm} exists as {:?}", record.name)),
-                Err(_) => Firm(firm, FirmRecord { name, ..FirmRecord::default() }),
-            },
-            ReferenceChange::SetFirmRevoked(firm, is_revoked) => {
-                Firm(firm, FirmRecord { is_revoked, ..self.find_firm(firm)? })
-            }
-            ReferenceChange::SetFirmLimits(firm, limits) => {
-                Firm(firm, FirmRecord { limits, ..self.find_firm(firm)? })
-            }
-            ReferenceChange::AddLogin(session, firm, hashes) => {
-                let record = LoginRecord { firm, hashes: Some(hashes) };
-                if self.find_login(session).is_ok_and(|existing| existing != record) {
-                    return Err(format!("session {session} exists"));
-                }
-                Login(session, record)
-            }
-            ReferenceChange::SetSecret(session, hashes) => {
-                Login(session, LoginRecord { hashes, ..self.find_login(session)? })
-            }
-            ReferenceChange::Import(record) => record,
-        })
-    }
-
-    fn validate_record(&self, record: &ReferenceRecord) -> Result<(), String> {
+    /// Adds a new instrument to `instrument_counts`.
+    fn validate_record(
+        &self,
+        record: &ReferenceRecord,
+        instrument_counts: &[std::cell::Cell<usize>],
+    ) -> Result<(), String> {
+        let has_record = |key| self.records.borrow().contains_key(&key);
         match *record {
-            ReferenceRecord::Instrument(instrument @ Instrument { symbol, .. }) => {
+            ReferenceRecord::Instrument(instrument)
+            | ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
+                let symbol = instrument.symbol;
                 if symbol.to_string().parse() != Ok(symbol) {
                     return Err(format!("\"{symbol}\" is not a symbol"));
                 }
                 instrument.check_sizes()?;
-                let symbols = self.get_partition_symbols(symbol).borrow();
-                if !symbols.contains(&symbol) {
-                    instrument.check_locate(symbols.len(), self.symbols.len() as u16)?;
+                if !has_record(record.get_key()) {
+                    let count = &instrument_counts[self.get_partition_index(symbol)];
+                    let listed_count = count.replace(count.get() + 1);
+                    instrument.check_locate(listed_count, instrument_counts.len() as u16)?;
                 }
             }
             ReferenceRecord::Firm(_, FirmRecord { ref name, .. }) => {
@@ -99,14 +218,12 @@ impl Reference {
                     return Err(format!("name {name:?} must be one non-empty line"));
                 }
             }
-            ReferenceRecord::Login(session, LoginRecord { firm, .. }) => {
-                self.find_firm(firm)?;
-                if let Ok(existing) = self.find_login(session)
-                    && existing.firm != firm
-                {
-                    return Err(format!("session {session} belongs to firm {}", existing.firm));
+            ReferenceRecord::Login(_, LoginRecord { firm, .. }) => {
+                if !has_record(RecordKey::Firm(firm)) {
+                    return Err(format!("firm {firm} does not exist"));
                 }
             }
+            ReferenceRecord::Settings(ref text) => drop(self.parser.parse_rules(text)?),
         }
         Ok(())
     }

@@ -1,163 +1,216 @@
-//! Instruments, firms and logins: the configuration files, overridden by the control group's records.
+//! The venue's settings, instruments, firms and logins, which the control group stores.
 //!
-//! Every node follows the records. What affects an order's outcome is then copied into each
-//! partition's log by its leader, so trading and replay never depend on the control group.
+//! The configuration files supply them once, at the first start. Every node follows the records.
+//! What affects an order's outcome is then copied into each partition's log by its leader, so
+//! trading and replay never depend on the control group.
 
 mod change;
+mod importer;
+mod record;
 
-pub use change::{ReferenceChange, ReferenceError};
+pub use change::{PreparedChange, ReferenceChange, ReferenceError};
+pub use importer::Importer;
+pub use record::{
+    FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,
+};
 
-use crate::{LoginRecord, Logins};
+use crate::logins::{Logins, get_page_index};
+use lotus_options::{ProtectionOptions, RulesParser};
 use lotus_placement::Control;
-use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId, Symbol};
-use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use lotus_types::{FirmId, RateLimits, SessionId, Symbol};
+use record::{StoredValue, decode_value};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
-const KEY_PREFIX: &str = "reference/";
+/// A change writes at most this many records of the control group, and one read ends after as many.
+const BATCH_LENGTH: usize = 256;
+/// One read also ends after this many bytes.
+const READ_LENGTH: usize = 512 << 10;
 
-/// The limits of a firm that does not have the default ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FirmLimits {
-    /// Applied by each partition.
-    pub risk: RiskLimits,
-    /// Applied by each gateway.
-    pub rates: RateLimits,
-}
-
-/// A member firm.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FirmRecord {
-    /// For display.
-    pub name: String,
-    /// Whether all its logins are refused.
-    pub is_revoked: bool,
-    /// `None` selects the settings' limits.
-    pub limits: Option<FirmLimits>,
-}
-
-/// The value of one record of the control group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ReferenceRecord {
-    /// An instrument that was listed or changed while the venue ran.
-    Instrument(Instrument),
-    /// The same for a firm.
-    Firm(FirmId, FirmRecord),
-    /// The same for a login.
-    Login(SessionId, LoginRecord),
-}
-
-impl ReferenceRecord {
-    fn get_key(&self) -> String {
-        match self {
-            Self::Instrument(instrument) => format!("{KEY_PREFIX}instrument/{}", instrument.symbol),
-            Self::Firm(firm, _) => format!("{KEY_PREFIX}firm/{firm}"),
-            Self::Login(session, _) => format!("{KEY_PREFIX}login/{session}"),
-        }
-    }
+/// The logins whose connections must be checked again after a change.
+#[derive(Default)]
+pub struct AffectedLogins {
+    /// Individual logins.
+    pub sessions: VecDeque<SessionId>,
+    /// All logins of these firms.
+    pub firms: BTreeSet<FirmId>,
+    /// Whether the logins of every firm are affected.
+    pub has_all_firms: bool,
 }
 
 /// A node's view of the reference data.
 pub struct Reference {
-    /// The current credentials.
+    /// The credentials of all sessions.
     pub logins: Rc<Logins>,
-    control: Control,
     /// Versions of different clusters are unrelated, and a restored journal comes from another.
     pub cluster_id: [u8; 16],
-    firms: RefCell<BTreeMap<FirmId, FirmRecord>>,
-    /// The listed symbols of each partition.
-    symbols: Vec<RefCell<BTreeSet<Symbol>>>,
+    /// The source of the records.
+    pub control: Control,
+    parser: Rc<RulesParser>,
+    protection: Cell<ProtectionOptions>,
+    /// Every record except the logins.
+    records: RefCell<BTreeMap<RecordKey, ReferenceRecord>>,
+    /// The number of instruments of each partition, including delisted ones.
+    instrument_counts: Box<[Cell<usize>]>,
 }
 
 impl Reference {
-    /// Applies the records that `control` has loaded from disk to the configured data.
-    pub fn load(
+    /// Creates a view that has applied no record.
+    pub fn new(
         control: Control,
         cluster_id: [u8; 16],
         partition_count: u16,
-        instruments: &[Instrument],
-        firms: Vec<(FirmId, String)>,
-        logins: Logins,
+        parser: Rc<RulesParser>,
     ) -> Rc<Self> {
-        let firms = firms
-            .into_iter()
-            .map(|(firm, name)| (firm, FirmRecord { name, ..FirmRecord::default() }));
-        let reference = Self {
-            logins: Rc::new(logins),
-            control,
+        Rc::new(Self {
+            logins: Rc::new(Logins::new(control.clone())),
             cluster_id,
-            firms: RefCell::new(firms.collect()),
-            symbols: vec![RefCell::default(); partition_count.into()],
-        };
-        instruments.iter().for_each(|instrument| reference.add_symbol(instrument.symbol));
-        reference.logins.awaited_control.replace(Some(reference.control.clone()));
-        reference.apply_changes(usize::MAX);
-        Rc::new(reference)
+            control,
+            parser,
+            protection: Cell::default(),
+            records: RefCell::default(),
+            instrument_counts: vec![Cell::new(0); partition_count.into()].into(),
+        })
     }
 
-    /// Returns the listed symbols of the partition of `symbol`.
-    fn get_partition_symbols(&self, symbol: Symbol) -> &RefCell<BTreeSet<Symbol>> {
-        &self.symbols[usize::from(symbol.get_partition(self.symbols.len() as u16).0)]
-    }
-
-    fn add_symbol(&self, symbol: Symbol) {
-        self.get_partition_symbols(symbol).borrow_mut().insert(symbol);
-    }
-
-    /// Returns the version of the last applied record.
-    #[inline]
+    /// Returns the version up to which the control group's records are applied.
     pub fn get_version(&self) -> u64 {
         self.logins.version.get()
     }
 
-    /// Returns the firm's own rate limits, or `None` if it has the default ones.
-    #[inline]
-    pub fn find_rate_limits(&self, firm: FirmId) -> Option<RateLimits> {
-        Some(self.firms.borrow().get(&firm)?.limits?.rates)
+    /// Returns whether the applied records include the whole initial import.
+    pub fn is_imported(&self) -> bool {
+        self.logins.is_imported.get()
     }
 
-    /// Returns about `max_count` records that changed after `after_version`, and the version after
-    /// which the next ones start.
-    pub fn list_changes(
+    /// Returns the settings of cancel on disconnect and the default limits.
+    pub fn get_protection(&self) -> ProtectionOptions {
+        self.protection.get()
+    }
+
+    /// Returns the request rates of `firm`.
+    pub fn get_rate_limits(&self, firm: FirmId) -> RateLimits {
+        match self.records.borrow().get(&RecordKey::Firm(firm)) {
+            Some(ReferenceRecord::Firm(_, FirmRecord { limits: Some(limits), .. })) => limits.rates,
+            _ => self.get_protection().rate_limits,
+        }
+    }
+
+    /// Returns the applied record of `key`.
+    pub fn find_record(&self, key: RecordKey) -> Option<ReferenceRecord> {
+        match key {
+            RecordKey::Login(session) => {
+                Some(ReferenceRecord::Login(session, self.logins.find_record(session)?))
+            }
+            _ => self.records.borrow().get(&key).cloned(),
+        }
+    }
+
+    fn get_partition_index(&self, symbol: Symbol) -> usize {
+        symbol.get_partition(self.instrument_counts.len() as u16).0.into()
+    }
+
+    /// Returns the records of the next version, which one change of bounded length has written.
+    fn read_next_version(&self, after_version: u64) -> Option<StoredRecords> {
+        let records = self.control.list_changes(after_version, 1);
+        Some(StoredRecords { version: records.last()?.1.version, records })
+    }
+
+    /// Returns a bounded number of the records after `after_version`, and none at the end.
+    pub fn read_records(&self, after_version: u64, includes_logins: bool) -> StoredRecords {
+        let mut batch = StoredRecords { records: Vec::new(), version: after_version };
+        let (mut record_count, mut byte_count) = (0, 0);
+        while record_count < BATCH_LENGTH
+            && byte_count < READ_LENGTH
+            && let Some(mut next) = self.read_next_version(batch.version)
+        {
+            record_count += next.records.len();
+            if !includes_logins {
+                next.remove_login_pages();
+            }
+            byte_count += next.records.iter().map(|(_, record)| record.value.len()).sum::<usize>();
+            batch.records.extend(next.records);
+            batch.version = next.version;
+        }
+        batch
+    }
+
+    /// Returns what partitions need of the next records after `after_version`: the records other than
+    /// logins, the revoked sessions, and the version after which to continue.
+    pub fn read_partition_changes(
         &self,
         after_version: u64,
-        max_count: usize,
-    ) -> (Vec<ReferenceRecord>, u64) {
-        let changes = self.control.list_changes(after_version, max_count);
-        let version = changes.last().map_or(after_version, |(_, record)| record.version);
-        let records =
-            changes.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX)).map(|(key, record)| {
-                postcard::from_bytes(&record.value)
-                    .unwrap_or_else(|error| panic!("record {key} is malformed: {error}"))
-            });
-        (records.collect(), version)
+    ) -> (Vec<ReferenceRecord>, Vec<SessionId>, u64) {
+        let batch = self.read_records(after_version, true);
+        let (mut records, mut revoked_sessions, version) = (Vec::new(), Vec::new(), batch.version);
+        batch.into_values().for_each(|value| match value {
+            StoredValue::LoginPage(index, _) => {
+                revoked_sessions.extend(self.logins.list_revoked_sessions(index));
+            }
+            // A later page may have replaced this record.
+            StoredValue::Record(ReferenceRecord::Login(session, login)) => {
+                let is_revoked = self.logins.is_revoked(session, login.firm);
+                revoked_sessions.extend(is_revoked.then_some(session));
+            }
+            StoredValue::Record(record) => records.push(record),
+        });
+        (records, revoked_sessions, version)
     }
 
-    /// Applies about `max_count` of the records that are new, and returns them.
-    pub fn apply_changes(&self, max_count: usize) -> Vec<ReferenceRecord> {
-        let (records, version) = self.list_changes(self.logins.version.get(), max_count);
-        self.logins.version.set(version);
-        for record in records.iter().cloned() {
-            match record {
-                ReferenceRecord::Instrument(instrument) => self.add_symbol(instrument.symbol),
-                ReferenceRecord::Firm(firm, record) => {
-                    let mut revoked_firms = self.logins.revoked_firms.borrow_mut();
-                    _ = if record.is_revoked {
-                        revoked_firms.insert(firm)
-                    } else {
-                        revoked_firms.remove(&firm)
-                    };
-                    self.firms.borrow_mut().insert(firm, record);
-                }
-                ReferenceRecord::Login(session, record) => {
-                    self.logins.records.borrow_mut().insert(session, record);
+    /// Applies the next version, and returns false if there is none. Fails if this release cannot
+    /// parse the settings.
+    pub fn apply_next_version(&self, affected: &mut AffectedLogins) -> Result<bool, String> {
+        let Some(batch) = self.read_next_version(self.get_version()) else { return Ok(false) };
+        let version = batch.version;
+        for value in batch.into_values() {
+            match value {
+                StoredValue::Record(record) => self.apply_record(record, affected)?,
+                StoredValue::LoginPage(index, record) => {
+                    affected
+                        .sessions
+                        .extend(self.logins.replace_page(index, decode_value(&record)));
                 }
             }
         }
-        records
+        self.logins.version.set(version);
+        Ok(true)
+    }
+
+    fn apply_record(
+        &self,
+        record: ReferenceRecord,
+        affected: &mut AffectedLogins,
+    ) -> Result<(), String> {
+        let (key, mut records) = (record.get_key(), self.records.borrow_mut());
+        let is_new = !records.contains_key(&key);
+        match record {
+            ReferenceRecord::Instrument(instrument)
+            | ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
+                let count = &self.instrument_counts[self.get_partition_index(instrument.symbol)];
+                count.update(|count| count + usize::from(is_new));
+            }
+            ReferenceRecord::Firm(firm, FirmRecord { is_revoked, .. }) => {
+                let mut revoked_firms = self.logins.revoked_firms.borrow_mut();
+                revoked_firms.remove(&firm);
+                revoked_firms.extend(is_revoked.then_some(firm));
+                affected.firms.extend((!is_new).then_some(firm));
+            }
+            ReferenceRecord::Login(session, login) => {
+                let index = get_page_index(session);
+                let mut page = self.logins.copy_page(index);
+                page.insert_record(session, login);
+                affected.sessions.extend(self.logins.replace_page(index, page));
+                return Ok(());
+            }
+            ReferenceRecord::Settings(ref text) => {
+                let protection = self.parser.parse_rules(text)?.protection;
+                let previous = self.protection.replace(protection);
+                affected.has_all_firms |= !is_new && previous.rate_limits != protection.rate_limits;
+                self.logins.is_imported.set(true);
+            }
+        }
+        records.insert(key, record);
+        Ok(())
     }
 }

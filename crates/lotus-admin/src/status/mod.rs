@@ -1,7 +1,9 @@
 //! The state of a cluster, assembled from the `GET /status` answers of its nodes.
 
+mod files;
 mod partition;
 
+pub use files::FileReport;
 pub use partition::{PartitionSummary, ReplicaSummary};
 
 use crate::create::compute_placement;
@@ -57,7 +59,7 @@ pub struct NodeReport {
     pub rss_bytes: Option<u64>,
     /// The number of partitions whose leader its gateway cannot reach.
     pub unreachable_partition_count: u16,
-    /// The conditions of its storage that need an operator.
+    /// The conditions of its storage and its files that need an operator.
     pub warnings: Vec<String>,
     /// Why it did not answer.
     pub error: Option<String>,
@@ -75,6 +77,8 @@ pub struct StatusResponse {
     pub pid: u32,
     /// Its resident memory, or `None` where `/proc` is unavailable.
     pub rss_bytes: Option<u64>,
+    /// How its configuration files differ from what is in effect.
+    pub files: FileReport,
     /// Everything that its scheduler knows.
     #[serde(flatten)]
     pub status: NodeStatus,
@@ -130,7 +134,7 @@ impl ClusterStatus {
                     .map_or(0, |gateway| {
                         config.partition_count.saturating_sub(gateway.open_partition_count as u16)
                     }),
-                warnings: view.as_ref().map_or(Vec::new(), |view| list_warnings(&view.status)),
+                warnings: view.as_ref().map_or(Vec::new(), list_warnings),
                 error,
                 status: status.unwrap_or_default(),
                 parsed_status: view.map(|view| view.status),
@@ -162,6 +166,9 @@ impl ClusterStatus {
         for NodeReport { id, unreachable_partition_count: count, .. } in &self.nodes {
             ensure!(*count == 0, "the gateway of node {id} cannot reach {count} partitions");
         }
+        for (NodeReport { id, .. }, status) in self.iterate_answers() {
+            ensure!(status.has_reference_data, "node {id} has no reference data yet");
+        }
         Ok(())
     }
 
@@ -177,7 +184,7 @@ impl ClusterStatus {
     }
 }
 
-fn list_warnings(status: &NodeStatus) -> Vec<String> {
+fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<String> {
     let disk_warning = (status.disk.level > lotus_journal::DiskLevel::Normal).then(|| {
         let megabytes = status.disk.available_bytes.unwrap_or(0) / 1_000_000;
         format!("the disk is {}, with {megabytes} MB available", format_variant(status.disk.level))
@@ -185,7 +192,17 @@ fn list_warnings(status: &NodeStatus) -> Vec<String> {
     let retention_warning = status.partitions.iter().find_map(|partition| {
         Some(format!("a closed day is not archived: {}", partition.retention.error.as_ref()?))
     });
-    disk_warning.into_iter().chain(retention_warning).collect()
+    let reference_warning = (!status.has_reference_data).then(|| {
+        "it has no reference data yet; a first start needs the control group and a node with the \
+         instruments, firms and logins files"
+            .to_owned()
+    });
+    disk_warning
+        .into_iter()
+        .chain(reference_warning)
+        .chain(files.list_warnings())
+        .chain(retention_warning)
+        .collect()
 }
 
 /// Fetches the newest layout. `versions` has the layout version of each node that answered.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(super) struct ProtectionState {
     risk: RiskTable,
     reference_version: ([u8; 16], u64),
-    overridden_symbols: BTreeSet<Symbol>,
+    _overridden_symbols: BTreeSet<Symbol>,
     operator_results: VecDeque<(u64, u64)>,
 }
 
@@ -19,8 +19,8 @@ impl From<ProtectionState> for protection::ProtectionState {
         Self {
             risk: old.risk.into(),
             reference_version: old.reference_version,
-            overridden_symbols: old.overridden_symbols,
             operator_results: old.operator_results,
+            ..Self::default()
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The logged side of protection: limits, kill switches, mass cancels and order status.
 
 pub(crate) mod limits;
+mod reference;
 mod sweep;
 
 pub use limits::FirmRisk;
@@ -58,17 +59,27 @@ pub enum ProtectionCommand {
     Disconnect(Box<[(SessionId, u32)]>),
     /// Cancels all orders of the sessions, and voids their connections' later requests.
     Revoke(Box<[SessionId]>),
-    /// Lists or changes an instrument, which the configuration files no longer describe afterwards.
+    /// Lists or changes an instrument. Only format 1 logs it.
     List(Listing),
+    /// Lists an instrument, also a delisted one, unless it is already listed with these sizes.
+    UpdateListing(Listing),
+    /// Halts an instrument until it is listed again, and cancels its orders.
+    Delist(Symbol),
+    /// Like `Revoke`, for these indexes into the firm's sessions in order of first attach.
+    RevokeFirm(FirmId, Range<u32>),
+    /// Stores the text of the venue settings, from which every leader derives the same rules and
+    /// schedule.
+    SetSettings(Box<str>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ProtectionState {
     pub risk: RiskTable,
     pub(crate) reference_version: ([u8; 16], u64),
-    pub overridden_symbols: BTreeSet<Symbol>,
     /// The command id and the number of canceled orders, oldest first.
     pub(crate) operator_results: VecDeque<(u64, u64)>,
+    pub(crate) settings: Option<Box<str>>,
+    pub(crate) delisted_instruments: BTreeSet<InstrumentIndex>,
 }
 
 impl ProtectionState {
@@ -129,9 +140,17 @@ impl Ledger {
                     .collect();
                 self.end_sessions(ended, true, step);
             }
-            ProtectionCommand::List(listing) => {
-                self.protection.overridden_symbols.insert(listing.instrument.symbol);
-                self.apply_listing(listing, step)?;
+            ProtectionCommand::List(listing) => self.apply_listing(listing, step)?,
+            ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
+            ProtectionCommand::Delist(symbol) => self.delist_instrument(symbol, step)?,
+            ProtectionCommand::RevokeFirm(firm, indexes) => {
+                let sessions = self.sessions.firms.get_sessions(firm).iter().copied();
+                let sessions = sessions.skip(indexes.start as usize).take(indexes.len());
+                self.apply_protection_command(ProtectionCommand::Revoke(sessions.collect()), step)?;
+            }
+            ProtectionCommand::SetSettings(settings) => {
+                self.protection.settings = Some(settings);
+                self.trading_day.revision += 1;
             }
         }
         Ok(())

@@ -23,6 +23,11 @@ impl Applier {
             (Upstream::Request(request), Some(gateway_epoch)) => {
                 self.submit_request(request, (gateway, nonce), gateway_epoch);
             }
+            // It would replay the other firm's reports and take over its orders.
+            (Upstream::Attach { session, firm, .. }, Some(_))
+                if self
+                    .get_state()
+                    .is_some_and(|state| state.ledger.has_other_firm(session, firm)) => {}
             (Upstream::Attach { session, firm, login, cancel_on_disconnect }, Some(_)) => {
                 let command =
                     Command::Attach(Attach { session, firm, gateway, login, cancel_on_disconnect });
@@ -55,8 +60,11 @@ impl Applier {
             label,
         } = forwarded;
         let (request_id, action) = (request.request_id, request.action);
-        let instrument =
-            self.get_state().and_then(|state| state.ledger.find_instrument(request.symbol));
+        let instrument = self.get_state().and_then(|state| {
+            let index = state.ledger.find_instrument(request.symbol)?;
+            let is_order = || matches!(action, Action::New { .. } | Action::Replace { .. });
+            (!state.ledger.is_delisted(index) || !is_order()).then_some(index)
+        });
         let instrument = instrument.or_else(|| {
             use ProtectionAction::{KillSwitch, MassCancel};
             let accepts_wildcard =

@@ -13,7 +13,7 @@ use super::streams::Streams;
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::status::PartitionPhase;
 use lotus_frames::{Downstream, REPLAY_TIME_PER_REPORT};
-use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger, Listing, ProtectionCommand};
+use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
@@ -82,7 +82,10 @@ impl Applier {
 
     pub(crate) fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
-            Phase::Running(_) if self.serving_term.is_some() => PartitionPhase::Trading,
+            Phase::Running(state) if state.ledger.get_settings().is_none() => {
+                PartitionPhase::Rebuilding
+            }
+            Phase::Running(_) if self.is_trading() => PartitionPhase::Trading,
             Phase::Running(_) if self.has_caught_up && !self.is_generation_due() => {
                 PartitionPhase::Standby
             }
@@ -152,8 +155,13 @@ impl Applier {
         self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
     }
 
+    /// A new partition accepts no gateway until its log has the instruments and the settings.
+    fn is_trading(&self) -> bool {
+        self.serving_term.is_some() && self.market.has_rules()
+    }
+
     fn propose_fences(&mut self) {
-        if self.serving_term.is_some() {
+        if self.is_trading() {
             let sequencer = &self.partition.sequencer;
             self.streams.propose_fences(|fence| {
                 let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
@@ -197,30 +205,12 @@ impl Applier {
                 if ledger.checkpoints.get_cluster_id() != Some(self.partition.cluster_id) {
                     sequencer.append_command(&Command::SetClusterId(self.partition.cluster_id));
                 }
-                let limits = self.partition.options.risk_limits;
-                if ledger.protection.risk.default_limits != limits {
-                    sequencer.append_command(&Command::Protection(
-                        ProtectionCommand::SetDefaultLimits(limits),
-                    ));
-                }
-                let partition_count = self.partition.peers.get_placement().get_group_count() as u16;
-                for instrument in &self.partition.instruments {
-                    let index = ledger.find_instrument(instrument.symbol);
-                    if index
-                        .is_none_or(|index| ledger.get_instruments()[index as usize] != *instrument)
-                        && !ledger.protection.overridden_symbols.contains(&instrument.symbol)
-                    {
-                        let listing = Listing { instrument: *instrument, partition_count };
-                        sequencer.append_command(&Command::List(listing));
-                    }
-                }
             });
             self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;
             // No order is sequenced before the rules and a phase that is overdue.
             self.market = MarketController::default();
             self.poll_market(now);
-            self.propose_fences();
         }
     }
 
@@ -229,7 +219,12 @@ impl Applier {
         let (Phase::Running(state), Some(_)) = (&self.phase, self.serving_term) else {
             return None;
         };
-        self.market.poll(&state.ledger, &self.partition, now)
+        let had_rules = self.market.has_rules();
+        let deadline = self.market.poll(&state.ledger, &self.partition, now);
+        if !had_rules {
+            self.propose_fences();
+        }
+        deadline
     }
 
     fn start_rebuild(&mut self) {

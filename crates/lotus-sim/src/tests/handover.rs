@@ -121,6 +121,8 @@ fn moves_its_sessions_to_other_gateways_before_a_stop() {
             let statuses = REPLICAS.map(|node| simulation.nodes[node].get_status().unwrap());
             statuses.map(|status| status.gateway.unwrap().session_count)
         };
+        // Logins were refused during the first import, and a client resets its backoff after 1 s.
+        simulation.run_for(crate::random::SECOND)?;
         let before = count_sessions(simulation);
         let node = before.iter().position(|&count| count > 0).unwrap();
         simulation.poll_until(ROUND_TRIP, ORDER_INTERVAL, |simulation| {

@@ -11,6 +11,7 @@ mod market_data;
 mod planted_bugs;
 mod protection;
 mod readiness;
+mod reference;
 mod regressions;
 mod retention;
 mod scale;

@@ -326,7 +326,7 @@ fn admits_a_cancel_behind_status_requests_that_exceed_each_limit() {
         let adjust_plan = |plan: &mut Plan| {
             (plan.venue.firm_window, plan.venue.mailbox_capacity, plan.venue.commit_window) =
                 limits;
-            (plan.venue.rate_limits, plan.network.split_percent) = (RateLimits::default(), 0);
+            (plan.protection.rate_limits, plan.network.split_percent) = (RateLimits::default(), 0);
         };
         let violations = find_violations(0, adjust_plan, |simulation, _| {
             send_action(simulation, create_order(1, Side::Buy, 10))?;

@@ -103,7 +103,10 @@ impl ConnectionArguments {
         let login = logins.iter().find(|login| self.session.is_none_or(|id| login.session.0 == id));
         let login = login.with_context(|| {
             let suffix = self.session.map(|id| format!(" for session {id}")).unwrap_or_default();
-            format!("{} has no login{suffix}", config.logins_file.display())
+            format!(
+                "{} has no login{suffix} with a secret; pass --secret-file",
+                config.logins_file.display()
+            )
         })?;
         Ok(Credentials { session: login.session, secret: login.secret })
     }

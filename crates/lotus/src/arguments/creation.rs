@@ -23,7 +23,7 @@ pub struct CreationArguments {
     pub partitions: Option<u16>,
     /// Change a setting, such as order_deadline=20ms; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
-    settings: Vec<SettingOverride>,
+    pub settings: Vec<SettingOverride>,
     /// Let the admin API inject faults, for `lotus fault`
     #[arg(long)]
     enable_faults: bool,
@@ -33,7 +33,7 @@ pub struct CreationArguments {
     /// CSV file with the columns firm and name [default: four samples]
     #[arg(long, value_name = "FILE")]
     firms: Option<PathBuf>,
-    /// CSV file with the columns session, firm and secret; empty secrets are generated
+    /// CSV file with the columns session, firm and optionally secret; missing secrets are generated
     /// [default: two per firm]
     #[arg(long, value_name = "FILE")]
     logins: Option<PathBuf>,

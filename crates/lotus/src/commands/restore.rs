@@ -24,14 +24,6 @@ pub fn run(Arguments { backup_directory, directory }: Arguments) -> Result<()> {
         (directory.display(), backup_directory.join(BACKUP_RECORDS_FILE));
     print_json(json!({ "reference_file": records_file.display().to_string() }))?;
     let mut output = open_text_output();
-    writeln!(
-        output,
-        "The journals are restored. Start the cluster and import its reference data:"
-    )?;
-    writeln!(output, "  lotus up --dir {directory} --detach")?;
-    Ok(writeln!(
-        output,
-        "  lotus admin import-reference {} --dir {directory}",
-        records_file.display()
-    )?)
+    writeln!(output, "The journals are restored. Start the cluster:")?;
+    Ok(writeln!(output, "  lotus up --dir {directory} --detach")?)
 }

@@ -5,7 +5,7 @@ use crate::arguments::{CreationArguments, START_TIMEOUT};
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_admin::{Interrupt, LocalCluster};
-use lotus_config::MAX_NODE_COUNT;
+use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -32,7 +32,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
-    let cluster = if LocalCluster::exists(&arguments.directory) {
+    let is_restart = LocalCluster::exists(&arguments.directory);
+    let cluster = if is_restart {
         open_cluster(&arguments)?
     } else {
         let options =
@@ -43,6 +44,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_with_progress("Starting the cluster", || {
         cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())
     })?;
+    if is_restart {
+        change_venue_settings(cluster.get_config(), &arguments.creation)?;
+    }
     if arguments.detach {
         cluster.detach()?;
         return print_usage(&cluster, &arguments);
@@ -73,7 +77,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     if let Some(name) = arguments.creation.find_changed_file(&config.load_reference_data()?)? {
         return Err(UsageError(format!(
             "--{name} differs from the {name} of the cluster in {directory}; \
-             edit the cluster's own file while it is down, or use a new directory"
+             edit the cluster's own file and run `lotus admin apply-files`, or use a new directory"
         ))
         .into());
     }
@@ -90,6 +94,16 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     lotus_config::update_settings(config, &settings)?;
     drop(cluster);
     LocalCluster::open(&arguments.directory)
+}
+
+/// Nodes take the venue settings from the control group, so storing them in the file is not enough.
+fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -> Result<()> {
+    if creation.settings.iter().any(SettingOverride::is_venue_setting) {
+        let (change, _) = lotus_admin::prepare_settings_change(config, &creation.settings)?;
+        let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
+        lotus_admin::wait_for_reference_version(config, version, START_TIMEOUT)?;
+    }
+    Ok(())
 }
 
 fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {

@@ -117,3 +117,99 @@ fn decides_no_login_on_a_wiped_node_until_it_has_the_changed_secrets() {
     });
     assert_eq!(reason, LogoutReason::BadCredentials);
 }
+
+fn edit_file(venue: &Venue, name: &str, edit: impl FnOnce(&str) -> String) {
+    let path = venue.directory.path().join(name);
+    std::fs::write(&path, edit(&std::fs::read_to_string(&path).unwrap())).unwrap();
+}
+
+fn remove_row(text: &str, prefix: &str) -> String {
+    text.split_inclusive('\n').filter(|row| !row.starts_with(prefix)).collect()
+}
+
+fn wait_for_warnings(venue: &Venue, expected_count: usize) {
+    venue.wait_for_status(|status| {
+        status.nodes.iter().all(|node| node.warnings.len() == expected_count)
+    });
+}
+
+#[test]
+fn reports_edited_files_and_obeys_them_only_on_command() {
+    let venue = Venue::start_with(&[SYMBOL, "OLD".parse().unwrap()], |_| {});
+    for order in ["AAPL 10 99 --session 1", "AAPL 10 98 --session 2", "OLD 10 5 --session 3"] {
+        venue.run_command(&format!("order new buy {order} --order-id 1"), 0);
+    }
+    venue.cluster.stop().unwrap();
+    edit_file(&venue, "logins.csv", |text| remove_row(text, "2,").replace("\n1,1,", "\n1,3,"));
+    edit_file(&venue, "instruments.csv", |text| remove_row(text, "OLD,"));
+    edit_file(&venue, "cluster.toml", |text| {
+        text.replace("[settings]\n", "[settings]\nmax_order_quantity = 5\n")
+    });
+    venue.cluster.start().unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+
+    wait_for_warnings(&venue, 4);
+    for expected in [
+        "max_order_quantity is 5 in the file, but 1000000 in the venue",
+        "session 1 has firm 3 in the file, but firm 1 in the venue",
+        "session 2 is not in the file",
+        "instrument OLD is not in the file",
+    ] {
+        assert!(venue.run_operator_command("status", 0).contains(expected), "{expected}");
+        venue.assert_output("admin apply-files", 0, expected);
+        let read_log = || std::fs::read_to_string(venue.cluster.get_log_file(0)).unwrap();
+        lotus_testing::wait_until(|| read_log().contains(expected));
+    }
+    submit_action(&mut venue.connect_client(2, 0), create_order(2, Side::Buy, 10, "97"));
+    venue.assert_output("admin kill-switch engage 1", 0, "Canceled 1 orders");
+    venue.assert_output("admin apply-files --confirm", 1, "refuse: session 1 has firm 3");
+    assert_eq!(venue.count_orders(), 2);
+
+    edit_file(&venue, "logins.csv", |text| text.replace("\n1,3,", "\n1,1,") + "9,3,\n");
+    venue.run_command("admin apply-files --confirm", 0);
+    assert_eq!(venue.count_orders(), 0);
+    venue.assert_output("admin mass-cancel --all", 0, "Canceled 0 orders");
+    venue.assert_output("order new buy OLD 1 5 --session 3", 3, "not listed");
+    venue.assert_output("admin resume OLD", 1, "not listed");
+    venue.run_command("order new buy AAPL 6 99 --session 9", 3);
+    wait_for_warnings(&venue, 0);
+
+    venue.assert_output("admin set order_deadline=1s", 2, "is a node setting");
+    venue.assert_output("admin set extended_range=true", 1, "is fixed");
+    venue.run_command("admin set max_order_quantity=6", 0);
+    venue.run_command("order new buy AAPL 6 99 --session 9", 0);
+    let list = "admin list-instrument AAPL --tick-size 0.05 --lot-size 1";
+    venue.assert_output(list, 0, "changed its tick_size from 0.01 to 0.05");
+    venue.assert_output("admin apply-files", 0, "The files agree");
+    venue.run_command("admin delist-instrument AAPL", 0);
+    assert_eq!(venue.count_orders(), 0);
+    venue.assert_output(list, 0, "stays halted");
+
+    edit_file(&venue, "logins.csv", |text| remove_row(text, "3,"));
+    venue.run_command("admin write-files", 0);
+    venue.assert_output("admin apply-files", 0, "The files agree");
+    venue.assert_output("order new buy AAPL 1 99 --session 9", 3, "halted");
+}
+
+#[test]
+fn revokes_a_firm_whose_connections_exceed_one_slice() {
+    let venue = Venue::start();
+    let rows = String::from_iter((100..3000).map(|session| format!("{session},2,\n")));
+    edit_file(&venue, "logins.csv", |text| text.to_owned() + &rows);
+    venue.run_command("admin apply-files --confirm", 0);
+    let logins = venue.cluster.get_config().load_reference_data().unwrap().logins;
+    let connect = |&lotus_config::Login { session, secret, .. }| {
+        let credentials = Credentials { session, secret };
+        let options = SessionOptions { credentials, ..venue.create_session_options(2, 0) };
+        let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+        submit_action(&mut client, create_order(1, Side::Buy, 1, "99"));
+        client
+    };
+    let clients = Vec::from_iter(logins.iter().rev().take(40).map(connect));
+    assert_eq!(venue.count_orders(), 40);
+
+    venue.run_command("admin revoke-firm 2", 0);
+
+    clients.into_iter().for_each(|mut client| assert_revoked(|| client.receive(TIMEOUT)));
+    venue.assert_output("admin mass-cancel --all", 0, "Canceled 0 orders");
+}

@@ -9,7 +9,7 @@ const CENT: u64 = 100;
 fn set_controls(plan: &mut Plan) {
     (plan.instruments[0].tick_size, plan.instruments[0].lot_size) = (Price(CENT), Quantity(1));
     plan.venue = VenueOptions::default();
-    plan.venue.risk_limits.max_order_notional = 20_000_000;
+    plan.protection.risk_limits.max_order_notional = 20_000_000;
     (plan.market.rules.auction_collar_bps, plan.market.rules.auction_extension_ms) = (1000, 500);
 }
 

@@ -1,61 +1,20 @@
-//! The instruments, firms and logins that are in effect, and the subcommands that list them.
+//! The subcommands that list the instruments, firms and logins that are in effect.
 
 use super::Target;
 use crate::output::print_result;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lotus_access::{FirmLimits, FirmRecord, ReferenceRecord};
-use lotus_admin::{fetch_firm_risks, fetch_reference_records};
+use lotus_admin::{Directory, fetch_firm_risks};
 use lotus_config::{ClusterConfig, escape_cell};
 use lotus_ledger::FirmRisk;
-use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-pub struct Directory {
-    pub instruments: BTreeMap<Symbol, Instrument>,
-    pub firms: BTreeMap<FirmId, FirmRecord>,
-    /// Each login's firm, and whether the login is revoked.
-    pub logins: BTreeMap<SessionId, (FirmId, bool)>,
-    pub default_limits: FirmLimits,
-}
-
-impl Directory {
-    pub fn read_files(config: &ClusterConfig) -> Result<Self> {
-        let (files, settings) = (config.load_reference_data()?, &config.settings);
-        let create_firm = |name| FirmRecord { name, ..FirmRecord::default() };
-        Ok(Self {
-            instruments: files.instruments.into_iter().map(|item| (item.symbol, item)).collect(),
-            firms: files.firms.into_iter().map(|firm| (firm.id, create_firm(firm.name))).collect(),
-            logins: files.logins.iter().map(|login| (login.session, (login.firm, false))).collect(),
-            default_limits: FirmLimits {
-                risk: settings.get_risk_limits(),
-                rates: settings.get_rate_limits(),
-            },
-        })
-    }
-
-    /// Reads the configuration files, and applies the running cluster's changes.
-    pub fn fetch(config: &ClusterConfig) -> Result<Self> {
-        let mut directory = Self::read_files(config)?;
-        for record in fetch_reference_records(config)? {
-            match record {
-                ReferenceRecord::Instrument(instrument) => {
-                    directory.instruments.insert(instrument.symbol, instrument);
-                }
-                ReferenceRecord::Firm(firm, record) => _ = directory.firms.insert(firm, record),
-                ReferenceRecord::Login(session, login) => {
-                    directory.logins.insert(session, (login.firm, login.hashes.is_none()));
-                }
-            }
-        }
-        Ok(directory)
-    }
-
-    pub fn find_firm(&self, firm: FirmId) -> Result<&FirmRecord> {
-        self.firms
-            .get(&firm)
-            .with_context(|| format!("firm {firm} does not exist; see `lotus admin firms`"))
-    }
+/// Returns the limits of a firm that has none of its own.
+pub fn find_default_limits(directory: &Directory, config: &ClusterConfig) -> Result<FirmLimits> {
+    let settings = directory.resolve_settings(&config.settings)?;
+    Ok(FirmLimits { risk: settings.get_risk_limits(), rates: settings.get_rate_limits() })
 }
 
 #[derive(clap::Subcommand)]
@@ -72,12 +31,17 @@ pub fn run(command: Command) -> Result<()> {
     let (Command::Instruments(target) | Command::Firms(target) | Command::Logins(target)) =
         &command;
     let config = target.load_config()?;
-    let directory = Directory::fetch(&config)?;
+    let directory = match command {
+        Command::Logins(_) => Directory::fetch_with_logins(&config)?,
+        _ => Directory::fetch(&config)?,
+    };
     let mut rows = Vec::new();
     let format_state = |is_revoked| if is_revoked { "revoked" } else { "active" };
     let columns = match command {
         Command::Instruments(_) => {
-            for Instrument { symbol, tick_size, lot_size } in directory.instruments.into_values() {
+            for record in directory.iterate_records().filter(|record| directory.is_active(record)) {
+                let ReferenceRecord::Listing(listing) = record else { continue };
+                let Instrument { symbol, tick_size, lot_size } = listing.instrument;
                 let (symbol, tick_size) = (symbol.to_string(), tick_size.format_decimal());
                 rows.push(
                     json!({ "symbol": symbol, "tick_size": tick_size, "lot_size": lot_size }),
@@ -86,21 +50,24 @@ pub fn run(command: Command) -> Result<()> {
             "symbol tick_size lot_size"
         }
         Command::Logins(_) => {
-            for (session, &(firm, is_revoked)) in &directory.logins {
-                let is_revoked = is_revoked || directory.find_firm(firm)?.is_revoked;
-                let state = format_state(is_revoked);
-                rows.push(json!({ "session": session, "firm": firm, "state": state }));
+            for record in directory.iterate_records() {
+                let ReferenceRecord::Login(session, login) = record else { continue };
+                let state = format_state(!directory.is_active(record));
+                rows.push(json!({ "session": session, "firm": login.firm, "state": state }));
             }
             "session firm state"
         }
         Command::Firms(ref target) => {
             let partitions = fetch_firm_risks(&config, target.timeout)?;
-            for (firm, FirmRecord { name, is_revoked, limits }) in &directory.firms {
+            let default_limits = find_default_limits(&directory, &config)?;
+            for record in directory.iterate_records() {
+                let ReferenceRecord::Firm(firm, record) = record else { continue };
+                let FirmRecord { name, is_revoked, limits } = record;
                 let get_risk =
                     |firms: &BTreeMap<_, _>| firms.get(firm).copied().unwrap_or_default();
                 let risks: Vec<FirmRisk> = partitions.values().map(get_risk).collect();
                 let traded = risks.iter().map(|risk| risk.traded_notional).max().unwrap_or(0);
-                let FirmLimits { risk, rates } = limits.unwrap_or(directory.default_limits);
+                let FirmLimits { risk, rates } = limits.unwrap_or(default_limits);
                 rows.push(serde_json::to_value(FirmRow {
                     firm: *firm,
                     name,

@@ -8,6 +8,7 @@ mod protection;
 mod recovery;
 mod reference;
 mod restart;
+mod settings;
 mod target;
 mod trade_file;
 
@@ -31,6 +32,8 @@ enum Command {
     Directory(directory::Command),
     #[command(flatten)]
     Reference(reference::Command),
+    #[command(flatten)]
+    Settings(settings::Command),
     MetricsSecret(metrics_secret::Arguments),
     TradeFile(trade_file::Arguments),
     #[command(flatten)]
@@ -45,6 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Protection(command) => protection::run(command),
         Command::Directory(command) => directory::run(command),
         Command::Reference(command) => reference::run(command),
+        Command::Settings(command) => settings::run(command),
         Command::MetricsSecret(arguments) => metrics_secret::run(&arguments),
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),

@@ -1,11 +1,11 @@
 //! The subcommands of `lotus admin` that stop a firm, cancel orders or set a reference price.
 
 use super::Target;
-use super::directory::Directory;
 use crate::arguments::SwitchOperation;
 use crate::output::print_result;
 use anyhow::{Result, bail, ensure};
-use lotus_admin::execute_operator_action;
+use lotus_access::{RecordKey, ReferenceRecord};
+use lotus_admin::{Directory, ReferenceFiles, execute_operator_action};
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
@@ -75,8 +75,13 @@ pub fn run(command: Command) -> Result<()> {
     };
     let config = target.load_config()?;
     // The files usually suffice, and asking the cluster can wait for a paused node.
-    (Directory::read_files(&config).and_then(|directory| check_names(&directory, action)))
-        .or_else(|_| check_names(&Directory::fetch(&config)?, action))?;
+    let has_session = matches!(action, OperatorAction::MassCancel { session: Some(_), .. });
+    let (load_files, fetch_directory): (fn(_) -> _, fn(_) -> _) = match has_session {
+        true => (ReferenceFiles::load, Directory::fetch_with_logins),
+        false => (ReferenceFiles::load_without_logins, Directory::fetch),
+    };
+    (load_files(&config).and_then(|files| check_names(&files.create_directory(), action)))
+        .or_else(|_| check_names(&fetch_directory(&config)?, action))?;
     let count = execute_operator_action(&config, action, target.timeout)?;
     print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
@@ -86,8 +91,12 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     let action = OperatorAction::SetReferencePrice { symbol, price };
     if execute_operator_action(&config, action, target.timeout)? == 0 {
         let directory = Directory::fetch(&config)?;
-        check_names(&directory, action)?;
-        let tick_size = directory.instruments[&symbol].tick_size.format_decimal();
+        let Some(ReferenceRecord::Listing(listing)) =
+            directory.find_record(RecordKey::Instrument(symbol))
+        else {
+            return check_names(&directory, action);
+        };
+        let tick_size = listing.instrument.tick_size.format_decimal();
         bail!(
             "price {price_text} must be in the range of order prices and a multiple of the tick size {tick_size}"
         );
@@ -105,13 +114,13 @@ fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
     };
     if let Some(session) = session {
         ensure!(
-            directory.logins.contains_key(&session),
+            directory.find_record(RecordKey::Login(session)).is_some(),
             "session {session} does not exist; see `lotus admin logins`"
         );
     }
     if let Some(symbol) = symbol {
         ensure!(
-            directory.instruments.contains_key(&symbol),
+            directory.find_record(RecordKey::Instrument(symbol)).is_some(),
             "the symbol {symbol} is not listed; see `lotus admin instruments`"
         );
     }

@@ -1,13 +1,17 @@
 //! The subcommands of `lotus admin` that change instruments, firms and logins.
 
 use super::Target;
-use super::directory::Directory;
+use super::directory::find_default_limits;
 use crate::output::print_result;
 use anyhow::{Result, ensure};
-use lotus_access::{FirmLimits, ReferenceChange, ReferenceRecord, SecretHashes};
-use lotus_admin::{apply_reference_changes, fetch_reference_records, read_json};
-use lotus_config::{generate_secret, read_secret, write_secret};
-use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId, Symbol};
+use lotus_access::{
+    FirmLimits, ListingRecord, RecordKey, ReferenceChange, ReferenceRecord, SecretHashes,
+};
+use lotus_admin::{
+    Directory, ReferenceFiles, commit_reference_changes, read_json, wait_for_reference_version,
+};
+use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
+use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
 use serde_json::json;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -24,6 +28,13 @@ pub enum Command {
         /// Every quantity is a multiple of this
         #[arg(long)]
         lot_size: u64,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Cancel an instrument's orders and reject new ones, until it is listed again
+    DelistInstrument {
+        /// The instrument
+        symbol: Symbol,
         #[command(flatten)]
         target: Target,
     },
@@ -66,9 +77,9 @@ pub enum Command {
     },
     /// Refuse a login, close its connections and cancel its orders
     RevokeLogin(LoginArguments),
-    /// Print all these changes as JSON, with hashes of the secrets
+    /// Print all instruments, firms and logins as JSON, with hashes of the secrets
     ExportReference(Target),
-    /// Apply the changes that export-reference printed
+    /// Add or replace the records that export-reference printed
     ImportReference {
         /// The exported file
         file: PathBuf,
@@ -123,9 +134,11 @@ pub struct LimitArguments {
 }
 
 impl LimitArguments {
-    fn resolve_limits(&self, firm: FirmId, directory: &Directory) -> Result<Option<FirmLimits>> {
+    fn resolve_limits(&self, firm: FirmId, config: &ClusterConfig) -> Result<Option<FirmLimits>> {
+        let directory = Directory::fetch(config)?;
+        let default_limits = find_default_limits(&directory, config)?;
         let current = directory.find_firm(firm)?.limits.filter(|_| !self.resets);
-        let mut limits = current.unwrap_or(directory.default_limits);
+        let mut limits = current.unwrap_or(default_limits);
         let FirmLimits { risk, rates } = &mut limits;
         risk.max_order_quantity = self.max_order_quantity.unwrap_or(risk.max_order_quantity);
         risk.max_order_notional = self.max_order_notional.unwrap_or(risk.max_order_notional);
@@ -134,15 +147,24 @@ impl LimitArguments {
         rates.session_rate = self.session_rate.unwrap_or(rates.session_rate);
         rates.firm_rate = self.firm_rate.unwrap_or(rates.firm_rate);
         rates.mass_cancel_rate = self.mass_cancel_rate.unwrap_or(rates.mass_cancel_rate);
-        Ok((!self.resets || limits != directory.default_limits).then_some(limits))
+        Ok((!self.resets || limits != default_limits).then_some(limits))
     }
 }
 
 pub fn run(command: Command) -> Result<()> {
+    let (mut notice, mut new_secret) = (None, None);
+    let mut prepare_hashes = |session, path: PathBuf| {
+        let (_, secret) = new_secret.insert((SessionId(session), prepare_secret(&path)?));
+        anyhow::Ok(SecretHashes::compute(secret))
+    };
     let (target, change) = match command {
         Command::ListInstrument { symbol, tick_size, lot_size, target } => {
             let instrument = Instrument { symbol, tick_size, lot_size: Quantity(lot_size) };
+            notice = describe_relisting(&Directory::fetch(&target.load_config()?)?, instrument);
             (target, ReferenceChange::ListInstrument(instrument))
+        }
+        Command::DelistInstrument { symbol, target } => {
+            (target, ReferenceChange::DelistInstrument(symbol))
         }
         Command::AddFirm { firm: FirmArguments { firm, target }, name } => {
             (target, ReferenceChange::AddFirm(FirmId(firm), name))
@@ -154,52 +176,104 @@ pub fn run(command: Command) -> Result<()> {
             (target, ReferenceChange::SetFirmRevoked(FirmId(firm), false))
         }
         Command::SetLimits { firm: FirmArguments { firm, target }, limits } => {
-            let directory = Directory::fetch(&target.load_config()?)?;
-            let limits = limits.resolve_limits(FirmId(firm), &directory)?;
+            let limits = limits.resolve_limits(FirmId(firm), &target.load_config()?)?;
             (target, ReferenceChange::SetFirmLimits(FirmId(firm), limits))
         }
         Command::AddLogin { login: LoginArguments { session, target }, firm, secret_file } => {
-            let hashes = prepare_secret(&secret_file)?;
+            let hashes = prepare_hashes(session, secret_file)?;
             (target, ReferenceChange::AddLogin(SessionId(session), FirmId(firm), hashes))
         }
         Command::ReplaceSecret { login: LoginArguments { session, target }, secret_file } => {
             // It could hold the secret that is to be replaced.
             ensure!(!secret_file.exists(), "--secret-file {} exists", secret_file.display());
-            let hashes = prepare_secret(&secret_file)?;
+            let hashes = prepare_hashes(session, secret_file)?;
             (target, ReferenceChange::SetSecret(SessionId(session), Some(hashes)))
         }
         Command::RevokeLogin(LoginArguments { session, target }) => {
             (target, ReferenceChange::SetSecret(SessionId(session), None))
         }
         Command::ExportReference(target) => {
-            let records = fetch_reference_records(&target.load_config()?)?;
+            let directory = Directory::fetch_with_logins(&target.load_config()?)?;
+            let mut records = Vec::from_iter(directory.iterate_records());
+            records.retain(|record| record.get_key() != RecordKey::Settings);
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&records)?)?);
         }
         Command::ImportReference { file, target } => {
-            let records: Vec<ReferenceRecord> = read_json(&file)?;
-            return apply_changes(
-                &target,
-                &Vec::from_iter(records.into_iter().map(ReferenceChange::Import)),
-            );
+            let mut records: Vec<ReferenceRecord> = read_json(&file)?;
+            records.sort_by_cached_key(|record| record.get_key().get_commit_order());
+            let changes = Vec::from_iter(records.into_iter().map(ReferenceChange::Import));
+            return apply_changes(&target, &changes, None, None);
         }
     };
-    apply_changes(&target, &[change])
+    apply_changes(&target, &[change], new_secret, notice)
 }
 
-fn apply_changes(target: &Target, changes: &[ReferenceChange]) -> Result<()> {
-    let nodes = apply_reference_changes(&target.load_config()?, changes, target.timeout)?;
+/// Describes what listing `new` does to an instrument that exists.
+fn describe_relisting(directory: &Directory, new: Instrument) -> Option<String> {
+    let symbol = new.symbol;
+    let &ReferenceRecord::Listing(ListingRecord { instrument: old, is_delisted, .. }) =
+        directory.find_record(RecordKey::Instrument(symbol))?
+    else {
+        return None;
+    };
+    if is_delisted {
+        return Some(format!("{symbol} stays halted until `lotus admin resume {symbol}`."));
+    }
+    let sizes = [
+        ("tick_size", old.tick_size.format_decimal(), new.tick_size.format_decimal()),
+        ("lot_size", old.lot_size.to_string(), new.lot_size.to_string()),
+    ];
+    let changes = sizes.iter().filter(|(_, old, new)| old != new);
+    let changes =
+        Vec::from_iter(changes.map(|(name, old, new)| format!("{name} from {old} to {new}")));
+    (!changes.is_empty()).then(|| {
+        format!(
+            "{symbol} was already listed. This changed its {}; resting orders stay as they are.",
+            changes.join(" and ")
+        )
+    })
+}
+
+fn apply_changes(
+    target: &Target,
+    changes: &[ReferenceChange],
+    new_secret: Option<(SessionId, Secret)>,
+    notice: Option<String>,
+) -> Result<()> {
+    let config = target.load_config()?;
+    let (version, records) = commit_reference_changes(&config, changes, target.timeout)?;
+    warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
+    report_change(target, &config, version, notice)
+}
+
+/// The change is committed, so a failure to update the files is no failure of the command.
+pub(super) fn warn_of_stale_files(update_result: Result<()>) {
+    if let Err(error) = update_result {
+        eprintln!("warning: the files of --dir lack this change: {error:#}");
+    }
+}
+
+/// Waits until the committed `version` is in effect, and prints that.
+pub(super) fn report_change(
+    target: &Target,
+    config: &ClusterConfig,
+    version: u64,
+    notice: Option<String>,
+) -> Result<()> {
+    let nodes = wait_for_reference_version(config, version, target.timeout)?;
     if !nodes.is_empty() {
         eprintln!(
             "warning: nodes {nodes:?} did not answer; they learn the change from their peers"
         );
     }
-    print_result("The change is in effect.", json!({ "unanswered_nodes": nodes }))
+    let lines = Vec::from_iter(notice.as_deref().into_iter().chain(["The change is in effect."]));
+    print_result(lines.join("\n"), json!({ "unanswered_nodes": nodes, "notice": notice }))
 }
 
 /// Stores the secret before the cluster learns its hashes, so that a failed command loses nothing.
-fn prepare_secret(path: &Path) -> Result<SecretHashes> {
+fn prepare_secret(path: &Path) -> Result<Secret> {
     if !path.exists() {
         write_secret(path, &generate_secret())?;
     }
-    Ok(SecretHashes::compute(&read_secret(path)?))
+    Ok(read_secret(path)?)
 }

@@ -1,10 +1,9 @@
 //! `lotus admin trade-file`.
 
 use super::Target;
-use super::directory::Directory;
 use crate::output::{format_side, print_result, start_progress};
 use anyhow::{Context, Result, ensure};
-use lotus_admin::{fetch_market_status, visit_trades};
+use lotus_admin::{Directory, fetch_market_status, visit_trades};
 use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_partition::{TradeQuery, TradeSide};
 use lotus_types::{FirmId, PartitionId, ReportKind};
@@ -88,7 +87,7 @@ fn format_row(
         (format!("{symbol}#{sequence}"), symbol.to_string()),
         (format_side(side), quantity, price.format_decimal()),
         format!("{liquidity:?}").to_lowercase(),
-        (firm, directory.firms.get(&firm).map(|record| escape_cell(&record.name)), session),
+        (firm, directory.find_firm(firm).ok().map(|record| escape_cell(&record.name)), session),
         (
             format!("#{order_id}"),
             label.map(|label| escape_cell(&format!("#{}", label.client_order_id))),

@@ -6,14 +6,15 @@ use lotus_driver::{DriverOptions, NodeTls};
 use lotus_feed::MoldOptions;
 use lotus_journal::StoreOptions;
 use lotus_node::NodeOptions;
-use lotus_options::VenueOptions;
-use lotus_partition::{MarketOptions, RetentionOptions};
+use lotus_options::{MarketOptions, ProtectionOptions, RulesParser, VenueOptions, VenueRules};
+use lotus_partition::RetentionOptions;
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_runtime::RuntimeOptions;
 use lotus_tls::TlsClient;
 use lotus_transport::{ClusterId, ClusterOptions, DetectorOptions};
 use lotus_types::NodeId;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -29,8 +30,7 @@ fn generate_seed<const N: usize>() -> Result<[u8; N]> {
 
 pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeOptions> {
     let (settings, node) = (&config.settings, &config.nodes[usize::from(node_id)]);
-    let reference_data = config.load_reference_data()?;
-    let logins = reference_data.logins.iter();
+    let loader_config = config.clone();
     Ok(NodeOptions {
         cluster: ClusterOptions {
             node: NodeId(node_id),
@@ -61,8 +61,6 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             session_heartbeat_interval: settings.session_heartbeat_interval,
             cancel_on_disconnect: settings.cancel_on_disconnect,
             disconnect_grace_period: settings.disconnect_grace_period,
-            risk_limits: settings.get_risk_limits(),
-            rate_limits: settings.get_rate_limits(),
             ..VenueOptions::default()
         },
         retention: RetentionOptions {
@@ -71,11 +69,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             }),
             retained_day_count: settings.retained_days,
         },
-        market: MarketOptions {
-            rules: settings.get_trading_rules(),
-            imbalance_interval: settings.imbalance_interval,
-            calendar: settings.schedule.clone().map(|schedule| Arc::new(schedule) as _),
-        },
+        rules_parser: RulesParser::new(parse_rules),
         order_address: node.has_role(Role::Gateway).then_some(node.order_address),
         fix_address: node.fix_address,
         itch_address: node.itch_address,
@@ -87,9 +81,28 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             rerequest_rate: settings.rerequest_rate,
         },
         feed_addresses: config.nodes.iter().map(|node| node.feed_address).collect(),
-        firms: reference_data.firms.into_iter().map(|firm| (firm.id, firm.name)).collect(),
-        logins: logins.map(|login| (login.session, login.firm, login.secret)).collect(),
-        instruments: reference_data.instruments,
+        load_initial_records: Rc::new(move || {
+            lotus_admin::load_initial_records(&loader_config).map_err(|error| format!("{error:#}"))
+        }),
+    })
+}
+
+/// Venue settings come from `text`, which the control group stores, and never from the node's file.
+fn parse_rules(text: &str) -> Result<VenueRules, String> {
+    let settings =
+        Settings::default().with_venue_settings(text).map_err(|error| error.to_string())?;
+    Ok(VenueRules {
+        protection: ProtectionOptions {
+            cancel_on_disconnect: settings.cancel_on_disconnect,
+            disconnect_grace_period: settings.disconnect_grace_period,
+            risk_limits: settings.get_risk_limits(),
+            rate_limits: settings.get_rate_limits(),
+        },
+        market: MarketOptions {
+            rules: settings.get_trading_rules(),
+            imbalance_interval: settings.imbalance_interval,
+            calendar: settings.schedule.map(|schedule| Arc::new(schedule) as _),
+        },
     })
 }
 

@@ -161,16 +161,15 @@ pub fn write_fixture(path: &Path) {
     for (session, bytes) in trade_two_days(&venue).iter().enumerate() {
         fs::write(directory.join(format!("session-{session}.reports")), bytes).unwrap();
     }
+    let mut reference_data = config.load_reference_data().unwrap();
+    reference_data.logins.iter_mut().for_each(|login| login.secret = TEST_SECRET);
+    let paths = [&config.instruments_file, &config.firms_file, &config.logins_file];
+    reference_data.write_files(paths).unwrap();
+    venue.run_command("admin apply-files --confirm", 0);
     venue.run_operator_command(&format!("backup --to {}/backup", directory.display()), 0);
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
 
     ["peer.secret", "admin.secret"].into_iter().for_each(write_test_secret);
-    let mut reference_data = config.load_reference_data().unwrap();
-    reference_data.logins.iter_mut().for_each(|login| login.secret = TEST_SECRET);
-    for directory in [directory, &directory.join("backup")] {
-        let paths = ["instruments.csv", "firms.csv", "logins.csv"].map(|name| directory.join(name));
-        reference_data.write_files(paths.each_ref()).unwrap();
-    }
     let mut command = Command::new("tar");
     command.args(["--exclude=node.log", "--exclude=node.pid", "--numeric-owner", "-czf"]);
     run_tool(command.arg(path).arg("-C").arg(directory).arg("."));

@@ -68,7 +68,9 @@ pub(super) fn create_routes() -> Router<Api> {
 }
 
 async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
-    let copy_values = |running: &mut RunningNode| Scrape {
+    let file_difference_count = api.file_report.borrow().difference_count as u64;
+    let copy_values = move |running: &mut RunningNode| Scrape {
+        file_difference_count,
         metrics: running.get_system().get_metrics().take_snapshot(),
         status: running.node.get_status(),
     };
@@ -80,6 +82,7 @@ async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiErr
 
 #[derive(Debug)]
 struct Scrape {
+    file_difference_count: u64,
     metrics: MetricsSnapshot,
     status: NodeStatus,
 }
@@ -121,6 +124,10 @@ impl Scrape {
             let Some(value) = get_value(&self.status) else { continue };
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
+        let (name, help) =
+            ("file_differences", "Settings and rows in its files that are not in effect");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        metric.encode_gauge(&self.file_difference_count)?;
         for (name, help, get_value) in PARTITION_GAUGES {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             for status in &self.status.partitions {

@@ -3,6 +3,7 @@
 
 mod backup;
 mod faults;
+mod file_monitor;
 mod health;
 mod inspection;
 mod market;
@@ -27,7 +28,7 @@ use lotus_driver::NodeTls;
 use lotus_placement::{Change, ChangeError};
 use lotus_types::Secret;
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// Further requests are answered with 503 while this many wait for the scheduler.
 const MAX_QUEUED_REQUESTS: usize = 64;
@@ -47,6 +48,7 @@ struct Api {
     secret: Secret,
     metrics_secret: Secret,
     allows_faults: bool,
+    file_report: watch::Receiver<lotus_admin::FileReport>,
     requests: mpsc::Sender<SchedulerRequest>,
 }
 
@@ -95,6 +97,7 @@ pub(super) fn start_server(
         secret: config.admin_secret,
         metrics_secret: config.derive_metrics_secret(),
         allows_faults,
+        file_report: file_monitor::start_monitor(config, requests.clone())?,
         requests,
     };
     let router = Router::new()

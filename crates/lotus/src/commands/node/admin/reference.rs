@@ -1,45 +1,68 @@
-//! `/reference/…`: changes of instruments, firms and logins.
+//! `/reference/…`: the settings, instruments, firms and logins, and changes of them.
 
 use super::{Answer, Api, RunningNode};
-use axum::extract::{Path, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_access::ReferenceChange;
-use lotus_admin::{ChangeResponse, RecordPage, ReferenceVersions};
+use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
+use lotus_placement::Change;
+use std::sync::Arc;
+use std::time::Duration;
 
-const RECORDS_PER_PAGE: usize = 256;
+const MAX_CHANGES_LENGTH: usize = MAX_CHANGE_COUNT << 10;
+/// A change waits this often, for this long, until the node has applied the earlier ones.
+const ATTEMPT_COUNT: usize = 500;
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) fn create_routes() -> Router<Api> {
+    let changes = post(submit_changes).layer(DefaultBodyLimit::max(MAX_CHANGES_LENGTH));
     Router::new()
-        .route("/reference/changes", post(submit_change))
+        .route("/reference/changes", changes)
         .route("/reference/versions", get(get_versions))
-        .route("/reference/records/{after_version}", get(list_records))
+        .route("/reference/records/{after_version}", get(list_records::<false>))
+        .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
 }
 
-async fn submit_change(
+async fn submit_changes(
     State(api): State<Api>,
-    Json(change): Json<ReferenceChange>,
+    Json(changes): Json<Vec<ReferenceChange>>,
 ) -> Answer<ChangeResponse> {
-    tracing::info!(?change, "an operator sent a change of reference data");
-    Ok(Json(match api.execute(|running| running.node.prepare_reference_change(change)).await? {
-        Ok(change) => ChangeResponse::Committed(api.submit_change(change).await?),
-        Err(error) => ChangeResponse::Rejected(error.to_string()),
-    }))
+    let changes: Arc<[_]> = changes.into_iter().take(MAX_CHANGE_COUNT).collect();
+    let (change_count, first_change) = (changes.len(), changes.first());
+    tracing::info!(change_count, ?first_change, "an operator sent changes of reference data");
+    for _ in 0..ATTEMPT_COUNT {
+        let changes = changes.clone();
+        match api.execute(move |running| running.node.prepare_reference_changes(&changes)).await? {
+            Some(Ok(prepared)) => {
+                let version = api.submit_change(Change::WriteRecords(prepared.writes)).await?;
+                return Ok(Json(ChangeResponse::Committed { version, records: prepared.records }));
+            }
+            Some(Err(error)) => return Ok(Json(ChangeResponse::Rejected(error.to_string()))),
+            None => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+    Err((StatusCode::SERVICE_UNAVAILABLE, "the node is fetching the reference data".to_owned()))
 }
 
 async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
-    let (node_version, partition_versions) =
-        api.execute(|running| running.node.get_reference_versions()).await?;
-    Ok(Json(ReferenceVersions { node_version, partition_versions }))
+    let get_versions = |RunningNode { node, .. }: &mut RunningNode| ReferenceVersions {
+        node_version: node.get_reference().get_version(),
+        is_imported: node.get_reference().is_imported(),
+        is_updating_sessions: node.is_updating_sessions(),
+        partition_versions: node.list_reference_versions(),
+    };
+    api.execute(get_versions).await.map(Json)
 }
 
-async fn list_records(
+async fn list_records<const INCLUDES_LOGINS: bool>(
     State(api): State<Api>,
     Path(after_version): Path<u64>,
 ) -> Answer<RecordPage> {
-    let list = move |running: &mut RunningNode| {
-        running.node.list_reference_records(after_version, RECORDS_PER_PAGE)
+    let read = move |running: &mut RunningNode| {
+        running.node.get_reference().read_records(after_version, INCLUDES_LOGINS)
     };
-    let (records, version) = api.execute(list).await?;
-    Ok(Json(RecordPage { records, version }))
+    let stored = api.execute(read).await?;
+    Ok(Json(RecordPage { version: stored.version, records: stored.decode_records().collect() }))
 }

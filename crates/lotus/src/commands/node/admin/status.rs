@@ -20,7 +20,8 @@ pub(super) fn create_routes() -> Router<Api> {
 
 async fn get_status(State(api): State<Api>) -> Answer<StatusResponse> {
     let status = api.execute(|running| running.node.get_status()).await?;
-    Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), status }))
+    let files = api.file_report.borrow().clone();
+    Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), files, status }))
 }
 
 pub(super) fn read_rss_bytes() -> Option<u64> {

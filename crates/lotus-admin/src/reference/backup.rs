@@ -1,0 +1,85 @@
+//! The reference data in a backup, and the records with which a new or restored venue starts.
+//!
+//! A backup has the three CSV files, with hashes in place of the secrets, and a list of the records
+//! that those cannot express. The records take precedence.
+
+use super::{Directory, ReferenceFiles};
+use crate::read_json;
+use anyhow::Result;
+use lotus_access::ReferenceRecord;
+use lotus_config::{
+    ClusterConfig, Settings, WriteMode, read_firms, read_instruments, read_login_rows, write_file,
+};
+use std::path::Path;
+
+/// The file of a backup with the limits of firms, and with everything that is revoked or delisted.
+pub const BACKUP_RECORDS_FILE: &str = "reference.json";
+/// Its copy beside the cluster file of a restored venue.
+const RESTORED_RECORDS_FILE: &str = "restored-reference.json";
+const TABLE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
+
+/// Writes the reference data in effect into `backup_directory`, and returns the settings in effect.
+pub(crate) fn back_up_reference(
+    config: &ClusterConfig,
+    backup_directory: &Path,
+) -> Result<Settings> {
+    let directory = Directory::fetch_with_logins(config)?;
+    let files = ReferenceFiles::from_directory(&directory);
+    files.write_files(TABLE_FILES.map(|name| backup_directory.join(name)))?;
+    let rows = files.create_directory();
+    let is_missing = |&record: &&ReferenceRecord| {
+        !matches!(record, ReferenceRecord::Settings(_))
+            && rows.find_record(record.get_key()) != Some(record)
+    };
+    let text = serde_json::to_vec(&Vec::from_iter(directory.iterate_records().filter(is_missing)))?;
+    write_file(&backup_directory.join(BACKUP_RECORDS_FILE), &text, WriteMode::Create)?;
+    directory.resolve_settings(&config.settings)
+}
+
+/// The instruments, firms and logins of a backup.
+pub(crate) struct BackupReference {
+    files: ReferenceFiles,
+    records: Vec<ReferenceRecord>,
+}
+
+impl BackupReference {
+    /// The secrets come from `original_logins_file`, if this machine has that file.
+    pub fn read(backup_directory: &Path, original_logins_file: Option<&Path>) -> Result<Self> {
+        let [instruments, firms, logins] = TABLE_FILES.map(|name| backup_directory.join(name));
+        let records: Vec<_> = read_json(&backup_directory.join(BACKUP_RECORDS_FILE))?;
+        let records: Vec<_> = records.into_iter().map(ReferenceRecord::upgrade_format).collect();
+        let mut files = ReferenceFiles {
+            instruments: Some(read_instruments(&instruments)?),
+            firms: Some(read_firms(&firms)?),
+            logins: Some(read_login_rows(&logins, None, || None)?),
+        };
+        files.update_rows(records.iter());
+        if let Some(path) = original_logins_file {
+            // No node needs the secrets, so a damaged file must not prevent the restore.
+            let _ = files.insert_secrets_from(path);
+        }
+        Ok(Self { files, records })
+    }
+
+    /// Replaces the files of a cluster that was never started, and keeps their matching secrets.
+    pub fn restore_files(mut self, config: &ClusterConfig) -> Result<()> {
+        self.files.insert_secrets_from(&config.logins_file)?;
+        let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
+        write_file(&path, &serde_json::to_vec(&self.records)?, WriteMode::Replace)?;
+        self.files.store_files(config)
+    }
+}
+
+/// Returns what a node imports into a control group that has no settings yet, or `None` if it lacks
+/// one of the CSV files. Of two records with the same key, the first counts.
+pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
+    let files = ReferenceFiles::load(config)?;
+    if files.instruments.is_none() || files.firms.is_none() || files.logins.is_none() {
+        return Ok(None);
+    }
+    let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
+    let mut records = if path.exists() { read_json(&path)? } else { Vec::new() };
+    records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
+    records.extend(files.iterate_records());
+    Ok(Some(records))
+}

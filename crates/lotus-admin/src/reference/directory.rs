@@ -1,0 +1,78 @@
+//! A copy of the reference data that is in effect.
+
+use anyhow::{Result, bail};
+use lotus_access::{FirmRecord, RecordKey, ReferenceChange, ReferenceRecord};
+use lotus_config::{ClusterConfig, Settings};
+use lotus_types::FirmId;
+use std::collections::BTreeMap;
+
+/// The venue's settings, instruments, firms and logins.
+#[derive(Default)]
+pub struct Directory(BTreeMap<RecordKey, ReferenceRecord>);
+
+impl Extend<ReferenceRecord> for Directory {
+    fn extend<I: IntoIterator<Item = ReferenceRecord>>(&mut self, records: I) {
+        self.0
+            .extend(records.into_iter().map(|record| (record.get_key(), record.upgrade_format())));
+    }
+}
+
+impl Directory {
+    /// Iterates over the records in order of key.
+    pub fn iterate_records(&self) -> impl Iterator<Item = &ReferenceRecord> {
+        self.0.values()
+    }
+
+    /// Returns the record of `key`, even if it is revoked or delisted.
+    pub fn find_record(&self, key: RecordKey) -> Option<&ReferenceRecord> {
+        self.0.get(&key)
+    }
+
+    /// Fails if `firm` does not exist.
+    pub fn find_firm(&self, firm: FirmId) -> Result<&FirmRecord> {
+        match self.find_record(RecordKey::Firm(firm)) {
+            Some(ReferenceRecord::Firm(_, record)) => Ok(record),
+            _ => bail!("firm {firm} does not exist; see `lotus admin firms`"),
+        }
+    }
+
+    /// Returns false if `record` is delisted or revoked, or is a login of a revoked firm.
+    pub fn is_active(&self, record: &ReferenceRecord) -> bool {
+        match record {
+            ReferenceRecord::Listing(listing) => !listing.is_delisted,
+            ReferenceRecord::Firm(_, firm) => !firm.is_revoked,
+            ReferenceRecord::Login(_, login) => {
+                let firm = self.find_record(RecordKey::Firm(login.firm));
+                login.hashes.is_some() && firm.is_none_or(|firm| self.is_active(firm))
+            }
+            ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => true,
+        }
+    }
+
+    fn get_settings_text(&self) -> Result<&str> {
+        match self.find_record(RecordKey::Settings) {
+            Some(ReferenceRecord::Settings(text)) => Ok(text),
+            _ => bail!("the venue has no settings yet"),
+        }
+    }
+
+    /// Returns the venue settings in effect, together with the node settings of `file_settings`.
+    pub fn resolve_settings(&self, file_settings: &Settings) -> Result<Settings> {
+        Ok(file_settings.with_venue_settings(self.get_settings_text()?)?)
+    }
+
+    /// Validates `settings`, and returns the change that puts their venue settings into effect.
+    pub fn create_settings_change(
+        &self,
+        config: &ClusterConfig,
+        settings: &Settings,
+    ) -> Result<ReferenceChange> {
+        let current = self.resolve_settings(&config.settings)?;
+        ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
+        let previous = self.get_settings_text()?.to_owned();
+        Ok(ReferenceChange::ReplaceSettings {
+            previous,
+            settings: settings.format_venue_settings(),
+        })
+    }
+}

@@ -1,0 +1,336 @@
+//! The CSV files of a cluster directory as records: importing, comparing and updating them.
+
+use super::Directory;
+use anyhow::{Context, Result, ensure};
+use lotus_access::{
+    FirmRecord, ListingRecord, LoginRecord, RecordKey, ReferenceChange, ReferenceRecord,
+    SecretHashes,
+};
+use lotus_config::{
+    ClusterConfig, Credential, Firm, LoginRow, ReferenceData, WriteMode, format_login_rows,
+    read_firms, read_instruments, write_file,
+};
+use lotus_types::{Instrument, Secret, SessionId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The rows of the three files. A file that is absent or was not read is `None`.
+#[derive(Clone, Default, PartialEq)]
+pub struct ReferenceFiles {
+    /// The instruments file.
+    pub instruments: Option<Vec<Instrument>>,
+    /// The firms file.
+    pub firms: Option<Vec<Firm>>,
+    /// The logins file.
+    pub logins: Option<Vec<LoginRow>>,
+}
+
+/// One way in which the files differ from what is in effect.
+pub struct Difference {
+    /// What differs, with both values unless they are secrets.
+    pub description: String,
+    /// What makes the venue agree with the files, or why it cannot.
+    pub change: Result<ReferenceChange, String>,
+}
+
+fn compute_hashes(credential: Credential) -> SecretHashes {
+    match credential {
+        Credential::Secret(secret) => SecretHashes::compute(&secret),
+        Credential::Hashes(bytes) => SecretHashes::from_bytes(bytes),
+    }
+}
+
+impl ReferenceFiles {
+    /// Reads those of the files that exist.
+    pub fn load(config: &ClusterConfig) -> Result<Self> {
+        let mut files = Self::load_without_logins(config)?;
+        files.load_logins(config, || None)?;
+        Ok(files)
+    }
+
+    /// Like [`load`](Self::load), but skips the logins file.
+    pub fn load_without_logins(config: &ClusterConfig) -> Result<Self> {
+        let ClusterConfig { instruments_file, firms_file, .. } = config;
+        let instruments = instruments_file.exists().then(|| read_instruments(instruments_file));
+        let firms = firms_file.exists().then(|| read_firms(firms_file));
+        Ok(Self { instruments: instruments.transpose()?, firms: firms.transpose()?, logins: None })
+    }
+
+    /// Like [`load`](Self::load), but generates the secrets that the logins file lacks.
+    pub fn load_with_new_secrets(config: &ClusterConfig) -> Result<Self> {
+        let mut files = Self::load_without_logins(config)?;
+        files.load_logins(config, || Some(lotus_config::generate_secret()))?;
+        Ok(files)
+    }
+
+    fn load_logins(
+        &mut self,
+        config: &ClusterConfig,
+        create_secret: fn() -> Option<Secret>,
+    ) -> Result<()> {
+        if config.select_logins_file().exists() {
+            self.logins = Some(config.load_login_rows(self.firms.as_deref(), create_secret)?);
+        }
+        Ok(())
+    }
+
+    /// Returns files that agree with `directory`, and that have only hashes of the secrets.
+    pub fn from_directory(directory: &Directory) -> Self {
+        let mut files =
+            Self { instruments: Some(vec![]), firms: Some(vec![]), logins: Some(vec![]) };
+        files.update_rows(directory.iterate_records());
+        files
+    }
+
+    /// Returns whether the logins file holds a member's secret.
+    pub fn has_secrets(&self) -> bool {
+        self.logins.iter().flatten().any(|row| row.get_login().is_some())
+    }
+
+    fn has_file(&self, key: RecordKey) -> bool {
+        match key {
+            RecordKey::Instrument(_) => self.instruments.is_some(),
+            RecordKey::Firm(_) => self.firms.is_some(),
+            RecordKey::Login(_) => self.logins.is_some(),
+            RecordKey::Settings => false,
+        }
+    }
+
+    /// Returns the rows as records.
+    pub fn create_directory(&self) -> Directory {
+        let mut directory = Directory::default();
+        directory.extend(self.iterate_records());
+        directory
+    }
+
+    pub(super) fn iterate_records(&self) -> impl Iterator<Item = ReferenceRecord> {
+        let instruments = self.instruments.iter().flatten().map(|&instrument| instrument.into());
+        let firms = self.firms.iter().flatten().map(|Firm { id, name }| {
+            ReferenceRecord::Firm(*id, FirmRecord { name: name.clone(), ..FirmRecord::default() })
+        });
+        let logins = self.logins.iter().flatten().map(|&LoginRow { session, firm, credential }| {
+            let hashes = Some(compute_hashes(credential));
+            ReferenceRecord::Login(session, LoginRecord { firm, hashes })
+        });
+        instruments.chain(firms).chain(logins)
+    }
+
+    /// Compares these files and the settings of `config` with `directory`. The row of a delisted or
+    /// revoked record may be present or absent.
+    pub fn list_differences(
+        &self,
+        config: &ClusterConfig,
+        directory: &Directory,
+    ) -> Result<Vec<Difference>> {
+        let settings = &config.settings;
+        let describe_setting = |[key, in_file, in_effect]: [String; 3]| Difference {
+            description: format!("{key} is {in_file} in the file, but {in_effect} in the venue"),
+            change: (directory.create_settings_change(config, settings))
+                .map_err(|error| error.to_string()),
+        };
+        let values = settings.compare_venue_settings(&directory.resolve_settings(settings)?);
+        let mut differences: Vec<_> = values.into_iter().map(describe_setting).collect();
+        let mut keys = BTreeSet::new();
+        for row in self.iterate_records() {
+            keys.insert(row.get_key());
+            differences.extend(compare_row(directory.find_record(row.get_key()), row));
+        }
+        for record in directory.iterate_records() {
+            let key = record.get_key();
+            if self.has_file(key) && !keys.contains(&key) && directory.is_active(record) {
+                differences.extend(describe_missing_row(key));
+            }
+        }
+        Ok(differences)
+    }
+
+    /// Replaces or appends the row of each of `records`, unless it is delisted or has no secret.
+    pub(super) fn update_rows<'a>(&mut self, records: impl Iterator<Item = &'a ReferenceRecord>) {
+        let (mut instruments, mut firms, mut logins) = (Vec::new(), Vec::new(), Vec::new());
+        records.for_each(|record| match *record {
+            ReferenceRecord::Listing(listing) if !listing.is_delisted => {
+                instruments.push(listing.instrument);
+            }
+            ReferenceRecord::Firm(id, ref firm) => firms.push(Firm { id, name: firm.name.clone() }),
+            ReferenceRecord::Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
+                let credential = Credential::Hashes(hashes.to_bytes());
+                logins.push(LoginRow { session, firm, credential });
+            }
+            _ => {}
+        });
+        merge_rows(&mut self.instruments, instruments, |instrument| instrument.symbol);
+        merge_rows(&mut self.firms, firms, |firm| firm.id);
+        merge_rows(&mut self.logins, logins, |row| row.session);
+    }
+
+    /// Puts each of `secrets` in the place of its hash, where its session's row has that hash.
+    pub fn insert_secrets(&mut self, secrets: impl IntoIterator<Item = (SessionId, Secret)>) {
+        let secrets: BTreeMap<_, _> = secrets.into_iter().collect();
+        for row in self.logins.iter_mut().flatten() {
+            if let Some(&secret) = secrets.get(&row.session)
+                && SecretHashes::compute(&secret) == compute_hashes(row.credential)
+            {
+                row.credential = Credential::Secret(secret);
+            }
+        }
+    }
+
+    /// Calls [`insert_secrets`](Self::insert_secrets) with those of a logins file, if it exists.
+    pub fn insert_secrets_from(&mut self, path: &Path) -> Result<()> {
+        if path.exists() {
+            // A row without a secret matches no hash.
+            let rows = lotus_config::read_login_rows(path, None, || Some(Secret([0; 32])))?;
+            let logins = rows.iter().filter_map(LoginRow::get_login);
+            self.insert_secrets(logins.map(|login| (login.session, login.secret)));
+        }
+        Ok(())
+    }
+
+    /// Replaces the files of `config`, including any copy of the logins file with hashes.
+    pub fn store_files(&self, config: &ClusterConfig) -> Result<()> {
+        self.write_files(list_paths(config))?;
+        match config.get_login_hashes_file().exists() {
+            true => self.write_login_hashes(config),
+            false => Ok(()),
+        }
+    }
+
+    /// Writes the copy of the logins file that has only hashes.
+    pub fn write_login_hashes(&self, config: &ClusterConfig) -> Result<()> {
+        let Some(mut rows) = self.logins.clone() else { return Ok(()) };
+        for row in &mut rows {
+            row.credential = Credential::Hashes(compute_hashes(row.credential).to_bytes());
+        }
+        let path = config.get_login_hashes_file();
+        Ok(write_file(&path, &format_login_rows(&rows), WriteMode::Replace)?)
+    }
+
+    pub(super) fn write_files(&self, paths: [PathBuf; 3]) -> Result<()> {
+        let mut files = self.format_files(paths);
+        Ok(files
+            .try_for_each(|(path, contents)| write_file(&path, &contents, WriteMode::Replace))?)
+    }
+
+    fn format_files(&self, paths: [PathBuf; 3]) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+        let data = ReferenceData {
+            instruments: self.instruments.clone().unwrap_or_default(),
+            firms: self.firms.clone().unwrap_or_default(),
+            ..ReferenceData::default()
+        };
+        let contents = [
+            self.instruments.is_some().then(|| data.format_instruments()),
+            self.firms.is_some().then(|| data.format_firms()),
+            self.logins.as_deref().map(format_login_rows),
+        ];
+        paths.into_iter().zip(contents).filter_map(|(path, contents)| Some((path, contents?)))
+    }
+
+    /// Like [`store_files`](Self::store_files), but fails if that would drop a column or a title.
+    pub fn store_without_loss(&self, config: &ClusterConfig) -> Result<()> {
+        for (path, _) in self.format_files(list_paths(config)) {
+            ensure!(
+                lotus_config::has_only_known_columns(&path)?,
+                "rewriting {} would lose its title or its additional columns",
+                path.display()
+            );
+        }
+        self.store_files(config)
+    }
+
+    /// Writes committed `records` into the files of `config`, and keeps all other rows. A logins file
+    /// that holds secrets also gets `new_secret`.
+    pub fn store_records(
+        config: &ClusterConfig,
+        records: &[ReferenceRecord],
+        new_secret: Option<(SessionId, Secret)>,
+    ) -> Result<()> {
+        let directory_lock = fs::File::open(config.path.with_file_name(""))?;
+        directory_lock.lock().context("cannot lock the cluster directory")?;
+        let has_secret = |record: &ReferenceRecord| {
+            matches!(record, ReferenceRecord::Login(_, LoginRecord { hashes: Some(_), .. }))
+        };
+        let original = match records.iter().any(has_secret) {
+            true => Self::load(config)?,
+            false => Self::load_without_logins(config)?,
+        };
+        let mut files = original.clone();
+        files.update_rows(records.iter());
+        if original.has_secrets() {
+            let logins = original.logins.iter().flatten().filter_map(LoginRow::get_login);
+            files.insert_secrets(logins.map(|login| (login.session, login.secret)));
+            files.insert_secrets(new_secret);
+        }
+        files.instruments.take_if(|rows| Some(&*rows) == original.instruments.as_ref());
+        files.firms.take_if(|rows| Some(&*rows) == original.firms.as_ref());
+        files.logins.take_if(|rows| Some(&*rows) == original.logins.as_ref());
+        files.store_without_loss(config)
+    }
+}
+
+fn list_paths(config: &ClusterConfig) -> [PathBuf; 3] {
+    [config.instruments_file.clone(), config.firms_file.clone(), config.select_logins_file()]
+}
+
+/// Keeps the order of `rows`.
+fn merge_rows<T, K: Ord>(rows: &mut Option<Vec<T>>, new_rows: Vec<T>, get_key: fn(&T) -> K) {
+    let Some(rows) = rows else { return };
+    let mut new_rows: BTreeMap<_, _> =
+        new_rows.into_iter().map(|row| (get_key(&row), row)).collect();
+    for row in rows.iter_mut() {
+        if let Some(new_row) = new_rows.remove(&get_key(row)) {
+            *row = new_row;
+        }
+    }
+    rows.extend(new_rows.into_values());
+}
+
+fn compare_row(current: Option<&ReferenceRecord>, row: ReferenceRecord) -> Option<Difference> {
+    use ReferenceRecord::{Firm, Listing, Login};
+    let key = row.get_key();
+    let (in_file, in_effect, change) = match (row.clone(), current) {
+        (_, None) => {
+            let description = format!("{key} is in the file, but not in the venue");
+            return Some(Difference { description, change: Ok(ReferenceChange::Import(row)) });
+        }
+        (Listing(new), Some(Listing(old))) if new != *old && !old.is_delisted => {
+            (describe_listing(&new), describe_listing(old), Ok(ReferenceChange::Import(row)))
+        }
+        (Firm(id, FirmRecord { name, .. }), Some(Firm(_, old))) if name != old.name => {
+            let (in_file, in_effect) = (format!("the name {name:?}"), format!("{:?}", old.name));
+            let record = Firm(id, FirmRecord { name, ..old.clone() });
+            (in_file, in_effect, Ok(ReferenceChange::Import(record)))
+        }
+        (Login(_, new), Some(Login(_, old))) if new.firm != old.firm => {
+            let cause =
+                format!("{key} belongs to firm {} permanently; use a new session id", old.firm);
+            (format!("firm {}", new.firm), format!("firm {}", old.firm), Err(cause))
+        }
+        (Login(session, new), Some(Login(_, old))) if new != *old && old.hashes.is_some() => {
+            let change = ReferenceChange::SetSecret(session, new.hashes);
+            ("one secret".to_owned(), "another".to_owned(), Ok(change))
+        }
+        _ => return None,
+    };
+    let description = format!("{key} has {in_file} in the file, but {in_effect} in the venue");
+    Some(Difference { description, change })
+}
+
+fn describe_listing(ListingRecord { instrument, .. }: &ListingRecord) -> String {
+    format!(
+        "tick_size {} and lot_size {}",
+        instrument.tick_size.format_decimal(),
+        instrument.lot_size
+    )
+}
+
+fn describe_missing_row(key: RecordKey) -> Option<Difference> {
+    let change = match key {
+        RecordKey::Instrument(symbol) => ReferenceChange::DelistInstrument(symbol),
+        RecordKey::Firm(firm) => ReferenceChange::SetFirmRevoked(firm, true),
+        RecordKey::Login(session) => ReferenceChange::SetSecret(session, None),
+        RecordKey::Settings => return None,
+    };
+    let description = format!("{key} is not in the file, but active in the venue");
+    Some(Difference { description, change: Ok(change) })
+}

@@ -1,0 +1,168 @@
+//! Reads and changes the settings, instruments, firms and logins of a running cluster.
+
+mod backup;
+mod directory;
+mod files;
+
+pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
+pub(crate) use backup::{BackupReference, back_up_reference};
+pub use directory::Directory;
+pub use files::{Difference, ReferenceFiles};
+
+use crate::AdminClient;
+use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
+use anyhow::{Context, Result, bail, ensure};
+use lotus_access::{ReferenceChange, ReferenceRecord};
+use lotus_config::{ClusterConfig, SettingOverride, Settings};
+use lotus_types::PartitionId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// The most changes in the body of `POST /reference/changes`.
+pub const MAX_CHANGE_COUNT: usize = 1024;
+
+/// The answer to `GET /reference/versions`.
+#[derive(Serialize, Deserialize)]
+pub struct ReferenceVersions {
+    /// What the node's logins reflect.
+    pub node_version: u64,
+    /// Whether that includes the whole initial import.
+    pub is_imported: bool,
+    /// Whether some of its connections do not reflect it yet.
+    pub is_updating_sessions: bool,
+    /// What the partitions that it leads have committed.
+    pub partition_versions: Vec<(PartitionId, u64)>,
+}
+
+/// The answer to `GET /reference/records/{after_version}`.
+#[derive(Serialize, Deserialize)]
+pub struct RecordPage {
+    /// The next records.
+    pub records: Vec<ReferenceRecord>,
+    /// Where the next page starts. It equals `after_version` at the end.
+    pub version: u64,
+}
+
+/// The answer to `POST /reference/changes`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeResponse {
+    /// The first changes are committed. The others must be sent again.
+    Committed {
+        /// The version that includes them.
+        version: u64,
+        /// The record that results from each.
+        records: Vec<ReferenceRecord>,
+    },
+    /// A change is invalid for this reason.
+    Rejected(String),
+}
+
+/// Returns a client of a node that has the newest reference data.
+fn find_newest_node(config: &ClusterConfig) -> Result<AdminClient> {
+    let answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
+        let versions: ReferenceVersions = client.get_json("/reference/versions")?;
+        Ok(versions.is_imported.then(|| (versions.node_version, client.clone())))
+    })?;
+    let newest = answers.into_values().flatten().max_by_key(|(version, _)| *version);
+    let (_, client) = newest.context("no node has the reference data yet; see `lotus status`")?;
+    Ok(client.with_timeout(5 * NODE_TIMEOUT))
+}
+
+impl Directory {
+    /// Fetches what is in effect, without the logins.
+    pub fn fetch(config: &ClusterConfig) -> Result<Self> {
+        Self::fetch_pages(config, "records")
+    }
+
+    /// Fetches everything that is in effect.
+    pub fn fetch_with_logins(config: &ClusterConfig) -> Result<Self> {
+        Self::fetch_pages(config, "records-and-logins")
+    }
+
+    fn fetch_pages(config: &ClusterConfig, resource: &str) -> Result<Self> {
+        let client = find_newest_node(config)?;
+        Self::collect_pages(|version| client.get_json(&format!("/reference/{resource}/{version}")))
+    }
+
+    /// Collects the pages that `read_page` returns for each version after which one starts.
+    pub fn collect_pages(mut read_page: impl FnMut(u64) -> Result<RecordPage>) -> Result<Self> {
+        let (mut directory, mut version) = (Self::default(), 0);
+        loop {
+            let page = read_page(version)?;
+            directory.extend(page.records);
+            if std::mem::replace(&mut version, page.version) == page.version {
+                return Ok(directory);
+            }
+        }
+    }
+}
+
+/// Applies `overrides` to the venue settings in effect. Returns the change and the new settings.
+pub fn prepare_settings_change(
+    config: &ClusterConfig,
+    overrides: &[SettingOverride],
+) -> Result<(ReferenceChange, Settings)> {
+    let directory = Directory::fetch(config)?;
+    let mut settings = directory.resolve_settings(&config.settings)?;
+    settings.apply_overrides(overrides)?;
+    Ok((directory.create_settings_change(config, &settings)?, settings))
+}
+
+/// Commits `changes` in order. Returns the last version and the record that results from each.
+pub fn commit_reference_changes(
+    config: &ClusterConfig,
+    changes: &[ReferenceChange],
+    timeout: Duration,
+) -> Result<(u64, Vec<ReferenceRecord>)> {
+    let (mut last_version, mut results, mut client) = (0, Vec::new(), None);
+    while let remaining @ [_, ..] = &changes[results.len()..] {
+        let batch = &remaining[..remaining.len().min(MAX_CHANGE_COUNT)];
+        let submit = || {
+            let node = client.take().map_or_else(|| find_newest_node(config), Ok)?;
+            node.post_json("/reference/changes", &batch).inspect(|_| client = Some(node))
+        };
+        let response = retry_until(timeout, submit);
+        match response.context("the change is not confirmed; repeating it is safe")? {
+            ChangeResponse::Committed { version, records } => {
+                last_version = version;
+                results.extend(records);
+            }
+            ChangeResponse::Rejected(reason) if results.is_empty() => bail!("{reason}"),
+            ChangeResponse::Rejected(reason) => {
+                bail!("{reason}; {} earlier changes are committed", results.len())
+            }
+        }
+    }
+    Ok((last_version, results))
+}
+
+/// Waits until `version` is in effect in every partition and on every node that answers. Returns the
+/// nodes that did not answer.
+pub fn wait_for_reference_version(
+    config: &ClusterConfig,
+    version: u64,
+    timeout: Duration,
+) -> Result<Vec<u16>> {
+    let mut partitions: BTreeSet<_> = (0..config.partition_count).collect();
+    retry_until(timeout, || {
+        let answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
+            client.get_json::<ReferenceVersions>("/reference/versions")
+        })?;
+        for (partition, committed) in answers.values().flat_map(|answer| &answer.partition_versions)
+        {
+            partitions.retain(|&other| other != partition.0 || *committed < version);
+        }
+        let is_behind =
+            |id: &&u16| answers[id].node_version < version || answers[id].is_updating_sessions;
+        let nodes = Vec::from_iter(answers.keys().filter(is_behind));
+        ensure!(
+            partitions.is_empty() && nodes.is_empty(),
+            "the change is committed, but not yet in effect in partitions {partitions:?} and on \
+             nodes {nodes:?}"
+        );
+        let members = crate::discover_nodes(config).into_iter();
+        Ok(members.map(|node| node.id).filter(|id| !answers.contains_key(id)).collect())
+    })
+}

@@ -1,0 +1,149 @@
+//! The process that applies the control group's reference data to this node, to its sessions and to
+//! the partitions that it leads. Each activation does one bounded piece of that.
+
+mod partitions;
+mod sessions;
+
+use crate::Node;
+use crate::dispatch::Dispatcher;
+use crate::options::RecordLoader;
+use lotus_access::{
+    AffectedLogins, Importer, PreparedChange, Reference, ReferenceChange, ReferenceError,
+};
+use lotus_runtime::{
+    Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
+    Supervisor, Waker,
+};
+use lotus_types::PartitionId;
+use partitions::PartitionUpdater;
+use sessions::SessionUpdater;
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How soon a partition that this node has just started to lead is noticed.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval while a commit is awaited.
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub(crate) struct Follower {
+    reference: Rc<Reference>,
+    dispatcher: Rc<Dispatcher>,
+    /// It outlives a restart of the process, which cannot read the files again.
+    importer: Rc<RefCell<Option<Importer>>>,
+    sessions: SessionUpdater,
+    partitions: PartitionUpdater,
+}
+
+impl Follower {
+    /// Applies the stored records and, if the import is incomplete, reads the files. That blocks.
+    pub fn start(
+        parent: &Supervisor,
+        reference: Rc<Reference>,
+        dispatcher: Rc<Dispatcher>,
+        partition_count: u16,
+        load_records: &RecordLoader,
+    ) -> Address<Self> {
+        let system = parent.get_system();
+        let importer = create_importer(&reference, load_records).unwrap_or_else(|cause| {
+            system.stop_node(ExitReason::Error(cause));
+            None
+        });
+        let importer = Rc::new(RefCell::new(importer));
+        let options = ProcessOptions::with_class(Class::Background);
+        let address = system.create_address("reference", options);
+        parent.start_child(&address, Restart::Permanent, move || Self {
+            reference: reference.clone(),
+            dispatcher: dispatcher.clone(),
+            importer: importer.clone(),
+            sessions: SessionUpdater::new(),
+            partitions: PartitionUpdater::new(partition_count),
+        });
+        address
+    }
+
+    /// Does the most urgent piece of work, and returns the delay until the next.
+    fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
+        let (reference, now) = (&*self.reference, context.get_time());
+        let Dispatcher { gateway, partitions, .. } = &*self.dispatcher;
+        if reference.apply_next_version(&mut self.sessions.affected)? {
+            return Ok(Duration::ZERO);
+        } else if !reference.is_imported() {
+            let mut importer = self.importer.borrow_mut();
+            let Some(importer) = &mut *importer else { return Ok(POLL_INTERVAL) };
+            let result = importer.advance_import(reference, now);
+            result.map_err(|error| format!("cannot import the reference data: {error}"))?;
+            return Ok(COMMIT_POLL_INTERVAL);
+        } else if let Some(importer) = self.importer.take() {
+            drop(context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), || drop(importer)));
+        }
+        let delay = self.partitions.propose_commands(reference, partitions, now);
+        let has_work =
+            delay.is_zero() || self.sessions.update_sessions(&reference.logins, gateway.as_deref());
+        Ok(if has_work { Duration::ZERO } else { delay })
+    }
+}
+
+fn create_importer(
+    reference: &Reference,
+    load_records: &RecordLoader,
+) -> Result<Option<Importer>, String> {
+    while reference.apply_next_version(&mut AffectedLogins::default())? {}
+    if reference.is_imported() { Ok(None) } else { Ok(load_records()?.map(Importer::new)) }
+}
+
+impl Process for Follower {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_timer(context)
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_timer(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        match self.advance_work(context) {
+            Ok(delay) => context.set_timer(context.get_time() + delay),
+            Err(cause) => context.get_system().stop_node(ExitReason::Error(cause)),
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Returns the node's view of the settings, instruments, firms and logins.
+    pub fn get_reference(&self) -> &Reference {
+        &self.reference
+    }
+
+    /// Calls [`Reference::prepare_changes`], unless the node has yet to apply some records.
+    pub fn prepare_reference_changes(
+        &self,
+        changes: &[ReferenceChange],
+    ) -> Option<Result<PreparedChange, ReferenceError>> {
+        self.follower.wake();
+        let reference = &self.reference;
+        let is_current = reference.is_imported()
+            && reference.control.list_changes(reference.get_version(), 1).is_empty();
+        is_current.then(|| reference.prepare_changes(changes.iter().cloned()))
+    }
+
+    /// Returns whether some connections do not yet reflect the applied reference data.
+    pub fn is_updating_sessions(&self) -> bool {
+        self.follower.call(|follower, _| follower.sessions.has_work()) != Ok(false)
+    }
+
+    /// Returns the versions of the reference data that the partitions which it leads have committed.
+    pub fn list_reference_versions(&self) -> Vec<(PartitionId, u64)> {
+        let cluster_id = self.reference.cluster_id;
+        let versions = self.list_partitions().into_iter().filter_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                (partition.id, ledger.protection.get_reference_version(cluster_id))
+            })
+        });
+        versions.collect()
+    }
+}

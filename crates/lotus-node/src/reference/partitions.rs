@@ -1,0 +1,173 @@
+//! Copies the records that affect outcomes into the logs of the partitions that this node leads.
+//!
+//! A ledger stores the version that it reflects, and a leader proposes only later records. A leader
+//! whose records are older therefore reverts nothing.
+
+use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
+use lotus_access::{ListingRecord, RecordKey, Reference, ReferenceRecord};
+use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
+use lotus_partition::Partitions;
+use lotus_runtime::Time;
+use lotus_types::{FirmId, PartitionId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The sessions that one command revokes, or one activation examines.
+const SESSION_BATCH_LENGTH: usize = 512;
+
+/// The progress in one term of one partition.
+struct Progress {
+    term: u64,
+    /// Where the search for deleted logins continues, or `None` once it is complete.
+    scan_cursor: Option<usize>,
+    /// The ledger's version at the last proposal, and when that proposal is repeated.
+    proposal: Option<(u64, Time)>,
+}
+
+pub(super) struct PartitionUpdater {
+    partition_count: u16,
+    progress: BTreeMap<PartitionId, Progress>,
+}
+
+impl PartitionUpdater {
+    pub fn new(partition_count: u16) -> Self {
+        Self { partition_count, progress: BTreeMap::new() }
+    }
+
+    /// Proposes one batch in at most one partition, and returns the delay until the next call.
+    pub fn propose_commands(
+        &mut self,
+        reference: &Reference,
+        partitions: &Partitions,
+        now: Time,
+    ) -> Duration {
+        let mut delay = POLL_INTERVAL;
+        for partition in partitions.list_partitions() {
+            partition.propose_commands(|term, ledger| {
+                let version = ledger.protection.get_reference_version(reference.cluster_id);
+                if delay.is_zero() || version >= reference.get_version() {
+                    return Vec::new();
+                }
+                let batch =
+                    self.create_batch(reference, (partition.id, term, ledger), version, now);
+                delay = if batch.is_some() { Duration::ZERO } else { COMMIT_POLL_INTERVAL };
+                batch.unwrap_or_default()
+            });
+        }
+        delay
+    }
+
+    /// Returns `None` while the previous batch is uncommitted.
+    fn create_batch(
+        &mut self,
+        reference: &Reference,
+        (partition, term, ledger): (PartitionId, u64, &Ledger),
+        version: u64,
+        now: Time,
+    ) -> Option<Vec<Command>> {
+        let create_progress = || Progress { term, scan_cursor: Some(0), proposal: None };
+        let progress = self.progress.entry(partition).or_insert_with(create_progress);
+        if progress.term != term {
+            *progress = create_progress();
+        }
+        let mut commands = Vec::new();
+        if let Some(cursor) = progress.scan_cursor.filter(|_| ledger.get_settings().is_none()) {
+            progress.scan_cursor = remove_deleted_rows(reference, ledger, cursor, &mut commands);
+        } else if progress.proposal.is_some_and(|(base, time)| base == version && now < time) {
+            return None;
+        } else {
+            progress.proposal = Some((version, now + RETRY_INTERVAL));
+            self.copy_records(reference, partition, ledger, version, &mut commands);
+        }
+        Some(commands)
+    }
+
+    /// Adds the commands for the next records after `version`. Repeating them is harmless.
+    fn copy_records(
+        &self,
+        reference: &Reference,
+        partition: PartitionId,
+        ledger: &Ledger,
+        version: u64,
+        commands: &mut Vec<Command>,
+    ) {
+        let (records, revoked_sessions, next_version) = reference.read_partition_changes(version);
+        let partition_count = self.partition_count;
+        let is_relevant = |record: &ReferenceRecord| match record.get_key() {
+            RecordKey::Instrument(symbol) => symbol.get_partition(partition_count) == partition,
+            _ => true,
+        };
+        let mut add_command = |command| commands.push(Command::Protection(command));
+        for record in records.into_iter().filter(is_relevant) {
+            match record {
+                ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: true }) => {
+                    add_command(ProtectionCommand::Delist(instrument.symbol));
+                }
+                ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
+                    let listing = Listing { instrument, partition_count };
+                    add_command(ProtectionCommand::UpdateListing(listing));
+                }
+                ReferenceRecord::Firm(firm, record) => {
+                    let limits = record.limits.map(|limits| limits.risk);
+                    add_command(ProtectionCommand::SetFirmLimits(firm, limits));
+                    if record.is_revoked {
+                        create_revocations(firm, ledger).for_each(&mut add_command);
+                    }
+                }
+                ReferenceRecord::Settings(text) => {
+                    let limits = reference.get_protection().risk_limits;
+                    add_command(ProtectionCommand::SetDefaultLimits(limits));
+                    add_command(ProtectionCommand::SetSettings(text.into()));
+                }
+                ReferenceRecord::Instrument(_) | ReferenceRecord::Login(..) => {}
+            }
+        }
+        for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {
+            add_command(ProtectionCommand::Revoke(sessions.into()));
+        }
+        add_command(ProtectionCommand::SetReferenceVersion(reference.cluster_id, next_version));
+    }
+}
+
+/// The last range has no end, so it includes the sessions whose attaches are not yet applied.
+fn create_revocations(firm: FirmId, ledger: &Ledger) -> impl Iterator<Item = ProtectionCommand> {
+    let session_count = ledger.count_firm_sessions(firm) as u32;
+    (0..=session_count).step_by(SESSION_BATCH_LENGTH).map(move |start| {
+        let end = Some(start + SESSION_BATCH_LENGTH as u32).filter(|&end| end <= session_count);
+        ProtectionCommand::RevokeFirm(firm, start..end.unwrap_or(u32::MAX))
+    })
+}
+
+/// In format 1, deleting a row from the files left its orders in the book. This cancels them before
+/// the partition first trades under the control group's settings. Returns the next cursor.
+fn remove_deleted_rows(
+    reference: &Reference,
+    ledger: &Ledger,
+    cursor: usize,
+    commands: &mut Vec<Command>,
+) -> Option<usize> {
+    let mut sessions = Vec::new();
+    let next_cursor = ledger.sessions.scan_records(cursor, SESSION_BATCH_LENGTH, |record| {
+        let (session, firm) = (record.session, ledger.sessions.get_firm(record.session));
+        match reference.logins.find_record(session) {
+            Some(login) if login.firm == firm => return,
+            Some(_) => tracing::error!(%session, %firm, "the session has traded for another firm"),
+            None if record.open_order_count == 0 => return,
+            None => tracing::warn!(%session, "canceling the orders of a deleted login"),
+        }
+        sessions.push(session);
+    });
+    if !sessions.is_empty() {
+        commands.push(Command::Protection(ProtectionCommand::Revoke(sessions.into())));
+    }
+    if next_cursor.is_none() {
+        for symbol in ledger.get_instruments().iter().map(|instrument| instrument.symbol) {
+            if reference.find_record(RecordKey::Instrument(symbol)).is_none() {
+                tracing::warn!(%symbol, "delisting a deleted instrument");
+                commands.push(Command::Protection(ProtectionCommand::Delist(symbol)));
+            }
+        }
+    }
+    next_cursor
+}

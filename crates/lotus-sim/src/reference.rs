@@ -1,0 +1,58 @@
+//! The nodes' configuration files, and an operator who changes the reference data.
+
+use crate::network::HostIndex;
+use crate::plan::{Plan, SECRET};
+use crate::simulation::Simulation;
+use lotus_access::{FirmRecord, LoginRecord, ReferenceChange, ReferenceRecord, SecretHashes};
+use lotus_node::RecordLoader;
+use lotus_options::{RulesParser, VenueRules};
+use lotus_placement::Change;
+use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId, Symbol};
+use std::rc::Rc;
+
+/// The settings that stand for [`Plan::edited_rules`]. The empty text stands for the plan's own.
+pub(crate) const EDITED_SETTINGS: &str = "edited";
+/// Only the files of [`Plan::edited_nodes`] have it.
+pub(crate) const EDITED_SYMBOL: Symbol = Symbol(*b"EDITED\0\0");
+
+impl Plan {
+    pub fn create_rules_parser(&self) -> Rc<RulesParser> {
+        let rules = VenueRules { market: self.market.clone(), protection: self.protection };
+        let edited_rules = self.edited_rules.clone();
+        RulesParser::new(move |text| {
+            Ok(if text == EDITED_SETTINGS { edited_rules.clone() } else { rules.clone() })
+        })
+    }
+
+    pub fn create_record_loader(&self, node: HostIndex) -> RecordLoader {
+        let is_edited = self.edited_nodes.contains(&node);
+        let settings = if is_edited { EDITED_SETTINGS } else { "" };
+        let mut records = vec![ReferenceRecord::Settings(settings.to_owned())];
+        records.extend(self.instruments.iter().copied().map(ReferenceRecord::from));
+        for symbol in self.probe_symbols.iter().copied().chain(is_edited.then_some(EDITED_SYMBOL)) {
+            records.push(Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) }.into());
+        }
+        for id in 0..3 {
+            let firm = FirmRecord { name: format!("Firm {id}"), ..FirmRecord::default() };
+            records.push(ReferenceRecord::Firm(FirmId(id), firm));
+        }
+        let hashes = Some(SecretHashes::compute(&SECRET));
+        for index in 0..=self.member_count {
+            let login = LoginRecord { firm: self.get_firm(index), hashes };
+            records.push(ReferenceRecord::Login(SessionId(index as u32), login));
+        }
+        Rc::new(move || Ok(Some(records.clone())))
+    }
+}
+
+impl Simulation {
+    /// Submits `change` at `node`, and returns whether that node is running and has the records.
+    pub fn change_reference(&mut self, node: usize, change: ReferenceChange) -> bool {
+        self.network.wake_host(node, self.now);
+        let submission = self.nodes[node].access_venue(self.now, |node| {
+            let prepared = node.prepare_reference_changes(&[change])?.expect("a valid change");
+            Some(node.get_control().submit(Change::WriteRecords(prepared.writes)))
+        });
+        submission.flatten().is_some()
+    }
+}

@@ -1,0 +1,125 @@
+//! The venue has one set of rules and logins, whatever the nodes' files say.
+
+use super::scenarios::{Roles, create_order, find_violations, list_reports, send_action};
+use crate::fault::Fault;
+use crate::market::create_calendar;
+use crate::node::Damage;
+use crate::plan::Plan;
+use crate::random::SECOND;
+use crate::reference::{EDITED_SETTINGS, EDITED_SYMBOL};
+use crate::simulation::{Simulation, Verdict};
+use lotus_access::{RecordKey, ReferenceChange};
+use lotus_types::{CancelReason, RejectReason, ReportKind, Side, TradingPhase, Transition};
+use std::time::Duration;
+
+/// The edited rules close the market then.
+const CLOSE_TIME: u64 = 8 * SECOND;
+
+/// The edited rules also limit an order to a quantity of 5.
+fn run_script(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.venue.order_deadline = Duration::from_millis(100);
+        plan.edited_rules.protection.risk_limits.max_order_quantity = 5;
+        let close = (CLOSE_TIME, Transition::EnterPhase(TradingPhase::Closed));
+        plan.edited_rules.market.calendar = Some(create_calendar([close]));
+    };
+    for seed in 0..2 {
+        assert_eq!(
+            find_violations(seed, adjust_plan, &script),
+            Vec::<String>::new(),
+            "seed {seed}"
+        );
+    }
+}
+
+/// Enters an order for 10, and returns why it was rejected.
+fn find_rejection(
+    simulation: &mut Simulation,
+    id: u64,
+) -> Result<Option<RejectReason>, Vec<String>> {
+    send_action(simulation, create_order(id, Side::Buy, 10))?;
+    let outcome = list_reports(simulation).into_iter().find_map(|kind| match kind {
+        ReportKind::Accepted { order_id, .. } if order_id.0 == id => Some(None),
+        ReportKind::Rejected { order_id, reason, .. } if order_id.0 == id => Some(Some(reason)),
+        _ => None,
+    });
+    outcome.ok_or(vec![format!("order {id} has no outcome")])
+}
+
+fn create_stop(nodes: impl Into<Vec<usize>>, damage: Option<Damage>) -> Fault {
+    Fault::Stop { nodes: nodes.into(), is_power_loss: false, damage }
+}
+
+#[test]
+fn ignores_edited_files_after_a_restart_and_on_a_successor_that_has_lost_its_disk() {
+    run_script(|simulation, roles| {
+        simulation.plan.edited_nodes = vec![0, 1, 2, 3];
+        for stop in
+            [create_stop([0, 1, 2, 3], None), create_stop([roles.successor], Some(Damage::Wipe))]
+        {
+            simulation.start_fault(&stop);
+            simulation.end_fault(&stop);
+            simulation.wait_until_healthy()?;
+        }
+        let kill = create_stop([roles.leader], None);
+        simulation.start_fault(&kill);
+        simulation.run_for(CLOSE_TIME)?;
+
+        assert_eq!(find_rejection(simulation, 1)?, None);
+        let record = simulation.nodes[roles.successor].access_venue(simulation.now, |node| {
+            node.get_reference().find_record(RecordKey::Instrument(EDITED_SYMBOL))
+        });
+        assert_eq!(record, Some(None));
+        simulation.end_fault(&kill);
+        Ok(())
+    });
+}
+
+#[test]
+fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover() {
+    run_script(|simulation, roles| {
+        assert_eq!(find_rejection(simulation, 1)?, None);
+        let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
+        assert!(
+            simulation.change_reference(3, ReferenceChange::ReplaceSettings { previous, settings })
+        );
+        simulation.run_for(SECOND)?;
+        assert_eq!(find_rejection(simulation, 2)?, Some(RejectReason::QuantityLimit));
+
+        let kill = create_stop([roles.leader], None);
+        simulation.start_fault(&kill);
+        simulation.run_for(CLOSE_TIME)?;
+        let statuses = simulation
+            .nodes
+            .iter_mut()
+            .filter_map(|node| node.access_venue(simulation.now, |node| node.get_market_status()));
+        assert_eq!(
+            Vec::from_iter(statuses.flatten().map(|status| status.phase)),
+            [TradingPhase::Closed]
+        );
+        simulation.end_fault(&kill);
+        Ok(())
+    });
+}
+
+#[test]
+fn cancels_the_orders_of_a_delisted_instrument_and_keeps_it_halted_when_it_is_listed_again() {
+    run_script(|simulation, _| {
+        let instrument = simulation.plan.instruments[0];
+        assert_eq!(find_rejection(simulation, 1)?, None);
+        assert!(
+            simulation.change_reference(3, ReferenceChange::DelistInstrument(instrument.symbol))
+        );
+        simulation.run_for(SECOND)?;
+        let report = list_reports(simulation).pop();
+        assert!(matches!(
+            report,
+            Some(ReportKind::Canceled { reason: CancelReason::Operator, .. })
+        ));
+
+        assert!(simulation.change_reference(3, ReferenceChange::ListInstrument(instrument)));
+        simulation.run_for(SECOND)?;
+        assert_eq!(find_rejection(simulation, 2)?, Some(RejectReason::Halted));
+        Ok(())
+    });
+}

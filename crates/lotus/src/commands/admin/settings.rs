@@ -1,0 +1,121 @@
+//! The subcommands of `lotus admin` that show and change the venue settings, and that reconcile the
+//! files of a cluster directory with the venue.
+
+use super::Target;
+use super::reference::{report_change, warn_of_stale_files};
+use crate::commands::UsageError;
+use crate::output::{open_text_output, print_result};
+use anyhow::{Result, anyhow};
+use lotus_access::{RecordKey, ReferenceChange};
+use lotus_admin::{
+    Difference, Directory, ReferenceFiles, commit_reference_changes, prepare_settings_change,
+};
+use lotus_config::{SettingOverride, update_settings};
+use serde_json::json;
+use std::io::Write;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the venue settings that are in effect, as TOML
+    Settings(Target),
+    /// Change venue settings, such as the schedule, the price bands or the default limits
+    Set {
+        /// A setting and its new value, or the value `default`
+        #[arg(value_name = "KEY=VALUE", required = true)]
+        settings: Vec<SettingOverride>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show how the files in DIR differ from the venue and, with --confirm, change the venue to match
+    ApplyFiles {
+        /// Make the changes. A missing row revokes or delists its subject and cancels its orders
+        #[arg(long = "confirm")]
+        is_confirmed: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Rewrite the settings and the CSV files in DIR to match the venue, which discards their edits
+    WriteFiles(Target),
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Settings(target) => {
+            let config = target.load_config()?;
+            let settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
+            print_result(settings.format_venue_settings().trim_end(), settings.create_venue_table())
+        }
+        Command::Set { settings, target } => change_settings(&target, &settings),
+        Command::ApplyFiles { is_confirmed, target } => apply_files(&target, is_confirmed),
+        Command::WriteFiles(target) => write_files(&target),
+    }
+}
+
+fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()> {
+    if let Some(SettingOverride { key, .. }) =
+        overrides.iter().find(|item| !item.is_venue_setting())
+    {
+        let cause =
+            format!("{key} is a node setting; edit each node's cluster file and restart it");
+        return Err(UsageError(cause).into());
+    }
+    let config = target.load_config()?;
+    let (change, settings) = prepare_settings_change(&config, overrides)?;
+    let (version, _) = commit_reference_changes(&config, &[change], target.timeout)?;
+    let mut file_settings = config.settings.clone();
+    // That keeps the file's other edits. It fails if the file lacks the rest of a table.
+    let file_settings =
+        file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
+    warn_of_stale_files(update_settings(&config, &file_settings).map(drop).map_err(Into::into));
+    report_change(target, &config, version, None)
+}
+
+fn describe_effect(Difference { description, change }: &Difference) -> String {
+    let effect = match change {
+        Err(_) => "refuse",
+        Ok(ReferenceChange::DelistInstrument(_)) => "delist",
+        Ok(ReferenceChange::SetFirmRevoked(..) | ReferenceChange::SetSecret(_, None)) => "revoke",
+        Ok(_) => "apply",
+    };
+    format!("{effect}: {description}")
+}
+
+fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
+    let config = target.load_config()?;
+    let files = ReferenceFiles::load_with_new_secrets(&config)?;
+    let differences = files.list_differences(&config, &Directory::fetch_with_logins(&config)?)?;
+    let (lines, mut output) =
+        (Vec::from_iter(differences.iter().map(describe_effect)), open_text_output());
+    lines.iter().try_for_each(|line| writeln!(output, "{line}"))?;
+    output.flush()?;
+    if lines.is_empty() {
+        return print_result("The files agree with the venue.", json!({ "differences": lines }));
+    } else if !is_confirmed {
+        let text = "Nothing was changed. To make these changes, repeat this with --confirm.";
+        return print_result(text, json!({ "differences": lines }));
+    }
+    let changes: Result<Vec<_>, _> = differences.into_iter().map(|item| item.change).collect();
+    let mut changes = changes.map_err(|cause| anyhow!("nothing was changed: {cause}"))?;
+    changes.sort_by_cached_key(|change| change.get_key().get_commit_order());
+    changes.dedup_by_key(|change| change.get_key());
+    // Generated secrets are stored before the venue learns their hashes.
+    let changes_logins =
+        changes.iter().any(|change| matches!(change.get_key(), RecordKey::Login(_)));
+    if changes_logins && config.load_login_rows(None, || None).is_err() {
+        anyhow::ensure!(config.logins_file.exists(), "new secrets need the operator's logins file");
+        let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
+        logins.store_without_loss(&config)?;
+    }
+    let (version, _) = commit_reference_changes(&config, &changes, target.timeout)?;
+    report_change(target, &config, version, None)
+}
+
+fn write_files(target: &Target) -> Result<()> {
+    let config = target.load_config()?;
+    let directory = Directory::fetch_with_logins(&config)?;
+    let mut files = ReferenceFiles::from_directory(&directory);
+    files.insert_secrets_from(&config.logins_file)?;
+    files.store_files(&config)?;
+    update_settings(&config, &directory.resolve_settings(&config.settings)?)?;
+    print_result("The files agree with the venue.", json!({ "differences": [] }))
+}
