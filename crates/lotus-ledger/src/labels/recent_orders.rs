@@ -18,6 +18,8 @@ pub(super) enum Resolution {
     Final(TargetState),
 }
 
+const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "7 KiB per session");
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecentOrders {
     /// Oldest first.
