@@ -47,6 +47,11 @@ groups:
         expr: sum by (instance) (increase(lotus_process_restarts_total[10m])) > 0
         labels: { severity: warning }
         annotations: { summary: "A process restarted on {{ $labels.instance }}" }
+      - alert: LotusFilesDiffer
+        expr: lotus_file_differences > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The files of {{ $labels.instance }} differ from what is in effect" }
       - alert: LotusDiskLow
         expr: lotus_disk_level == 1
         labels: { severity: warning }

@@ -18,6 +18,7 @@ tests:
       - { series: 'lotus_refusals_total{reason="overloaded"}', values: 0+0x40 0+5x40 }
       - { series: 'lotus_elections_total{kind="failover"}', values: 0+0x10 8+0x29 8+1x40 }
       - { series: 'lotus_process_restarts_total{cause="panic"}', values: 0+0x60 1+0x20 }
+      - { series: lotus_file_differences, values: 0+0x40 2+0x40 }
       - { series: 'lotus_disk_level{instance="a"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_disk_level{instance="b"}', values: 0+0x40 2+0x40 }
     promql_expr_test:
@@ -33,5 +34,6 @@ tests:
           - { labels: '{alertname="LotusManyRefusals"}', value: 1 }
           - { labels: '{alertname="LotusFrequentFailovers"}', value: 1 }
           - { labels: '{alertname="LotusProcessRestarted"}', value: 1 }
+          - { labels: '{alertname="LotusFilesDiffer"}', value: 1 }
           - { labels: '{alertname="LotusDiskLow"}', value: 1 }
           - { labels: '{alertname="LotusDiskCritical"}', value: 1 }

@@ -5,7 +5,7 @@
 
 use lotus_itch::soup::Password;
 use lotus_placement::Control;
-use lotus_types::{FirmId, Secret, SessionId};
+use lotus_types::{FirmId, Secret, SessionId, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -175,6 +175,7 @@ impl Logins {
     /// Passes each session of one page to `visit`, with its firm.
     pub fn visit_page(&self, page_index: u16, mut visit: impl FnMut(SessionId, FirmId)) {
         let page = self.pages[usize::from(page_index)].borrow();
+        charge_reductions(1 + page.0.len() / 4);
         page.0.iter().for_each(|(session, record)| visit(*session, record.firm));
     }
 
@@ -191,6 +192,7 @@ impl Logins {
     pub(crate) fn replace_page(&self, page_index: u16, page: LoginPage) -> Vec<SessionId> {
         let mut current_page = self.pages[usize::from(page_index)].borrow_mut();
         let (mut revoked_sessions, mut changed) = (self.revoked_sessions.borrow_mut(), Vec::new());
+        charge_reductions(2 * page.0.len());
         for &(session, record) in &page.0 {
             if current_page.find_record(session).is_some_and(|previous| previous != record) {
                 revoked_sessions.remove(&(page_index, session));

@@ -156,6 +156,7 @@ impl Reference {
                 append_encoded(&mut value, &record);
                 records.push(record);
             }
+            lotus_types::charge_reductions(8 + 2 * records.len() + value.len() / 64);
             length += stored_key.len() + value.len() + WRITE_OVERHEAD;
             if length > MAX_WRITES_LENGTH && prepared.writes.is_empty() {
                 return Err(ReferenceError(format!("{key}: over {MAX_WRITES_LENGTH} bytes")));

@@ -114,6 +114,7 @@ impl Reference {
     /// Returns the records of the next version, which one change of bounded length has written.
     fn read_next_version(&self, after_version: u64) -> Option<StoredRecords> {
         let records = self.control.list_changes(after_version, 1);
+        lotus_types::charge_reductions(8 * records.len());
         Some(StoredRecords { version: records.last()?.1.version, records })
     }
 

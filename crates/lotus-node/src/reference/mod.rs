@@ -79,8 +79,12 @@ impl Follower {
             drop(context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), || drop(importer)));
         }
         let delay = self.partitions.propose_commands(reference, partitions, now);
-        let has_work =
-            delay.is_zero() || self.sessions.update_sessions(&reference.logins, gateway.as_deref());
+        let has_work = delay.is_zero()
+            || self.sessions.update_sessions(
+                &reference.logins,
+                gateway.as_deref(),
+                context.get_system(),
+            );
         Ok(if has_work { Duration::ZERO } else { delay })
     }
 }

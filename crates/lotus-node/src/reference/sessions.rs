@@ -2,15 +2,13 @@
 
 use lotus_access::{AffectedLogins, LOGIN_PAGE_COUNT, Logins};
 use lotus_gateway::Gateway;
-use lotus_types::FirmId;
+use lotus_runtime::System;
+use lotus_types::{FirmId, charge_reductions};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// The work of one slice, in logins examined.
-const SLICE_COST: usize = 2048;
-const LOOKUP_COST: usize = 4;
 /// Updating a connection can include closing it.
-const CONNECTION_COST: usize = 128;
+const CONNECTION_REDUCTIONS: usize = 64;
 
 pub(super) struct SessionUpdater {
     pub affected: AffectedLogins,
@@ -33,21 +31,23 @@ impl SessionUpdater {
     }
 
     /// Does one slice, and returns whether work remains.
-    pub fn update_sessions(&mut self, logins: &Logins, gateway: Option<&Gateway>) -> bool {
+    pub fn update_sessions(
+        &mut self,
+        logins: &Logins,
+        gateway: Option<&Gateway>,
+        system: &System,
+    ) -> bool {
         let Some(gateway) = gateway.filter(|gateway| gateway.get_session_count() > 0) else {
             (self.affected, self.pages) = Default::default();
             return false;
         };
-        let mut cost = 0;
-        while cost < SLICE_COST && self.has_work() {
+        while !system.should_yield() && self.has_work() {
             let AffectedLogins { sessions, firms, has_all_firms } = &mut self.affected;
             if let Some(session) = sessions.pop_front() {
                 let is_connected = gateway.apply_login_change(session);
-                cost += if is_connected { CONNECTION_COST } else { LOOKUP_COST };
+                charge_reductions(if is_connected { CONNECTION_REDUCTIONS } else { 1 });
             } else if let Some(page_index) = self.pages.next() {
-                cost += 1;
                 logins.visit_page(page_index, |session, firm| {
-                    cost += 1;
                     if self.firms.as_ref().is_none_or(|firms| firms.contains(&firm)) {
                         sessions.push_back(session);
                     }

@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(writeln!(open_text_output(), "The cluster has stopped.")?)
 }
 
-/// Opens the existing cluster, refuses arguments that contradict it, and stores changed settings.
+/// Opens the existing cluster, refuses arguments that contradict it, and stores node settings.
 fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     let cluster = LocalCluster::open(&arguments.directory)?;
     let (config, directory) = (cluster.get_config(), arguments.directory.display());
@@ -91,16 +91,19 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
             "settings cannot change while nodes run; run `lotus down --dir {directory}` first"
         ))
     );
-    lotus_config::update_settings(config, &settings)?;
+    config.check_settings(&settings)?;
+    let node_settings = settings.with_venue_settings(&config.settings.format_venue_settings())?;
+    lotus_config::update_settings(config, &node_settings)?;
     drop(cluster);
     LocalCluster::open(&arguments.directory)
 }
 
-/// Nodes take the venue settings from the control group, so storing them in the file is not enough.
+/// Nodes take the venue settings from the control group, so they change once the cluster runs.
 fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -> Result<()> {
     if creation.settings.iter().any(SettingOverride::is_venue_setting) {
         let (change, _) = lotus_admin::prepare_settings_change(config, &creation.settings)?;
         let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
+        lotus_config::update_settings(config, &creation.apply_settings(config.settings.clone())?)?;
         lotus_admin::wait_for_reference_version(config, version, START_TIMEOUT)?;
     }
     Ok(())
