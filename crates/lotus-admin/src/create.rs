@@ -4,8 +4,10 @@
 //! tell a new cluster from a lost disk.
 
 use anyhow::{Context, Result};
-use lotus_config::{ClusterConfig, NodeAddresses, NodeConfig, ReferenceData, Role, Settings};
-use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
+use lotus_config::{
+    ClusterConfig, NodeAddresses, NodeConfig, ReferenceData, Role, Settings, Transaction,
+};
+use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store, get_log_path};
 use lotus_transport::{Placement, PlacementNode};
 use lotus_types::NodeId;
 use std::path::Path;
@@ -41,11 +43,12 @@ impl LocalClusterOptions {
 }
 
 /// Writes the configuration, the secrets and every node's first records into `directory`.
-/// `addresses` has one element per node.
+/// `addresses` has one element per node. `complete_creation` runs last. A failure leaves nothing.
 pub fn create_cluster(
     directory: &Path,
     addresses: &[NodeAddresses],
     options: &LocalClusterOptions,
+    complete_creation: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<()>,
 ) -> Result<ClusterConfig> {
     let LocalClusterOptions { node_count, settings, reference_data, .. } = options;
     assert_eq!(addresses.len(), usize::from(*node_count), "addresses must match node_count");
@@ -56,7 +59,12 @@ pub fn create_cluster(
         addresses,
         settings,
         reference_data,
-        create_stores,
+        |config, transaction| {
+            let logs = config.nodes.iter().map(|node| get_log_path(&node.data_directory));
+            transaction.track_new_paths(logs)?;
+            create_stores(config)?;
+            complete_creation(config, transaction)
+        },
     )
 }
 

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
-use lotus_journal::{ClusterId, Identity, OsFileSystem, StoreContents, read_identity, read_store};
+use lotus_journal::{
+    ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_identity, read_store,
+};
 use lotus_partition::audit::ClusterJournals;
 use lotus_partition::journal_copy::CopyName;
 use lotus_placement::{Layout, check_founding};
@@ -74,6 +76,7 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
 
 /// Reads an archived day or a backup.
 pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
+    lotus_config::Transaction::check_finished(directory)?;
     let copies = read_copies(directory)?;
     let partition_count = copies[0].0.partition_count;
     let journals = ClusterJournals::new(copies.into_iter().map(|(name, store)| (name.node, store)));
@@ -82,14 +85,25 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
 
 /// Returns the finished copies in `directory`. Fails unless every partition has one.
 pub(crate) fn read_copies(directory: &Path) -> Result<Vec<(CopyName, StoreContents)>> {
-    let (mut copies, shown) = (Vec::new(), directory.display());
+    let (mut copies, mut first_cluster, shown) = (Vec::new(), None, directory.display());
     let describe = || format!("{shown} holds no cluster, archived day or backup");
     for entry in std::fs::read_dir(directory).with_context(describe)? {
         let entry = entry?;
         let Some(name) = entry.file_name().to_str().and_then(CopyName::parse) else { continue };
         let (file_system, path) = (Arc::new(OsFileSystem), entry.path());
         if let Some(identity) = read_identity(file_system.clone(), &path)? {
-            copies.push((name, read_store(file_system, &path, identity)?));
+            let store = read_store(file_system, &path, identity)?;
+            ensure!(
+                store.list_groups() == [GroupId(name.partition.0)],
+                "{} holds another partition than its name states",
+                path.display()
+            );
+            let cluster = (identity.cluster_id, name.partition_count);
+            ensure!(
+                *first_cluster.get_or_insert(cluster) == cluster,
+                "{shown} holds journals of more than one cluster"
+            );
+            copies.push((name, store));
         }
     }
     copies.sort_by_key(|(name, _)| (name.partition, name.node));

@@ -4,7 +4,7 @@ use crate::process::{NodeProcess, wait_until};
 use crate::watchdog::Watchdog;
 use crate::{AdminClient, ClusterStatus, LocalClusterOptions, create_cluster, ports};
 use anyhow::{Context, Result, ensure};
-use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, Transaction};
 use lotus_config::{get_node_directory, get_node_file};
 use rustix::process::Signal;
 use std::net::UdpSocket;
@@ -27,6 +27,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Loads the cluster file of the cluster directory `directory`.
 pub fn load_cluster_config(directory: &Path) -> Result<ClusterConfig> {
+    Transaction::check_finished(directory)?;
     ensure!(
         LocalCluster::exists(directory),
         "{} contains no {CLUSTER_FILE_NAME}; `lotus up --dir DIR` creates a cluster",
@@ -52,9 +53,19 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Creates a cluster in `directory`, on free loopback ports. It starts no node.
     pub fn create(directory: &Path, options: &LocalClusterOptions) -> Result<Self> {
+        // An empty cluster must not replace an interrupted restore.
+        Transaction::check_finished(directory)?;
+        Self::create_with(directory, options, |_, _| Ok(()))
+    }
+
+    pub(crate) fn create_with(
+        directory: &Path,
+        options: &LocalClusterOptions,
+        complete_creation: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<()>,
+    ) -> Result<Self> {
         let blocks = (0..options.node_count).map(|_| ports::reserve_addresses());
         let (addresses, reservations): (Vec<_>, Vec<_>) = blocks.collect::<Result<_>>()?;
-        let config = create_cluster(directory, &addresses, options)?;
+        let config = create_cluster(directory, &addresses, options, complete_creation)?;
         Self::new(config, reservations)
     }
 

@@ -125,6 +125,7 @@ pub struct ClusterConfig {
 impl ClusterConfig {
     /// Reads and validates a cluster file and its two secrets, but not its reference data.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        crate::Transaction::check_finished(&path.with_file_name(""))?;
         Self::parse(path, &read_text(path)?)
     }
 
@@ -141,7 +142,7 @@ impl ClusterConfig {
                 }
                 (Self::load(&path.with_file_name(cluster_file))?, node)
             } else {
-                let config = Self::parse(path, &text)?;
+                let config = Self::load(path)?;
                 let cause = "this is a cluster file, so --node must select one of its nodes";
                 (config, node_id.ok_or_else(|| ConfigError::new(path, cause))?)
             };

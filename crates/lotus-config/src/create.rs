@@ -4,7 +4,9 @@ use crate::cluster::list_all_roles;
 use crate::files::{WriteMode, generate_bytes, write_file};
 use crate::nodes::{format_node_file, read_document};
 use crate::validation::validate_cluster;
-use crate::{ClusterConfig, ConfigError, NodeConfig, ReferenceData, Settings, generate_secret};
+use crate::{
+    ClusterConfig, ConfigError, NodeConfig, ReferenceData, Settings, Transaction, generate_secret,
+};
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -61,17 +63,17 @@ struct Tables<'a> {
 /// Writes a cluster file with a new cluster id, secrets, reference data, node files and any
 /// certificates that the nodes need.
 /// Node `n` has `addresses[n]`, both roles and zone `n % 3`. No existing file is replaced, and
-/// nothing is written if the nodes or settings are invalid.
+/// a failure leaves nothing behind.
 ///
 /// `create_data` runs before the cluster file is written, so a directory with a cluster file is
-/// complete.
+/// complete. It tracks what it writes.
 pub fn create_cluster_files<E: From<ConfigError>>(
     directory: &Path,
     partition_count: u16,
     addresses: &[NodeAddresses],
     settings: &Settings,
     reference_data: &ReferenceData,
-    create_data: impl FnOnce(&ClusterConfig) -> Result<(), E>,
+    create_data: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<(), E>,
 ) -> Result<ClusterConfig, E> {
     let create_node = |(id, addresses): (u16, &NodeAddresses)| NodeConfig::new(id, *addresses);
     let nodes: Vec<_> = (0..=u16::MAX).zip(addresses).map(create_node).collect();
@@ -102,17 +104,26 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let tables = toml::to_string(&tables).map_err(|error| ConfigError::new(&path, error))?;
     let text = format!("{text}\n{tables}");
 
-    let mut paths = std::iter::once(&path).chain(files.iter().map(|(path, _)| path));
-    if let Some(path) = paths.find(|path| path.exists()) {
-        let cause = "the file already exists; create the cluster in a new directory";
-        return Err(ConfigError::new(path, cause).into());
-    }
-    files.iter().try_for_each(|(path, contents)| write_file(path, contents, WriteMode::Create))?;
-    let config = ClusterConfig::parse(&path, &text)?;
-    config.nodes.iter().try_for_each(|node| config.issue_missing_certificate(node))?;
-    create_data(&config)?;
-    write_file(&path, text.as_bytes(), WriteMode::Create)?;
-    Ok(config)
+    Transaction::run(directory, |transaction| {
+        let paths = std::iter::once(&path).chain(files.iter().map(|(path, _)| path));
+        if let Some(path) = paths.clone().find(|path| path.exists()) {
+            let cause = "the file already exists; create the cluster in a new directory";
+            return Err(ConfigError::new(path, cause).into());
+        }
+        transaction.track_new_paths(paths)?;
+        for (path, contents) in &files {
+            write_file(path, contents, WriteMode::Create)?;
+        }
+        let config = ClusterConfig::parse(&path, &text)?;
+        let certificates = nodes.iter().map(|node| config.get_certificate_file(node.id));
+        let certificates = certificates.chain([config.get_ca_file()]);
+        transaction
+            .track_new_paths(certificates.flat_map(|path| [path.with_extension("key"), path]))?;
+        config.nodes.iter().try_for_each(|node| config.issue_missing_certificate(node))?;
+        create_data(&config, transaction)?;
+        write_file(&path, text.as_bytes(), WriteMode::Create)?;
+        Ok(config)
+    })
 }
 
 /// Stores `settings` in the cluster file of `config`, keeping its comments and layout, and returns

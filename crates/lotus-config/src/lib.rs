@@ -18,6 +18,7 @@ mod setting_keys;
 mod settings;
 mod table;
 mod tls;
+mod transaction;
 mod validation;
 
 pub use cluster::{ClusterConfig, NodeConfig, Role};
@@ -37,4 +38,5 @@ pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};
 pub use settings::{Durability, Settings};
 pub use table::{Row, TableReader};
+pub use transaction::Transaction;
 pub use validation::MAX_NODE_COUNT;

@@ -8,7 +8,8 @@ use crate::read_json;
 use anyhow::Result;
 use lotus_access::ReferenceRecord;
 use lotus_config::{
-    ClusterConfig, Settings, WriteMode, read_firms, read_instruments, read_login_rows, write_file,
+    ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
+    write_file,
 };
 use std::path::Path;
 
@@ -22,7 +23,10 @@ const TABLE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
 pub(crate) fn back_up_reference(
     config: &ClusterConfig,
     backup_directory: &Path,
+    transaction: &mut Transaction,
 ) -> Result<Settings> {
+    let names = TABLE_FILES.into_iter().chain([BACKUP_RECORDS_FILE]);
+    transaction.track_new_paths(names.map(|name| backup_directory.join(name)))?;
     let directory = Directory::fetch_with_logins(config)?;
     let files = ReferenceFiles::from_directory(&directory);
     files.write_files(TABLE_FILES.map(|name| backup_directory.join(name)))?;
@@ -62,9 +66,19 @@ impl BackupReference {
     }
 
     /// Replaces the files of a cluster that was never started, and keeps their matching secrets.
-    pub fn restore_files(mut self, config: &ClusterConfig) -> Result<()> {
+    pub fn restore_files(
+        mut self,
+        config: &ClusterConfig,
+        transaction: &mut Transaction,
+    ) -> Result<()> {
         self.files.insert_secrets_from(&config.logins_file)?;
         let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
+        transaction.track_files(&[
+            &path,
+            &config.instruments_file,
+            &config.firms_file,
+            &config.logins_file,
+        ])?;
         write_file(&path, &serde_json::to_vec(&self.records)?, WriteMode::Replace)?;
         self.files.store_files(config)
     }

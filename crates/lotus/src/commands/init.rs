@@ -4,6 +4,7 @@ use super::UsageError;
 use crate::arguments::CreationArguments;
 use crate::output::{open_text_output, print_json};
 use anyhow::{Context, Result};
+use lotus_admin::create_cluster;
 use lotus_config::{NODE_PORT_COUNT, NodeAddresses, get_node_file};
 use serde_json::json;
 use std::io::Write;
@@ -34,14 +35,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
-    let config = lotus_admin::create_cluster(&arguments.directory, &addresses, &options)?;
-    for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
-        // Members' software may verify the name instead of the address.
-        if host.trim().parse::<IpAddr>().is_err() && config.get_certificate_file(node.id).exists() {
-            let ips = [node.peer_address.ip()].into();
-            config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
+    let config = create_cluster(&arguments.directory, &addresses, &options, |config, _| {
+        for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
+            // Members' software may verify the name instead of the address.
+            if host.trim().parse::<IpAddr>().is_err()
+                && config.get_certificate_file(node.id).exists()
+            {
+                let ips = [node.peer_address.ip()].into();
+                config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
+            }
         }
-    }
+        Ok(())
+    })?;
 
     print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
     let mut output = open_text_output();

@@ -1,10 +1,10 @@
 //! `lotus join`.
 
 use super::UsageError;
-use super::admin::nodes::{NewNodeArguments, add_node, open_cluster};
+use super::admin::nodes::{NewNodeArguments, register_node, start_added_node};
 use anyhow::{Context, Result, ensure};
-use lotus_admin::{AdminClient, LocalCluster};
-use lotus_config::{ClusterFiles, read_secret, write_cluster_files};
+use lotus_admin::{AdminClient, LocalCluster, NodeAdministration};
+use lotus_config::{ClusterFiles, Transaction, read_secret, write_cluster_files};
 use lotus_tls::{TlsOptions, TlsScope};
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;
@@ -42,13 +42,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         UsageError("pass --ca-file, or --private-network if the cluster has no TLS".to_owned())
     );
     let secret = read_secret(&secret_file)?;
-    // The directory exists if an earlier attempt failed, or if the machine has another node.
-    if !LocalCluster::exists(&directory) {
-        let scope = if ca_file.is_some() { TlsScope::Everywhere } else { TlsScope::Nowhere };
-        let client = AdminClient::new(address, secret, TlsOptions { scope, ca_file });
-        write_cluster_files(&directory, &client.get_json::<ClusterFiles>("/cluster-files")?)?;
-    }
-    let mut cluster = open_cluster(&directory)?;
-    ensure!(cluster.config.admin_secret == secret, "{} holds another cluster", directory.display());
-    add_node(&mut cluster, &directory, &node).map(drop)
+    let (mut cluster, registration) = Transaction::run(&directory, |transaction| {
+        // The directory has a cluster file if the machine has another node.
+        if !LocalCluster::exists(&directory) {
+            let scope = if ca_file.is_some() { TlsScope::Everywhere } else { TlsScope::Nowhere };
+            let client = AdminClient::new(address, secret, TlsOptions { scope, ca_file });
+            let files: ClusterFiles = client.get_json("/cluster-files")?;
+            transaction
+                .track_files(&Vec::from_iter(files.keys().map(|name| directory.join(name))))?;
+            write_cluster_files(&directory, &files)?;
+        }
+        let config = transaction.load_cluster_config()?;
+        ensure!(config.admin_secret == secret, "{} holds another cluster", directory.display());
+        let mut cluster = NodeAdministration::new(config);
+        register_node(&mut cluster, &node).map(|registration| (cluster, registration))
+    })?;
+    start_added_node(&mut cluster, &directory, &node, registration).map(drop)
 }

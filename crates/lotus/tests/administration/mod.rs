@@ -136,6 +136,7 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
     std::fs::rename(&key_file, &offline_key_file).unwrap();
     cluster.assert_failure(&format!("{join}/admin.secret"), 1, "--node 3 --host 127.0.0.1");
     assert_eq!(cluster.fetch_status().nodes.len(), 3);
+    assert!(!cluster.get_path("machine").exists());
     std::fs::rename(&offline_key_file, &key_file).unwrap();
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));

@@ -120,13 +120,33 @@ pub(super) fn find_member(cluster: &NodeAdministration, id: u16) -> Result<NodeC
 pub fn add_node(
     cluster: &mut NodeAdministration,
     directory: &Path,
-    NewNodeArguments { machine, zone, roles }: &NewNodeArguments,
+    arguments: &NewNodeArguments,
 ) -> Result<u16> {
-    let (addresses, _reservation) = match &machine.host {
+    let registration = register_node(cluster, arguments)?;
+    start_added_node(cluster, directory, arguments, registration)
+}
+
+/// A node that the cluster knows, and the reservation of its loopback ports.
+pub type Registration = (NodeConfig, Option<std::net::UdpSocket>);
+
+pub fn register_node(
+    cluster: &mut NodeAdministration,
+    NewNodeArguments { machine, zone, roles }: &NewNodeArguments,
+) -> Result<Registration> {
+    let (addresses, reservation) = match &machine.host {
         Some(host) => (create_addresses(resolve_host(host)?, machine.base_port, 0)?, None),
         None => lotus_admin::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
     };
-    let node = cluster.add_node(addresses, *zone, roles)?;
+    Ok((cluster.add_node(addresses, *zone, roles)?, reservation))
+}
+
+/// Starts a local node, or prints the command that starts a remote one. Returns its id.
+pub fn start_added_node(
+    cluster: &mut NodeAdministration,
+    directory: &Path,
+    NewNodeArguments { machine, .. }: &NewNodeArguments,
+    (node, _reservation): Registration,
+) -> Result<u16> {
     let (id, mut output) = (node.id, open_text_output());
     print_json(json!({ "node": id, "state": "added", "config": node }))?;
     writeln!(output, "Added node {id} in zone {}.", node.zone)?;

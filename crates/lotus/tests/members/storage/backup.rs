@@ -5,7 +5,9 @@ use crate::common::LOTUS;
 use crate::venue::*;
 use lotus_admin::{BackupRequest, LocalCluster};
 use lotus_client::{Client, SessionOptions};
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 #[test]
 fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
@@ -51,6 +53,63 @@ fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
     log_in(3).unwrap();
     cluster.stop().unwrap();
     assert_eq!(list_trade_quantities(&restored), [3, 97]);
+}
+
+#[test]
+fn leaves_nothing_after_a_failed_backup_restore_or_init() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [backup, created, initialized] =
+        ["backup", "created", "initialized"].map(|name| output_directory.path().join(name));
+    venue.run_command("order new sell AAPL 100 99", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.cluster.stop().unwrap();
+    venue.run_operator_command(&format!("backup --to {}/day", created.display()), 1);
+    assert!(!created.exists());
+
+    let init = format!("init --host 127.0.0.1,127.0.0.1,127.0.0.1 --partitions {PARTITION_COUNT}");
+    let conflicting_file = initialized.join("node-2/data");
+    fs::create_dir_all(conflicting_file.parent().unwrap()).unwrap();
+    fs::write(&conflicting_file, "").unwrap();
+    let expected = read_tree(&initialized);
+    run_lotus(&init, &initialized, 1);
+    assert_eq!(read_tree(&initialized), expected);
+    fs::remove_file(&conflicting_file).unwrap();
+    run_lotus(&init, &initialized, 0);
+
+    let expected = read_tree(&initialized);
+    let is_entries_file = |(path, _): &(PathBuf, _)| path.to_string_lossy().contains("/entries-");
+    let (path, bytes) = read_tree(&backup).into_iter().rfind(is_entries_file).unwrap();
+    // Only the copy of the last partition finds that this history lacks its first snapshot.
+    let marker = path.with_file_name("start-000000000002");
+    let restore = format!("restore --from {}", backup.display());
+    for (damaged_path, contents) in [(&path, &bytes[..100]), (&marker, &[])] {
+        fs::write(damaged_path, contents).unwrap();
+        for directory in [&created, &initialized] {
+            let text = run_lotus(&restore, directory, 1);
+            assert!(text.contains("is damaged"), "{text}");
+        }
+        assert!(!created.exists() && read_tree(&initialized) == expected);
+        fs::write(&path, &bytes).unwrap();
+    }
+
+    fs::remove_file(&marker).unwrap();
+    for directory in [&created, &initialized] {
+        run_lotus(&restore, directory, 0);
+        assert_eq!(list_trade_quantities(directory), [3]);
+    }
+}
+
+/// Returns the contents of every file and directory under `directory`.
+fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut tree = BTreeMap::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            tree.extend(read_tree(&path));
+        }
+        tree.insert(path.clone(), fs::read(path).unwrap_or_default());
+    }
+    tree
 }
 
 #[test]
