@@ -11,7 +11,7 @@ use std::sync::Arc;
 use crate::archive::{ArchiveScan, scan_archive};
 use crate::directory::Directory;
 use crate::log::boot_marker::{has_stale_marker, remove_markers, write_marker};
-use crate::log::manifest::{MANIFEST_NAME, Manifest};
+use crate::log::manifest::{INITIAL_MANIFEST_NAME, MANIFEST_NAME, Manifest};
 use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
 use crate::log::writer::LogWriter;
@@ -49,7 +49,7 @@ pub fn create_store(
     }
     log.create()?;
     Manifest { groups: groups.iter().map(create_group).collect(), ..Manifest::default() }
-        .write(&log)
+        .write_as(&log, INITIAL_MANIFEST_NAME)
 }
 
 /// Locks and recovers a data directory, and prepares its log for writing. An empty or missing
@@ -80,8 +80,8 @@ pub fn open_store(
     }
     if !scan.damage.is_empty() {
         scan.manifest.quarantine_generation = scan.next_generation;
-        if Manifest::is_present(&log)? {
-            log.quarantine_copy(MANIFEST_NAME)?;
+        if let Some(name) = Manifest::find_name(&log)? {
+            log.quarantine_copy(name)?;
         }
     }
     if has_stale_marker(&log)? {
@@ -95,7 +95,8 @@ pub fn open_store(
     let factory = SegmentFactory { directory: log.clone(), options };
     let first_segment = factory.allocate_segment(scan.next_generation)?;
     scan.manifest.first_generation = Some(scan.next_generation);
-    scan.manifest.write(&log)?;
+    scan.manifest.write_as(&log, MANIFEST_NAME)?;
+    log.remove_file(INITIAL_MANIFEST_NAME)?;
 
     // Only now may the evidence of damage disappear, because the manifest has recorded it.
     for (group, archive) in &scan.archives {

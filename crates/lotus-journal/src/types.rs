@@ -49,7 +49,7 @@ pub struct Configuration {
     pub voters: u128,
     /// The members that are joining or leaving.
     pub nonvoters: u128,
-    /// The index at which an operator last replaced the voters without a quorum, or 0.
+    /// The index of the first entry after the latest restore or operator's override, or 0.
     pub forced_index: u64,
 }
 
@@ -82,6 +82,11 @@ pub struct HardState {
     pub vote: u64,
     /// Highest index known to be committed.
     pub commit: u64,
+}
+
+impl HardState {
+    /// The `vote` of a replica that has only what cluster creation or a restore gave it.
+    pub const INITIAL_VOTE: u64 = u64::MAX - 1;
 }
 
 /// The bits of a term above this one count the forks of its log.

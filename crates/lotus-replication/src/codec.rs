@@ -116,6 +116,7 @@ fn has_valid_counters(message: &Message) -> bool {
         }
         Message::ProbeAnswer(answer) => answer.term <= MAX_COUNTER && is_valid(&answer.last),
         Message::CopyRequest { previous, .. } => is_valid(previous),
+        Message::Committed(position) => is_valid(position),
         Message::CopyChunk(chunk) => is_valid(&chunk.source_last) && is_valid(&chunk.previous),
         Message::ArchiveRequest { query, .. } => match *query {
             ArchiveQuery::Entries { first_index, last_index, .. } => {
@@ -141,6 +142,7 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::ReadinessRequest
         | Message::SlowLinks { .. }
         | Message::Forced { .. }
+        | Message::LossProven { .. }
         | Message::ReserveTerm { .. }
         | Message::TermReserved { .. }
         | Message::Probe { .. }

@@ -175,6 +175,13 @@ impl Group {
         self.address.wake();
     }
 
+    /// Stops every replica of the group, because `evidence` proves that it has lost committed
+    /// entries. The stop outlasts failovers and restarts, and ends with
+    /// [`force_recovery`](Self::force_recovery). Never report evidence from before that override.
+    pub fn report_loss(&self, evidence: &str) {
+        self.call(|consensus, now| consensus.report_loss(now, evidence));
+    }
+
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].

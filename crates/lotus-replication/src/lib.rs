@@ -23,8 +23,10 @@ mod replicas;
 pub mod simulation;
 mod status;
 mod tombstones;
+mod witness;
 
 pub use configuration::{create_configuration, list_founded_groups};
+pub use consensus::{detect_data_loss, is_initial_state};
 pub use group::{Group, NotLeader};
 pub use options::ReplicaOptions;
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -7,7 +7,9 @@
 
 use std::collections::VecDeque;
 
-use lotus_journal::{ArchiveEnd, Configuration, Entry, HardState, LogPosition, StoredGroup};
+use lotus_journal::{
+    ArchiveEnd, Configuration, Entry, HardState, LogPosition, StoredGroup, get_fork_count,
+};
 use raft::eraftpb::{self, ConfState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
@@ -118,6 +120,19 @@ impl Log {
         self.get_term(position.index) == Some(position.term)
     }
 
+    pub fn get_commit_position(&self) -> LogPosition {
+        self.get_position(self.hard_state.commit)
+    }
+
+    /// Returns whether no log can contain both `position` and the committed entries.
+    pub fn contradicts_commit(&self, position: LogPosition) -> bool {
+        if position.index > self.hard_state.commit {
+            return position.term < self.get_commit_position().term;
+        }
+        let term = self.get_term(position.index);
+        term.map_or(position.term > self.base.term, |term| term != position.term)
+    }
+
     /// Returns the last position at or before `other` where a log containing `other` can agree
     /// with this one, or `None` if that lies before the base.
     pub fn find_possible_match(&self, other: LogPosition) -> Option<LogPosition> {
@@ -154,7 +169,7 @@ impl Log {
     }
 
     /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
-    /// it takes its predecessor's.
+    /// it takes its predecessor's, and the first entry after an override records its own index.
     pub fn append_entry(&mut self, mut entry: Entry) {
         let (commit, last_index) = (self.hard_state.commit, self.get_last_index());
         assert!(
@@ -165,6 +180,12 @@ impl Log {
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
         if !entry.configuration.is_known() {
             entry.configuration = self.get_configuration();
+            // Each term starts with an entry without data.
+            if entry.data.is_empty()
+                && get_fork_count(entry.term) > get_fork_count(self.get_last_position().term)
+            {
+                entry.configuration.forced_index = entry.index;
+            }
         }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
         self.slots.push_back(Slot { end_offset: self.get_end_offset(u64::MAX) + size, entry });

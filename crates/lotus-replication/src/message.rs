@@ -68,6 +68,12 @@ pub(super) enum Message {
     TermReserved {
         term: u64,
     },
+    /// Some replica has committed this position. Any node can send it.
+    Committed(LogPosition),
+    /// The sender, which is in `term`, has stopped because committed entries are lost.
+    LossProven {
+        term: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +141,10 @@ pub(super) struct ProbeAnswer {
     pub last: LogPosition,
     /// The answerer started with an empty or damaged disk and has not reached its floor since.
     pub has_lost_data: bool,
+    /// The answerer's disk is as cluster creation wrote it, and it has completed no round since.
+    pub is_initial: bool,
+    /// The answerer has stopped because committed entries are lost.
+    pub is_loss_proven: bool,
     /// The answerer's log holds everything that it has ever acknowledged.
     pub has_reached_floor: bool,
     /// The configuration at `last`.

@@ -63,7 +63,11 @@ impl ReplicaProcess {
 
     pub fn handle_frame(&mut self, from: NodeId, message: Message, context: &mut Context<Self>) {
         let (now, mut consensus) = (context.get_time(), self.state.consensus.borrow_mut());
-        let nodes = consensus.get_peer_nodes() | from.into();
+        let mut nodes = consensus.get_peer_nodes();
+        // Its sender need not run a replica.
+        if !matches!(message, Message::Committed(_)) {
+            nodes = nodes | from.into();
+        }
         self.update_peers(&mut consensus, now, nodes);
         consensus.handle_message(now, from, message);
         context.wake();
@@ -158,6 +162,12 @@ impl ReplicaProcess {
         consensus.flush(now, &mut effects);
         effects.drain(..).for_each(|effect| self.execute_effect(effect, context));
         self.effects = effects;
+        if let Some(evidence) = consensus.take_loss_evidence() {
+            let group = self.state.id.0;
+            tracing::error!(group, evidence, "committed entries are lost; waiting for an operator");
+            let summary = format_args!("Group {group} has lost committed entries and stopped");
+            self.services.system.record_event("loss", summary, evidence);
+        }
 
         if let Some((to, message)) = self.archiver.take_due_message(now) {
             self.send_message(to, Service::Bulk, &message);

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lotus_journal::{Archives, GroupId, Journal, StoreContents};
+use lotus_journal::{Archives, GroupId, Journal, LogPosition, StoreContents};
 use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
 
 use super::ReplicaOptions;
@@ -12,8 +12,10 @@ use super::archiver::TransferPacer;
 use super::codec::decode_frame;
 use super::consensus::Consensus;
 use super::group::{Group, GroupState};
+use super::message::Message;
 use super::process::ReplicaProcess;
 use super::tombstones::{TombstoneProcess, Tombstones};
+use super::witness::{CommittedPositions, WitnessProcess};
 use lotus_transport::{PeerHandler, Peers, Service};
 use lotus_types::NodeId;
 
@@ -26,11 +28,22 @@ pub(super) struct Services {
     pub pacer: TransferPacer,
     pub archives: Archives,
     pub tombstones: Tombstones,
+    pub committed_positions: CommittedPositions,
 }
 
-#[derive(Default)]
-struct Router {
+pub(super) struct Router {
     groups: RefCell<BTreeMap<GroupId, Group>>,
+    pub services: Rc<Services>,
+    witness: Address<WitnessProcess>,
+}
+
+impl Router {
+    pub fn list_commit_positions(&self) -> Vec<(GroupId, LogPosition)> {
+        let get_position = |group: &Group| {
+            (group.get_id(), group.state.consensus.borrow().get_log().get_commit_position())
+        };
+        self.groups.borrow().values().map(get_position).collect()
+    }
 }
 
 impl PeerHandler for Router {
@@ -39,6 +52,9 @@ impl PeerHandler for Router {
             Ok(decoded) => decoded,
             Err(error) => return tracing::error!(%from, %error, "dropped a replication frame"),
         };
+        if let Message::Committed(position) = message {
+            self.services.committed_positions.record_position(group, position);
+        }
         // A replica that is not running misses the frame and requests a resync when it starts.
         let address = self.groups.borrow().get(&group).map(|group| group.address.clone());
         if let Some(address) = address {
@@ -47,6 +63,7 @@ impl PeerHandler for Router {
     }
 
     fn handle_link_change(&self, _: NodeId) {
+        self.witness.wake();
         self.groups.borrow().values().for_each(|group| group.address.wake());
     }
 }
@@ -61,7 +78,7 @@ pub struct Replicas {
 
 impl Replicas {
     /// Registers with `peers` for the replication and bulk services, copies the groups of `store`,
-    /// and starts the process `tombstones` as a permanent child of `supervisor`.
+    /// and starts the processes `tombstones` and `witness` as permanent children of `supervisor`.
     pub fn new(
         system: &System,
         supervisor: &Supervisor,
@@ -70,9 +87,6 @@ impl Replicas {
         store: &StoreContents,
         options: ReplicaOptions,
     ) -> Self {
-        let router = Rc::new(Router::default());
-        peers.register(Service::Replication, router.clone());
-        peers.register(Service::Bulk, router.clone());
         let tombstones = Tombstones::default();
         let groups = store.list_groups().into_iter().map(|group| (group, store.get_group(group)));
         tombstones.groups.replace(groups.collect());
@@ -84,6 +98,16 @@ impl Replicas {
             pacer: TransferPacer::default(),
             archives: store.get_archives(),
             tombstones,
+            committed_positions: CommittedPositions::default(),
+        });
+        let witness = system.create_address("witness", ProcessOptions::with_class(Class::Control));
+        let router =
+            Rc::new(Router { groups: RefCell::default(), services: services.clone(), witness });
+        services.peers.register(Service::Replication, router.clone());
+        services.peers.register(Service::Bulk, router.clone());
+        let shared_router = router.clone();
+        supervisor.start_child(&router.witness, Restart::Permanent, move || {
+            WitnessProcess::new(shared_router.clone())
         });
         let tombstone_address =
             system.create_address("tombstones", ProcessOptions::with_class(Class::Background));
@@ -155,8 +179,10 @@ impl Replicas {
         let voters = peers.get_placement().get_voters(group).to_vec();
         let (now, node, random) =
             (system.get_time(), peers.get_local_node(), system.generate_random());
-        let consensus = RefCell::new(Consensus::new(now, node, &voters, stored, *options, random));
-        let subscribers = RefCell::default();
+        let mut consensus = Consensus::new(now, node, &voters, stored, *options, random);
+        consensus
+            .handle_committed_position(now, self.services.committed_positions.get_position(group));
+        let (consensus, subscribers) = (RefCell::new(consensus), RefCell::default());
         let state = Rc::new(GroupState { id: group, consensus, archive, subscribers });
 
         let name = format!("replica-{}", group.0);

@@ -49,6 +49,8 @@ pub enum RecoveryPhase {
     /// It has committed entries that a forced recovery discarded, and takes no part in its group
     /// until its disk is erased.
     Diverged,
+    /// There is proof that the group has lost committed entries, so it waits for an operator.
+    LossProven,
 }
 
 /// A standby as its leader sees it.
@@ -136,6 +138,11 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
+    /// Returns whether the group has stopped because committed entries are lost.
+    pub fn is_loss_proven(&self) -> bool {
+        self.recovery == Some(RecoveryPhase::LossProven)
+    }
+
     /// Returns whether the replica has regained what its node may have lost: its vote, the current
     /// log and the history.
     pub fn is_restored(&self) -> bool {

@@ -9,6 +9,9 @@ use crate::format::{FileKind, FileLabel, decode_value, encode_value};
 use crate::{Error, GroupId, Result, StoredGroup};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
+/// The manifest of a store that was never opened. With a name of its own, a copy of that store
+/// replaces no file of a used one.
+pub(crate) const INITIAL_MANIFEST_NAME: &str = "initial-manifest";
 
 /// The largest valid generation. It leaves room for arithmetic.
 const MAX_GENERATION: u64 = 1 << 62;
@@ -25,14 +28,22 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the name of the manifest that is in effect, if there is one.
+    pub fn find_name(directory: &Directory) -> Result<Option<&'static str>> {
+        let names = directory.list_names()?;
+        let is_present = |candidate: &&str| names.iter().any(|name| name == candidate);
+        Ok([MANIFEST_NAME, INITIAL_MANIFEST_NAME].into_iter().find(is_present))
+    }
+
     pub fn is_present(directory: &Directory) -> Result<bool> {
-        Ok(directory.list_names()?.iter().any(|name| name == MANIFEST_NAME))
+        Ok(Self::find_name(directory)?.is_some())
     }
 
     pub fn read(directory: &Directory) -> Result<Self> {
         let label = FileLabel::new(FileKind::Manifest, directory.identity);
-        let body = directory.read_body(MANIFEST_NAME, label)?;
-        let new_damage = |detail| Error::new_damage(&directory.path.join(MANIFEST_NAME), detail);
+        let name = Self::find_name(directory)?.unwrap_or(MANIFEST_NAME);
+        let body = directory.read_body(name, label)?;
+        let new_damage = |detail| Error::new_damage(&directory.path.join(name), detail);
         let manifest: Self =
             decode_value(&mut &body[..]).map_err(|error| new_damage(error.to_string()))?;
         let (quarantine, first) =
@@ -46,11 +57,16 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Replaces the manifest that is in effect.
     pub fn write(&self, directory: &Directory) -> Result<()> {
+        self.write_as(directory, Self::find_name(directory)?.unwrap_or(MANIFEST_NAME))
+    }
+
+    pub fn write_as(&self, directory: &Directory, name: &str) -> Result<()> {
         let mut body = Vec::new();
         encode_value(self, &mut body);
         let label = FileLabel::new(FileKind::Manifest, directory.identity);
-        directory.write_body(MANIFEST_NAME, label, &body)
+        directory.write_body(name, label, &body)
     }
 
     /// Returns the state of a group that `groups` lacks.

@@ -277,7 +277,7 @@ impl Consensus {
         }
     }
 
-    fn step_down(&mut self) {
+    pub(super) fn step_down(&mut self) {
         self.become_follower(self.raft.term);
         self.broadcast(&Message::Resync);
     }

@@ -7,7 +7,6 @@ use lotus_runtime::Time;
 use super::Consensus;
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::Message;
-use crate::planted_bug::is_planted;
 use lotus_types::NodeId;
 
 /// Makes a forced log more up to date than any that the lost voters can have written meanwhile.
@@ -42,7 +41,8 @@ impl Consensus {
             self.collect_raft_output();
         }
         self.complete_round(summary.configuration);
-        self.become_follower(get_next_fork_term(self.raft.term));
+        let witnessed = std::mem::take(&mut self.loss).witnessed.unwrap_or_default();
+        self.become_follower(get_next_fork_term(self.raft.term.max(witnessed.term)));
         true
     }
 
@@ -63,6 +63,7 @@ impl Consensus {
             return false;
         }
         (self.recovery, self.transfer, self.has_lost_data) = (None, None, false);
+        (self.is_initial, self.loss) = Default::default();
         self.become_follower(self.raft.term + FORCED_TERM_INCREMENT);
         let forced_index = self.get_log().get_last_index() + 1;
         self.append_configuration(Configuration {
@@ -74,7 +75,7 @@ impl Consensus {
     }
 
     pub(super) fn report_forced_index(&mut self, node: NodeId) {
-        let index = self.get_log().get_configuration().forced_index;
+        let index = self.get_log().get_committed_configuration().forced_index;
         if index > 0 {
             self.send(node, Message::Forced { index });
         }
@@ -84,13 +85,9 @@ impl Consensus {
     /// Raft would take its commit index as proof that the two logs agree.
     pub(super) fn handle_forced(&mut self, index: u64) {
         let log = self.get_log();
-        if log.hard_state.commit >= index
-            && log.get_committed_configuration().forced_index < index
-            && !is_planted!(self, IgnoreDivergence)
+        if log.hard_state.commit >= index && log.get_committed_configuration().forced_index < index
         {
-            self.become_follower(self.raft.term);
-            (self.has_diverged, self.transfer) = (true, None);
-            self.start_recovery();
+            self.withdraw_as_diverged();
         }
     }
 }

@@ -179,7 +179,9 @@ impl Consensus {
 
     /// Returns whether `peer` is as complete a replica as this leader, history included.
     fn is_complete_replica(&self, peer: &Peer) -> bool {
-        peer.is_caught_up() && peer.readiness >= self.announced_readiness.max(Readiness::Ineligible)
+        peer.is_caught_up()
+            && peer.readiness >= self.announced_readiness.max(Readiness::Ineligible)
+            && (peer.readiness != Readiness::Backfilling || !self.backfill.is_complete())
     }
 
     fn may_join(&self, peer: &Peer) -> bool {

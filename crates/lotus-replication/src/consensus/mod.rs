@@ -14,6 +14,7 @@ mod election;
 mod forcing;
 mod freshness;
 mod handover;
+mod loss;
 mod membership;
 mod peer;
 mod persistence;
@@ -34,11 +35,13 @@ use raft::{Raft, StateRole};
 use self::backfill::Backfill;
 use self::election::Election;
 use self::handover::Handover;
+use self::loss::Loss;
 use self::membership::Membership;
 use self::peer::Peer;
 pub(super) use self::peer::PeerView;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
+pub use self::recovery::{detect_data_loss, is_initial_state};
 use self::reservation::Reservation;
 use self::slow_links::SlowLinks;
 pub(super) use self::transfer::Priority;
@@ -110,6 +113,10 @@ pub(super) struct Consensus {
     announced_readiness: Readiness,
     /// Whether the disk was empty or damaged and the log has not reached a floor since.
     has_lost_data: bool,
+    /// Whether the disk is as cluster creation wrote it, and no round has completed since.
+    is_initial: bool,
+    loss: Loss,
+    unlogged_evidence: Option<String>,
     /// Whether a forced recovery has discarded entries that this replica has committed.
     has_diverged: bool,
     is_eligible: bool,
@@ -129,12 +136,16 @@ impl Consensus {
         random: u64,
     ) -> Self {
         let has_lost_data = recovery::detect_data_loss(&stored);
+        let is_initial = recovery::is_initial_state(&stored);
+        let is_loss_proven = stored.hard_state.vote == recovery::LOSS_PROVEN_VOTE;
         let mut consensus = Self::create(now, node, target, Log::new(stored), options, random);
         if is_planted!(consensus, TrustTargetVoters) && consensus.get_log().get_last_index() == 0 {
             consensus.raft.mut_store().set_founding_configuration(create_configuration(target));
             consensus.collect_raft_output();
         }
         consensus.has_lost_data = has_lost_data;
+        consensus.is_initial = is_initial;
+        consensus.loss.is_proven = is_loss_proven;
         consensus.start_recovery();
         consensus
     }
@@ -158,6 +169,8 @@ impl Consensus {
         );
         let old = std::mem::replace(self, restarted);
         self.has_lost_data = old.has_lost_data;
+        self.is_initial = old.is_initial;
+        self.loss = old.loss;
         self.has_diverged = old.has_diverged;
         self.backfill.is_restoring = old.backfill.is_restoring;
         self.is_eligible = old.is_eligible;
@@ -214,6 +227,9 @@ impl Consensus {
             current_until: Time::ZERO,
             announced_readiness: Readiness::Unavailable,
             has_lost_data: false,
+            is_initial: false,
+            loss: Loss::default(),
+            unlogged_evidence: None,
             has_diverged: false,
             is_eligible: true,
             is_stopping: false,
@@ -229,6 +245,7 @@ impl Consensus {
         self.now = now;
         match self.peers.iter_mut().find(|peer| peer.node == from) {
             Some(peer) if !self.has_diverged => peer.idle_ticks = 0,
+            None if matches!(message, Message::Committed(_)) => {}
             _ => return,
         }
         match message {
@@ -240,6 +257,8 @@ impl Consensus {
                 self.send(from, Message::Readiness(self.announced_readiness));
             }
             Message::Forced { index } => self.handle_forced(index),
+            Message::Committed(position) => self.handle_committed_position(now, position),
+            Message::LossProven { term } => self.handle_loss_proven(from, term),
             Message::ReserveTerm { term } => self.handle_reserve_term(from, term),
             Message::TermReserved { term } => self.handle_term_reserved(from, term),
             Message::Probe { nonce } => self.answer_probe(from, nonce),
@@ -274,6 +293,7 @@ impl Consensus {
         self.advance_recovery();
         self.announce_readiness();
         self.advance_election();
+        self.check_witnessed_position();
         self.advance_membership();
         self.advance_reservation();
         self.advance_handover();

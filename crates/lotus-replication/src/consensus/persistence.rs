@@ -10,7 +10,6 @@ use lotus_journal::{ArchiveEnd, DiskLevel, HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
 
 use super::peer::Peer;
-use super::recovery::DATA_LOSS_VOTE;
 use super::{Consensus, Effect, Write};
 use crate::Readiness;
 use crate::message::{Message, RaftBody, convert_from_raft_entry};
@@ -128,7 +127,7 @@ impl Consensus {
             let term = reservation.term - u64::from(is_planted!(self, OmitReservedTerm));
             (state.term, state.vote) = (term, self.raft.id);
         }
-        HardState { vote: if self.has_lost_data { DATA_LOSS_VOTE } else { state.vote }, ..state }
+        HardState { vote: self.get_marker_vote().unwrap_or(state.vote), ..state }
     }
 
     /// Returns the state with which this replica can start again after it has been stopped.

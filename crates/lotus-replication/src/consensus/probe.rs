@@ -9,8 +9,11 @@
 //! A replica that is not among those members has no promise that still matters. It needs only the
 //! evidence that the configuration is current: a majority of its voters that have forgotten
 //! nothing. That is how a new replica starts while the voter that it replaces is down.
+//!
+//! The disk that cluster creation wrote can be installed again at any time. So it counts as lost
+//! data, unless no log is longer and no voter has lost data: only then is the group new.
 
-use lotus_journal::Configuration;
+use lotus_journal::{Configuration, LogPosition, get_fork_count};
 
 use super::Consensus;
 use crate::configuration::{ConfigurationExt, create_configuration};
@@ -39,6 +42,17 @@ pub(super) struct RoundSummary {
     pub missing_nodes: NodeSet,
     /// The voters that have lost data, if they are too many to proceed without an operator.
     pub nodes_with_data_loss: NodeSet,
+    /// The highest term, and the end of the most up-to-date log.
+    pub term: u64,
+    pub last: LogPosition,
+    /// Whether another member has stopped for a loss that no override has accepted.
+    pub is_loss_proven: bool,
+}
+
+impl RoundSummary {
+    pub fn is_complete(&self) -> bool {
+        (self.missing_nodes | self.nodes_with_data_loss).is_empty()
+    }
 }
 
 impl Consensus {
@@ -50,6 +64,8 @@ impl Consensus {
             // The unsynced tail counts: the prober may have acknowledged it.
             last: self.get_log().get_last_position(),
             has_lost_data: self.has_lost_data,
+            is_initial: self.is_initial,
+            is_loss_proven: self.loss.is_proven,
             has_reached_floor: self.has_reached_floor(),
             configuration: self.get_log().get_configuration(),
             has_uncommitted_voter: !(self.membership.voters - committed_voters).is_empty(),
@@ -73,7 +89,16 @@ impl Consensus {
         for node in (self.get_peer_nodes() - skipped_nodes).iter() {
             self.send(node, Message::Probe { nonce });
         }
+        if self.loss.is_proven {
+            self.broadcast(&Message::LossProven { term: self.raft.term });
+        }
         self.check_round();
+    }
+
+    /// Starts a round in which no earlier answer counts.
+    pub(super) fn replace_round(&mut self) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.round = None);
+        self.start_round();
     }
 
     fn get_round_mut(&mut self) -> Option<&mut Round> {
@@ -112,7 +137,7 @@ impl Consensus {
         let round = self.recovery.as_ref()?.round.as_ref()?;
         let own_answer = self.create_probe_answer(round.nonce);
         let answers = round.answers.iter().map(|(_, answer)| answer).chain([&own_answer]);
-        let mut best = (answers.filter(|answer| answer.configuration.is_known()))
+        let mut best = (answers.clone().filter(|answer| answer.configuration.is_known()))
             .max_by_key(|answer| answer.last);
         if is_planted!(self, ProbeOwnConfiguration) && own_answer.configuration.is_known() {
             best = Some(&own_answer);
@@ -122,10 +147,20 @@ impl Consensus {
             |best| best.configuration,
         );
 
-        let has_lost_data = |answer: &ProbeAnswer| answer.has_lost_data || best.is_none();
-        let own_loss = has_lost_data(&own_answer).then_some(self.node).into_iter().collect();
-        let losses =
-            configuration.get_voters() & (round.select_answerers(has_lost_data) | own_loss);
+        let select_voters = |predicate: &dyn Fn(&ProbeAnswer) -> bool| {
+            let own_node = predicate(&own_answer).then_some(self.node).into_iter().collect();
+            configuration.get_voters() & (round.select_answerers(predicate) | own_node)
+        };
+        let last = best.map(|best| best.last).unwrap_or_default();
+        let has_any_loss = !select_voters(&|answer| answer.has_lost_data).is_empty();
+        let losses = select_voters(&|answer| {
+            let is_reinstalled = answer.is_initial && (has_any_loss || answer.last < last);
+            answer.has_lost_data || best.is_none() || is_reinstalled
+        });
+        let term = answers.map(|answer| answer.term).max().unwrap_or(0);
+        let stopped_nodes = round.select_answerers(|answer| {
+            answer.is_loss_proven && get_fork_count(answer.term) == get_fork_count(term)
+        });
         let needs_operator = if is_planted!(self, IgnoreLossOfHalf) {
             losses.is_quorum_of(configuration.get_voters())
         } else {
@@ -138,6 +173,9 @@ impl Consensus {
             is_configuration_known: best.is_some(),
             missing_nodes: self.find_missing_nodes(round, configuration),
             nodes_with_data_loss: if needs_operator { losses } else { NodeSet::default() },
+            term,
+            last,
+            is_loss_proven: !(stopped_nodes & configuration.get_members()).is_empty(),
         })
     }
 
@@ -165,7 +203,7 @@ impl Consensus {
         let Some(summary) = self.summarize_round() else { return };
         // A new peer is probed when the driver reports its link.
         self.add_peers(summary.configuration.get_members());
-        if (summary.missing_nodes | summary.nodes_with_data_loss).is_empty() {
+        if self.check_round_for_loss(&summary) && summary.is_complete() {
             self.complete_round(summary.configuration);
         }
     }

@@ -8,7 +8,8 @@
 //! bounds its votes, and the highest log position, the floor, bounds its acknowledgements.
 //!
 //! The argument fails if a majority has lost data. Empty and damaged disks and the loss of
-//! unsynced writes are detected, and then no round completes without an operator.
+//! unsynced writes are detected, and then no round completes without an operator. Old disks are
+//! detected only if some node has [evidence](super::loss).
 
 use lotus_journal::{Configuration, HardState, LogPosition, StoredGroup};
 
@@ -25,9 +26,18 @@ use lotus_types::NodeId;
 /// Written in place of the vote from the detection of data loss until the log reaches a floor,
 /// so that a further restart does not hide the loss. A stored vote has no other use, because
 /// every start spends the vote of its term.
-pub(super) const DATA_LOSS_VOTE: u64 = u64::MAX;
+const DATA_LOSS_VOTE: u64 = u64::MAX;
+/// Likewise, from the proof that committed entries are lost until an operator's override.
+pub(super) const LOSS_PROVEN_VOTE: u64 = HardState::INITIAL_VOTE - 1;
 
-pub(super) fn detect_data_loss(stored: &StoredGroup) -> bool {
+/// Returns whether `stored` holds only what cluster creation or a restore wrote.
+pub fn is_initial_state(stored: &StoredGroup) -> bool {
+    stored.hard_state.vote == HardState::INITIAL_VOTE
+        || (stored.is_created && stored.hard_state == HardState::default())
+}
+
+/// Returns whether `stored` was empty or damaged and has not been refilled since.
+pub fn detect_data_loss(stored: &StoredGroup) -> bool {
     let is_empty = stored.hard_state == HardState::default();
     stored.is_damaged
         || stored.hard_state.vote == DATA_LOSS_VOTE
@@ -52,7 +62,7 @@ pub(super) struct Recovery {
     /// The round that awaits answers.
     pub round: Option<Round>,
     ticks_since_probe: u32,
-    /// The write that removes [`DATA_LOSS_VOTE`] from the disk.
+    /// The write that removes [`DATA_LOSS_VOTE`] or [`HardState::INITIAL_VOTE`] from the disk.
     marker_write: u64,
 }
 
@@ -62,6 +72,13 @@ impl Consensus {
             self.recovery = Some(Recovery::default());
             self.start_round();
         }
+    }
+
+    /// Returns what to store in place of the vote, if a restart must not forget a condition.
+    pub(super) fn get_marker_vote(&self) -> Option<u64> {
+        (self.loss.is_proven.then_some(LOSS_PROVEN_VOTE))
+            .or(self.has_lost_data.then_some(DATA_LOSS_VOTE))
+            .or(self.is_initial.then_some(HardState::INITIAL_VOTE))
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -141,8 +158,14 @@ impl Consensus {
         let (position, holder) = highest
             .filter(|_| !is_planted!(self, IgnoreFloor))
             .unwrap_or((LogPosition::default(), self.node));
+        let was_initial = std::mem::take(&mut self.is_initial);
+        self.has_lost_data |= was_initial && self.get_log().get_last_position() < position;
+        let covering_write = self.get_covering_write();
         let is_floor_replaced = is_first_round || !is_planted!(self, KeepFirstFloor);
         let recovery = self.recovery.as_mut().expect("only Recovery has rounds");
+        if was_initial {
+            recovery.marker_write = covering_write;
+        }
         if is_floor_replaced {
             let is_voter = configuration.get_voters().contains(self.node);
             recovery.floor = Some(Floor { position, holder, nonce: round.nonce, is_voter });
@@ -197,6 +220,7 @@ impl Consensus {
             .unwrap_or_default();
         Some(match floor {
             _ if self.has_diverged => (RecoveryPhase::Diverged, Vec::new()),
+            _ if self.loss.is_proven => (RecoveryPhase::LossProven, Vec::new()),
             _ if self.has_reached_floor() => (RecoveryPhase::AwaitingLeader, Vec::new()),
             _ if missing_nodes.is_empty() && !nodes_with_data_loss.is_empty() => {
                 (RecoveryPhase::MajorityLostData, self.sort_by_preference(nodes_with_data_loss))

@@ -43,7 +43,7 @@ impl Consensus {
     }
 
     pub(super) fn handle_raft_message(&mut self, from: NodeId, term: u64, mut body: RaftBody) {
-        if !self.may_handle_raft_message(&body) {
+        if !self.may_handle_raft_message(&body) || !self.check_append(term, &body) {
             return;
         }
         // Dropping these bounds the held messages and the log. The leader resends.

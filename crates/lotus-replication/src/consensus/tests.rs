@@ -132,10 +132,9 @@ impl Fixture {
             nonce,
             term,
             last,
-            has_lost_data: false,
-            has_uncommitted_voter: false,
             has_reached_floor: true,
             configuration,
+            ..ProbeAnswer::default()
         }
     }
 
@@ -398,6 +397,7 @@ check_rules! {
         // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
         fixture.receive_append(2, &[2, 2], 0);
         assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));
+        assert!(!fixture.consensus.get_status().is_loss_proven());
     }
 
     LeadBeforeVoteIsDurable => fn syncs_own_vote_during_the_election_of_a_handover(bug) {
@@ -477,4 +477,15 @@ fn keeps_vote_and_log_across_restart_of_process() {
     assert_eq!((status.recovery, status.term), (None, 2));
     assert_eq!((status.commit_index, status.durable_index), (3, 4));
     assert_eq!(fixture.writes[0].entries, create_entries(1, &[1, 1, 2, 2]));
+}
+
+#[test]
+fn stops_the_group_when_a_leader_contradicts_a_committed_entry() {
+    let mut fixture = Fixture::start_with_floor(None, create_position(1, 2));
+    fixture.receive_append(1, &[1, 1], 4);
+    fixture.sent.clear();
+    fixture.receive_append(2, &[2], 2);
+    assert!(fixture.consensus.get_status().is_loss_proven());
+    assert!(!fixture.has_sent(|body| matches!(body, RaftBody::AppendAccepted { .. })));
+    assert!(fixture.sent.contains(&(FIRST, Message::LossProven { term: 1 })));
 }

@@ -1,6 +1,7 @@
 //! A model of the journal's archive with its gaps and snapshots, and the jobs that use it.
 //!
 //! The modelled application has a snapshot at each multiple of `Parameters::snapshot_interval`.
+//! Like the venue, it recomputes one that a backfill has skipped once retention needs it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,7 @@ const ENTRIES_PER_PIECE: usize = 8;
 pub(super) struct ArchiveModel {
     pub entries: BTreeMap<u64, Entry>,
     snapshots: BTreeSet<u64>,
+    skipped_snapshots: BTreeSet<u64>,
     expired_index: u64,
 }
 
@@ -132,6 +134,7 @@ impl World {
         let interval = self.parameters.snapshot_interval;
         match job {
             Effect::ReadChunk { query, .. } => {
+                self.recompute_start_snapshots(node);
                 let count = self.parameters.options.catch_up_chunk_bytes / ENTRY_BYTES as usize;
                 return Ok(self.get_archive(node).read_chunk(*query, count).unwrap_or_default());
             }
@@ -143,6 +146,17 @@ impl World {
             other => unreachable!("{other:?} is not a job"),
         }
         Ok(Chunk::default())
+    }
+
+    fn recompute_start_snapshots(&mut self, node: usize) {
+        for other in self.iterate_others(node) {
+            let index = self.get_archive(other).expired_index + 1;
+            let archive = self.get_archive(node);
+            if archive.skipped_snapshots.contains(&index) && archive.can_rebuild(index) {
+                archive.skipped_snapshots.remove(&index);
+                archive.snapshots.insert(index);
+            }
+        }
     }
 
     fn get_archive(&mut self, node: usize) -> &mut ArchiveModel {
@@ -176,7 +190,12 @@ impl World {
                     (self.decode_chunk(node, entries)?, self.get_archive(node));
                 let retained = archive.expired_index + 1..=archive.get_last_position().index;
                 let entries = entries.into_iter().filter(|entry| retained.contains(&entry.index));
-                archive.entries.extend(entries.map(|entry| (entry.index, entry)));
+                for entry in entries {
+                    if !archive.snapshots.contains(&entry.index) {
+                        archive.skipped_snapshots.insert(entry.index);
+                    }
+                    archive.entries.insert(entry.index, entry);
+                }
             }
             ArchiveUpdate::Snapshot(part, _) if part.offset + 1 == part.body.length => {
                 self.summary.installed_snapshot_count += 1;

@@ -107,6 +107,8 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     }
     let plan = FaultPlan::generate(&mut random, parameters.spare_count > 0);
     let mut world = World::new(parameters, random, options.is_traced);
+    // A witness deposes stale leaders early, so most seeds run without one.
+    world.has_witness = seed % 8 == 3;
     let result = catch_unwind(AssertUnwindSafe(|| {
         plan.run(&mut world)?;
         world.end_faults()?;

@@ -123,7 +123,11 @@ impl World {
         }
         self.trace(format_args!("node {observer} sees node {subject}: {view:?}"));
         // Every input starts by reporting the views of the replica's peers.
-        self.apply_input(observer, |_, _| {})
+        let witnessed = self.checker.committed.last().filter(|_| self.has_witness);
+        let position = witnessed.map(|(entry, _)| entry.get_position()).unwrap_or_default();
+        self.apply_input(observer, |consensus, now| {
+            consensus.handle_committed_position(now, position)
+        })
     }
 
     pub fn deliver_packet(&mut self, from: usize, to: usize) -> Result<(), Failure> {

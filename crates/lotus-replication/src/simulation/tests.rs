@@ -1,5 +1,6 @@
 //! Fixed seeds, planted bugs, and scripted faults on a group of three.
 
+mod loss;
 mod membership;
 
 use std::time::Duration;
@@ -71,6 +72,25 @@ fn backfills_in_a_time_that_does_not_grow_with_the_snapshot_count() {
         assert!(scenario.0.summary.installed_snapshot_count > 5);
         scenario.finish();
     }
+}
+
+#[test]
+fn obtains_a_start_snapshot_that_the_backfill_of_a_peer_has_skipped() {
+    for seed in [218_844, 247_561, 290_171] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn recovers_only_once_its_disk_no_longer_looks_newly_created() {
+    for seed in [164_123, 190_851] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn replaces_no_ineligible_voter_with_one_that_lacks_its_history() {
+    assert_eq!(run_seed(299_872, SimulationOptions::default()).err(), None);
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub(super) struct Node {
     pub running: Option<Running>,
     pub disk: Disk,
     pub old_disk: Disk,
-    /// Whether the disk was emptied, damaged or rolled back and Recovery has not ended since.
+    /// Whether the disk was created, emptied, damaged or rolled back and Recovery has not ended since.
     pub has_lost_data: bool,
     /// Like `has_lost_data`, until the backfill has ended too.
     pub has_lost_history: bool,
@@ -74,6 +74,8 @@ pub(super) struct World {
     pub checker: Checker,
     pub summary: Summary,
     pub is_proposing: bool,
+    /// Whether a replica learns the latest committed position whenever its view of a peer changes.
+    pub has_witness: bool,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
     pub is_in_transition: bool,
     events: BinaryHeap<Reverse<(Time, Event)>>,
@@ -90,7 +92,8 @@ impl World {
         let node_count = parameters.voter_count + parameters.spare_count;
         let create_node = |node| {
             if node < parameters.voter_count {
-                Node { disk: disk.clone(), old_disk: disk.clone(), ..Node::default() }
+                let (disk, old_disk) = (disk.clone(), disk.clone());
+                Node { disk, old_disk, has_lost_data: true, ..Node::default() }
             } else {
                 Node { is_stopped: true, ..Node::default() }
             }
@@ -105,6 +108,7 @@ impl World {
             checker: Checker::default(),
             summary: Summary::default(),
             is_proposing: true,
+            has_witness: false,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),
             effects: Vec::new(),

@@ -65,17 +65,27 @@ impl Fixture {
         };
         fixture.harness.set_latency(Duration::from_micros(50));
         for node in 0..node_count.into() {
-            let disk = Arc::new(MemoryFileSystem::new());
-            let groups =
-                lotus_replication::list_founded_groups(&fixture.placement, NodeId(node as u16));
-            create_store(disk.clone(), Path::new(DIRECTORY), get_identity(node), &groups).unwrap();
-            fixture.disks.push(disk);
+            fixture.disks.push(fixture.create_disk(node));
             fixture.harness.add_node();
             let started = fixture.start_processes(node);
             fixture.nodes.push(started);
         }
         fixture.wait_for_leader(SECOND);
         fixture
+    }
+
+    /// Returns the disk that cluster creation writes for `node`.
+    pub fn create_disk(&self, node: usize) -> Arc<MemoryFileSystem> {
+        let disk = Arc::new(MemoryFileSystem::new());
+        let groups = lotus_replication::list_founded_groups(&self.placement, NodeId(node as u16));
+        create_store(disk.clone(), Path::new(DIRECTORY), get_identity(node), &groups).unwrap();
+        disk
+    }
+
+    /// Overrides the wait of `node`, as soon as no repeated round of probes is in flight.
+    pub fn force_recovery(&mut self, node: usize) {
+        self.wait_until(SECOND, |groups| groups[node].get_status().can_force_recovery);
+        assert!(self.get_group(node).force_recovery());
     }
 
     fn start_processes(&mut self, node: usize) -> Node {

@@ -133,12 +133,37 @@ fn waits_for_operator_after_majority_is_wiped() {
     assert_eq!(fixture.find_leader(), None);
     assert_eq!(fixture.get_group(0).get_status().recovery, Some(RecoveryPhase::MajorityLostData));
 
-    while !fixture.get_group(0).force_recovery() {
-        // A repeated round of probes is in flight.
-        fixture.harness.advance(SECOND / 1000);
-        assert!(fixture.get_group(0).get_status().recovery.is_some());
-    }
+    fixture.force_recovery(0);
     fixture.check_replicas();
+}
+
+#[test]
+fn stops_reinstalled_voters_on_the_evidence_of_a_node_without_a_replica() {
+    let mut fixture = Fixture::start(4);
+    let voters = fixture.voters.clone();
+    fixture.commit_entries(100);
+    fixture.harness.advance(2 * SECOND);
+    for &node in &voters {
+        fixture.lose_power(node);
+        fixture.disks[node] = fixture.create_disk(node);
+    }
+    voters.iter().for_each(|&node| fixture.restart_node(node));
+    let is_stopped = |groups: &[lotus_replication::Group]| {
+        voters.iter().all(|&node| groups[node].get_status().is_loss_proven())
+    };
+    fixture.wait_until(SECOND, is_stopped);
+
+    // No node remembers the evidence after this.
+    fixture.harness.advance(SECOND);
+    (0..4).for_each(|node| fixture.lose_power(node));
+    (0..4).for_each(|node| fixture.restart_node(node));
+    fixture.harness.advance(5 * SECOND);
+    fixture.wait_until(MILLISECOND, is_stopped);
+
+    fixture.force_recovery(voters[1]);
+    fixture.harness.advance(5 * SECOND);
+    fixture.commit_entries(10);
+    assert!(voters.iter().all(|&node| !fixture.get_group(node).is_recovering()));
 }
 
 #[test]

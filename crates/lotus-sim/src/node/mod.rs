@@ -108,7 +108,8 @@ impl SimulatedNode {
             clock_origin: draw_clock_origin(&mut random),
             is_disk_full: false,
             is_disk_failing: false,
-            is_data_incomplete: false,
+            // The disk of a new cluster counts as lost data until its first Recovery.
+            is_data_incomplete: true,
             random,
         }
     }

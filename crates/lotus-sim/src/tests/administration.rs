@@ -61,7 +61,9 @@ pub(super) fn write_record(
 ) -> Result<u64, ChangeError> {
     let write = RecordWrite { key: key.into(), value: vec![7; length].into(), expected_version };
     let mut submission = simulation.submit_change(node, Change::WriteRecords(vec![write])).unwrap();
+    let deadline = simulation.now + 60 * SECOND;
     loop {
+        assert!(simulation.now < deadline, "the write of {key} has no result");
         simulation.run_for(MILLISECOND).unwrap();
         if let Some(result) = submission.take_result() {
             return result;

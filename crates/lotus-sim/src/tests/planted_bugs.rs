@@ -67,7 +67,8 @@ fn assert_venue_bug_caught(bug: VenueBug, expected: &[&str]) {
 
 /// Lost entries show in the history, or sooner as a failed assertion of the Raft library.
 fn assert_replica_bug_caught(bug: ReplicaBug) {
-    let expected = ["Anomaly", "acknowledged but lost", "differs from the log", "panicked"];
+    let expected =
+        ["Anomaly", "acknowledged but lost", "differs from the log", "panicked", "LossProven"];
     assert_caught(|plan| plan.replica.planted_bug = Some(bug), &expected);
 }
 

@@ -1,0 +1,163 @@
+//! Scripted losses of a majority's data, which are outside the promise and must be noticed.
+
+use super::super::disk::Disk;
+use super::*;
+
+impl Scenario {
+    /// Crashes `nodes` and gives them their saved disks, whatever the promise allows.
+    fn roll_back(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            self.inject(&[Crash(node)]);
+            self.0.nodes[node].disk = self.0.nodes[node].old_disk.clone();
+        }
+    }
+
+    /// Commits entries on nodes 0 and 1 alone, and then loses them to old disks.
+    fn lose_entries(&mut self) {
+        self.stop_load();
+        self.advance(ELECTION_TIMEOUT);
+        self.inject(&[SaveDisk(0), SaveDisk(1), Crash(2)]);
+        self.0.propose_entries(0, 50).unwrap();
+        self.advance(ELECTION_TIMEOUT);
+        self.roll_back(&[0, 1]);
+    }
+
+    /// Makes the checker forget the committed entries that the disk of `node` lacks.
+    fn accept_loss(&mut self, node: usize) {
+        let last_index = self.0.nodes[node].disk.open_group().get_last_position().index;
+        self.0.checker.committed.truncate(last_index as usize);
+    }
+
+    #[track_caller]
+    fn assert_waiting(&mut self, nodes: &[usize], phase: RecoveryPhase) {
+        self.advance(5 * ELECTION_TIMEOUT);
+        for &node in nodes {
+            assert_eq!(self.get_status(node).recovery, Some(phase), "node {node}");
+        }
+    }
+
+    fn force_recovery(&mut self, node: usize) {
+        self.0.apply_input(node, |replica, now| assert!(replica.force_recovery(now))).unwrap();
+    }
+}
+
+#[test]
+fn counts_the_disk_from_cluster_creation_as_lost_data() {
+    for is_third_wiped in [false, true] {
+        let mut scenario = Scenario::start();
+        scenario.inject(&[Crash(2)]);
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.roll_back(&[0, 1]);
+        if is_third_wiped {
+            scenario.0.nodes[2].disk = Disk::default();
+        }
+        // A start that writes to such a disk must not turn it into a copy of the log.
+        scenario.inject(&[Start(0), Start(1)]);
+        scenario.assert_waiting(&[0, 1], RecoveryPhase::Probing);
+        scenario.inject(&[Crash(0), Crash(1), Start(0), Start(1), Start(2)]);
+        scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::MajorityLostData);
+        assert_eq!(scenario.count_leaderships(), 1);
+    }
+}
+
+#[test]
+fn stays_stopped_after_a_reported_loss_until_an_operator_forces_it() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    scenario.0.apply_input(0, |replica, now| replica.report_loss(now, "a test")).unwrap();
+    scenario.assert_waiting(&[0, 1], RecoveryPhase::LossProven);
+    scenario.inject(&[Wipe(0), Crash(1), Start(0), Start(1), Start(2)]);
+    scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+    assert_eq!(scenario.count_leaderships(), 1);
+
+    scenario.force_recovery(2);
+    scenario.finish();
+}
+
+#[test]
+fn elects_no_leader_on_two_old_disks_if_a_witness_knows_a_later_commit() {
+    let mut scenario = Scenario::start();
+    scenario.lose_entries();
+    scenario.0.has_witness = true;
+    scenario.inject(&[0, 1, 2].map(Start));
+    scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+    assert_eq!(scenario.count_leaderships(), 1);
+
+    scenario.accept_loss(0);
+    scenario.force_recovery(0);
+    scenario.finish();
+}
+
+#[test]
+fn stops_on_evidence_that_arrives_after_the_election_but_not_again_after_the_override() {
+    for term_increment in [0, 1, 5] {
+        let mut scenario = Scenario::start();
+        scenario.lose_entries();
+        let mut position = scenario.0.checker.committed.last().unwrap().0.get_position();
+        position.term += term_increment;
+        let report_position = |scenario: &mut Scenario| {
+            let leader = scenario.0.find_leader().unwrap();
+            let world = &mut scenario.0;
+            world
+                .apply_input(leader, |it, now| it.handle_committed_position(now, position))
+                .unwrap();
+        };
+        scenario.accept_loss(0);
+        scenario.inject(&[0, 1, 2].map(Start));
+        scenario.advance(5 * ELECTION_TIMEOUT);
+
+        report_position(&mut scenario);
+        assert_eq!(scenario.0.find_leader(), None);
+        scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+
+        scenario.force_recovery(1);
+        scenario.finish();
+        report_position(&mut scenario);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn excludes_a_returning_voter_whose_committed_entries_an_override_discarded() {
+    // The leader's log ends before, just after and far after the returning voter's.
+    for proposal_count in [0, 100, 3000] {
+        let mut scenario = Scenario::start();
+        scenario.stop_load();
+        scenario.inject(&[SaveDisk(1), Crash(2)]);
+        scenario.0.propose_entries(0, 50).unwrap();
+        scenario.advance(ELECTION_TIMEOUT);
+        let lost_index = scenario.get_status(0).commit_index;
+        scenario.inject(&[Crash(0), RollBack(1), Start(1), Start(2)]);
+        scenario.assert_waiting(&[1, 2], RecoveryPhase::Probing);
+        scenario.accept_loss(1);
+        scenario.force_recovery(1);
+        scenario.force_recovery(2);
+        let count = scenario.0.checker.committed.len() + proposal_count;
+        scenario.0.is_proposing = true;
+        scenario.wait_until(30 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > count);
+        scenario.stop_load();
+
+        scenario.inject(&[Start(0)]);
+        scenario.0.get_running(0).cursor.commit_index = lost_index;
+        scenario.assert_waiting(&[0], RecoveryPhase::Diverged);
+        assert!(scenario.0.find_leader().is_some());
+    }
+}
+
+#[test]
+fn forms_no_second_group_from_former_voters_with_old_disks() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.spare_count = 3);
+    scenario.inject(&[0, 1, 2].map(SaveDisk));
+    scenario.0.target = [3, 4, 5].map(NodeId).to_vec();
+    scenario.finish();
+    let leadership_count = scenario.count_leaderships();
+
+    scenario.0.has_witness = true;
+    scenario.roll_back(&[0, 1, 2]);
+    // The current voters forget their former peers, and would otherwise be probed.
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    scenario.inject(&[0, 1, 2].map(Start));
+    scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+    scenario.finish();
+    assert_eq!(scenario.count_leaderships(), leadership_count);
+}
