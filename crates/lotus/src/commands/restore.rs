@@ -24,6 +24,7 @@ pub fn run(Arguments { backup_directory, directory }: Arguments) -> Result<()> {
         (directory.display(), backup_directory.join(BACKUP_RECORDS_FILE));
     print_json(json!({ "reference_file": records_file.display().to_string() }))?;
     let mut output = open_text_output();
+    writeln!(output, "The market stays closed until `lotus admin phase` opens it.")?;
     writeln!(output, "The journals are restored. Start the cluster:")?;
     Ok(writeln!(output, "  lotus up --dir {directory} --detach")?)
 }
