@@ -32,6 +32,8 @@ from lotus_exchange import (
 )
 from lotus_exchange.messages import (
     Accepted,
+    Canceled,
+    CancelReason,
     Executed,
     Invalid,
     Refused,
@@ -102,6 +104,21 @@ async def test_trades_with_every_kind_of_request(venue):
         assert (await enter_order(maker, Side.BUY, 1, PRICE)).reason is RejectReason.KILL_SWITCH
         await maker.set_kill_switch(False)
         assert isinstance(await enter_order(maker, Side.BUY, 1, PRICE), Accepted)
+
+
+async def test_cancels_after_a_chosen_grace_period_while_an_auxiliary_login_watches(venue):
+    options = venue.create_options(1)
+    with pytest.raises(ValueError, match="disconnect_grace_period is 0, expected 1 to 3600"):
+        Session(options, disconnect_grace_period=0)
+    async with Session(options, disconnect_grace_period=1) as session:
+        accepted = await enter_order(session, Side.BUY, 1, PRICE)
+
+    async with Session(options, is_auxiliary=True) as observer:
+        canceled = await receive_matching(observer, Canceled)
+
+    assert (canceled.order_id, canceled.reason) == (accepted.order_id, CancelReason.DISCONNECTED)
+    # The venue's default is 10 s.
+    assert 10**9 <= canceled.timestamp - accepted.timestamp < 10**10
 
 
 async def test_resumes_after_the_last_event_that_the_application_received(venue):

@@ -117,15 +117,20 @@ pub struct Connection {
     pub socket: Socket,
     /// When the client must have sent its next message.
     idle_deadline: std::cell::Cell<Time>,
-    idle_timeout: Duration,
+    idle_timeout: std::cell::Cell<Duration>,
 }
 
 impl Connection {
     /// Limits the output buffer of `socket` and starts the login timeout.
     pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
         socket.set_output_limit(MAX_OUTPUT_BYTES);
-        let idle_timeout = heartbeat_interval * IDLE_INTERVAL_COUNT;
+        let idle_timeout = (heartbeat_interval * IDLE_INTERVAL_COUNT).into();
         Self { socket, idle_deadline: (now + LOGIN_TIMEOUT).into(), idle_timeout }
+    }
+
+    /// Changes the idle timeout, from the message that is being read on.
+    pub fn set_heartbeat_interval(&self, interval: Duration) {
+        self.idle_timeout.set(interval * IDLE_INTERVAL_COUNT);
     }
 
     /// Starts the login timeout again.
@@ -161,7 +166,7 @@ impl Connection {
             offset
         });
         if consumed_count > 0 {
-            self.idle_deadline.set(now + self.idle_timeout);
+            self.idle_deadline.set(now + self.idle_timeout.get());
         }
         result
     }

@@ -23,8 +23,9 @@ pub struct CheckOptions {
     pub has_poisoned_commands: bool,
     /// How far the log's clock may be ahead of the clock of the recorded expiries.
     pub clock_tolerance: Duration,
-    /// The least log time from a connection's attach to its cancel on disconnect.
-    pub min_grace_period: Duration,
+    /// The log does not show whether a grace period has passed, because a wall clock was stepped or
+    /// a login was refused after its attach.
+    pub skips_grace_check: bool,
     /// Clients may have left before the auctions and expiries that are later than this log time.
     pub delivery_end_time: Option<Timestamp>,
 }
@@ -137,7 +138,7 @@ impl PartitionChecker {
                 model.check_protection_event(
                     timestamp,
                     event,
-                    options.min_grace_period,
+                    options.skips_grace_check,
                     violations,
                 );
             }

@@ -4,9 +4,10 @@ use crate::journal::JournalModel;
 use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, BookControl, CancelReason, CancelScope, FirmId, OperatorAction, Price,
-    ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, RiskLimits, Sequence,
-    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Action, AppliedRequest, BookControl, CancelReason, CancelScope, DisconnectPolicy, FirmId,
+    OperatorAction, OrderId, Price, ProtectionAction, ProtectionEvent, RejectReason, Report,
+    ReportKind, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+    TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -14,7 +15,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Default)]
 struct SessionModel {
     firm: FirmId,
-    cancel_on_disconnect: bool,
+    /// Of its last login that was not auxiliary.
+    policy: DisconnectPolicy,
     attach_time: Timestamp,
     /// An upper bound on its live orders, which saves counting them in the books.
     accepted_count: u64,
@@ -35,6 +37,8 @@ pub(crate) struct ProtectionModel {
     default_limits: RiskLimits,
     firms: FxHashMap<FirmId, FirmModel>,
     sessions: FxHashMap<SessionId, SessionModel>,
+    /// For each session whose last logins were auxiliary, the orders that those entered.
+    auxiliary_orders: FxHashMap<SessionId, FxHashSet<(Symbol, OrderId)>>,
     /// The sessions of an incomplete batch of `SessionEnded` events.
     ended_sessions: FxHashSet<SessionId>,
 }
@@ -46,6 +50,20 @@ impl ProtectionModel {
 
     /// Counts a journaled report, which the caller has compared with the reference book's.
     pub(crate) fn count_report(&mut self, session: SessionId, report: &Report) {
+        if let Some(orders) = self.auxiliary_orders.get_mut(&session) {
+            match report.kind {
+                ReportKind::Accepted { order_id, .. } => {
+                    _ = orders.insert((report.symbol, order_id))
+                }
+                ReportKind::Replaced { order_id, new_order_id, .. } => {
+                    match orders.remove(&(report.symbol, order_id)) {
+                        true => orders.insert((report.symbol, new_order_id)),
+                        false => orders.remove(&(report.symbol, new_order_id)),
+                    };
+                }
+                _ => {}
+            }
+        }
         let session = self.sessions.entry(session).or_default();
         match report.kind {
             ReportKind::Accepted { .. } => session.accepted_count += 1,
@@ -173,7 +191,7 @@ impl JournalModel {
                 let symbol =
                     Some(symbol).filter(|symbol| symbol.get_wildcard_partition().is_none());
                 let canceled_count =
-                    self.cancel_orders(timestamp, symbol, CancelReason::MassCancel, |order| {
+                    self.cancel_orders(timestamp, symbol, CancelReason::MassCancel, |_, order| {
                         (order.session == session
                             || scope == CancelScope::Firm && order.firm == firm)
                             && side.unwrap_or(order.side) == order.side
@@ -204,21 +222,26 @@ impl JournalModel {
         Ok(Sequence(0))
     }
 
-    /// `min_grace_period` is the least log time between an attach and a cancel on disconnect.
+    /// With `skips_grace_check`, log time does not show whether a grace period has passed.
     pub(crate) fn check_protection_event(
         &mut self,
         timestamp: Timestamp,
         event: ProtectionEvent,
-        min_grace_period: Duration,
+        skips_grace_check: bool,
         violations: &mut Violations,
     ) {
         self.check_output_complete(violations);
         let model = &mut self.protection;
         match event {
-            ProtectionEvent::Attached { session, firm, cancel_on_disconnect } => {
-                let session = model.sessions.entry(session).or_default();
-                *session =
-                    SessionModel { firm, cancel_on_disconnect, attach_time: timestamp, ..*session };
+            ProtectionEvent::Attached { session, firm, policy } => {
+                let state = model.sessions.entry(session).or_default();
+                state.firm = firm;
+                if policy == DisconnectPolicy::Auxiliary {
+                    model.auxiliary_orders.entry(session).or_default();
+                } else {
+                    model.auxiliary_orders.remove(&session);
+                    (state.policy, state.attach_time) = (policy, timestamp);
+                }
             }
             ProtectionEvent::DefaultLimits(limits) => model.default_limits = limits,
             ProtectionEvent::FirmLimits(firm, limits) => {
@@ -228,7 +251,7 @@ impl JournalModel {
                 self.set_kill_switch(timestamp, firm, 1, is_engaged);
             }
             ProtectionEvent::Operator(OperatorAction::MassCancel { firm, session, symbol }) => {
-                self.cancel_orders(timestamp, symbol, CancelReason::Operator, |order| {
+                self.cancel_orders(timestamp, symbol, CancelReason::Operator, |_, order| {
                     firm.unwrap_or(order.firm) == order.firm
                         && session.unwrap_or(order.session) == order.session
                 });
@@ -236,14 +259,23 @@ impl JournalModel {
             // A control record follows if it takes effect.
             ProtectionEvent::Operator(OperatorAction::SetReferencePrice { .. }) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
-                let SessionModel { cancel_on_disconnect, attach_time, .. } =
+                let SessionModel { policy, attach_time, .. } =
                     model.sessions.get(&session).copied().unwrap_or_default();
                 let elapsed = Duration::from_nanos(timestamp.0.saturating_sub(attach_time.0));
-                if !is_revoked && (!cancel_on_disconnect || elapsed < min_grace_period) {
+                let is_due = match policy {
+                    // The offsets and drift of clocks shorten log time slightly.
+                    DisconnectPolicy::CancelOrders(timeouts) => {
+                        skips_grace_check
+                            || elapsed
+                                >= Duration::from_millis(timeouts.grace_period_ms.into()) * 9 / 10
+                    }
+                    _ => false,
+                };
+                if !is_revoked && !is_due {
                     add_violation!(
                         violations,
                         "session {session} was canceled on disconnect {elapsed:?} after an attach \
-                         with cancel_on_disconnect {cancel_on_disconnect}"
+                         with the policy {policy:?}"
                     );
                 }
                 model.ended_sessions.insert(session);
@@ -254,10 +286,17 @@ impl JournalModel {
                     } else {
                         CancelReason::Disconnected
                     };
-                    self.cancel_orders(timestamp, None, reason, |order| {
+                    let auxiliary_orders = std::mem::take(&mut model.auxiliary_orders);
+                    self.cancel_orders(timestamp, None, reason, |symbol, order| {
+                        let is_auxiliary = || {
+                            (auxiliary_orders.get(&order.session))
+                                .is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
+                        };
                         sessions.contains(&order.session)
-                            && (is_revoked || order.time_in_force == TimeInForce::Day)
+                            && (is_revoked
+                                || order.time_in_force == TimeInForce::Day && !is_auxiliary())
                     });
+                    self.protection.auxiliary_orders = auxiliary_orders;
                 }
             }
         }
@@ -271,7 +310,7 @@ impl JournalModel {
         is_engaged: bool,
     ) -> u64 {
         self.protection.firms.entry(firm).or_default().kill_switches[switch_index] = is_engaged;
-        self.cancel_orders(timestamp, None, CancelReason::KillSwitch, |order| {
+        self.cancel_orders(timestamp, None, CancelReason::KillSwitch, |_, order| {
             is_engaged && order.firm == firm
         })
     }
@@ -282,7 +321,7 @@ impl JournalModel {
         timestamp: Timestamp,
         only_symbol: Option<Symbol>,
         reason: CancelReason,
-        is_selected: impl Fn(&ReferenceOrder) -> bool,
+        is_selected: impl Fn(Symbol, &ReferenceOrder) -> bool,
     ) -> u64 {
         let mut canceled_count = 0;
         for &symbol in &self.protection.symbols {
@@ -290,7 +329,8 @@ impl JournalModel {
             let Some(book) = book.filter(|_| only_symbol.unwrap_or(symbol) == symbol) else {
                 continue;
             };
-            let mut orders: Vec<_> = book.iterate_orders().copied().filter(&is_selected).collect();
+            let mut orders: Vec<_> =
+                book.iterate_orders().copied().filter(|order| is_selected(symbol, order)).collect();
             orders.sort_by_key(|order| order.reference);
             for order in orders {
                 let event = book.cancel_order(order.session, order.order_id, reason);

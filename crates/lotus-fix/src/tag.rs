@@ -76,3 +76,7 @@ pub const PASSWORD: u32 = 554;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
 pub const LAST_LIQUIDITY_IND: u32 = 851;
+/// User-defined, in a `Logon`: Y or N.
+pub const CANCEL_ON_DISCONNECT: u32 = 9001;
+/// User-defined, in a `Logon`: whole seconds.
+pub const DISCONNECT_GRACE_PERIOD: u32 = 9002;

@@ -5,13 +5,16 @@
 //! stream, so a message that was delayed past a failover has no effect.
 
 mod packing;
+mod presence;
+
+pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
-    RequestId, RequestLabel, SessionId,
+    DisconnectPolicy, FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason,
+    RejectReason, Request, RequestId, RequestLabel, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -42,7 +45,7 @@ pub enum FrameHeader {
     Downstream(StreamId),
     /// The sending replica has failed twice on this command. Nothing follows.
     SkipVote(PartitionId, CommandPosition),
-    /// From a gateway to every node. Each item is a session and whether it is connected there.
+    /// One [`PresenceMessage`] follows.
     Presence,
 }
 
@@ -80,8 +83,8 @@ pub enum Upstream {
         firm: FirmId,
         /// The connection that claims it.
         login: Login,
-        /// Whether the login asked for cancel on disconnect.
-        cancel_on_disconnect: bool,
+        /// What the login asks of cancel on disconnect.
+        policy: DisconnectPolicy,
     },
     /// Opens the stream. `received` is the last position that the gateway has seen.
     Fence {

@@ -1,16 +1,19 @@
 //! Checks of gateway frames, log entries and snapshots. Each `check_` function returns whether its
 //! input is valid and panics if an invariant fails. Each `create_` function returns valid inputs.
 
-use lotus_frames::{DeclineReason, Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
+use lotus_frames::{
+    DeclineReason, Downstream, ForwardedRequest, FrameHeader, Lease, LeaseState, PresenceMessage,
+    StreamId, Upstream,
+};
 use lotus_ledger::encoding::{Item, append_encoded, decode_sequence};
 use lotus_ledger::{
     ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Listing, Login,
     MarketCommand, OutputSink, Replay, RequestCommand, RoutedReport,
 };
 use lotus_types::{
-    Action, FeedMessage, FirmId, Instrument, LabeledReport, NodeId, OrderId, PartitionId,
-    RefuseReason, RejectReason, Report, ReportKind, ReportLabels, Request, RequestId, RequestKind,
-    RequestLabel, SessionId, Timestamp, TradingPhase, TradingRules,
+    Action, DisconnectPolicy, FeedMessage, FirmId, Instrument, LabeledReport, NodeId, OrderId,
+    PartitionId, RefuseReason, RejectReason, Report, ReportKind, ReportLabels, Request, RequestId,
+    RequestKind, RequestLabel, SessionId, Timestamp, TradingPhase, TradingRules,
 };
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -38,14 +41,7 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
         FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
         FrameHeader::Presence => {
-            let (header, mut body) = postcard::take_from_bytes::<FrameHeader>(frame)?;
-            let mut bytes = postcard::to_stdvec(&header)?;
-            while !body.is_empty() {
-                let announcement: (SessionId, bool);
-                (announcement, body) = postcard::take_from_bytes(body)?;
-                append_encoded(&mut bytes, &announcement);
-            }
-            Ok(bytes)
+            postcard::to_stdvec(&postcard::from_bytes::<(FrameHeader, PresenceMessage)>(frame)?)
         }
         header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
     }
@@ -74,7 +70,12 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     };
     let upstream = [
         Upstream::Fence { received: Some(Default::default()) },
-        Upstream::Attach { session, firm, login: LOGIN, cancel_on_disconnect: true },
+        Upstream::Attach {
+            session,
+            firm,
+            login: LOGIN,
+            policy: DisconnectPolicy::CancelOrders(Default::default()),
+        },
         Upstream::Request(ForwardedRequest {
             previous_order_ids: [OrderId(3)].into(),
             ..packed_request.clone()
@@ -110,10 +111,12 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
         Downstream::Closed,
     ];
     let vote = FrameHeader::SkipVote(stream.partition, CommandPosition { index: 2, offset: 0 });
+    let lease = Lease { login: LOGIN, state: LeaseState::Closed, start_time: -3, duration_ms: 9 };
+    let leases = PresenceMessage::Leases(vec![(session, lease)]);
     vec![
         encode_sequence(&FrameHeader::Upstream(stream), &upstream),
         encode_sequence(&FrameHeader::Downstream(stream), &downstream),
-        encode_sequence::<Upstream>(&(FrameHeader::Presence, session, true), &[]),
+        encode_sequence::<Upstream>(&(FrameHeader::Presence, leases), &[]),
         encode_sequence::<Upstream>(&vote, &[]),
     ]
 }
@@ -186,7 +189,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
             firm: FIRM,
             gateway,
             login: LOGIN,
-            cancel_on_disconnect: true,
+            policy: DisconnectPolicy::CancelOrders(Default::default()),
         }),
     ];
     let requests = actions.iter().zip(1..).map(|(&action, request_id)| RequestCommand {

@@ -191,9 +191,9 @@ impl Member {
     }
 
     fn send_attach(&mut self, partition: PartitionId, stream: Stream) {
-        let Self { session, firm, login, cancel_on_disconnect, .. } = *self;
+        let Self { session, firm, login, policy, .. } = *self;
         self.get_attachment(partition).state = State::Attaching(stream.nonce);
-        let attach = Upstream::Attach { session, firm, login, cancel_on_disconnect };
+        let attach = Upstream::Attach { session, firm, login, policy };
         self.send_upstream(partition, stream, &attach);
         self.mark_active(partition);
     }

@@ -16,6 +16,7 @@ mod forwarder;
 mod member;
 mod metrics;
 mod native;
+mod presence;
 mod register;
 mod renames;
 mod requests;
@@ -26,6 +27,7 @@ mod throttle;
 mod usage;
 mod window;
 
+pub use presence::{Announcements, compute_native_timeouts, convert_to_milliseconds};
 pub use router::Router;
 
 use forwarder::Forwarder;
@@ -69,8 +71,8 @@ pub struct Gateway {
     attach_queue: RefCell<AttachQueue>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
-    /// The sessions whose connections have ended since the last announcement.
-    ended_sessions: RefCell<BTreeSet<SessionId>>,
+    /// The leases of the connections, for cancel on disconnect.
+    pub announcements: Rc<Announcements>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
@@ -126,7 +128,7 @@ impl Gateway {
             attach_queue: RefCell::default(),
             firm_windows: RefCell::default(),
             firm_buckets: RefCell::default(),
-            ended_sessions: RefCell::default(),
+            announcements: Rc::default(),
             spare_queues: RefCell::default(),
             fix_context: RefCell::default(),
             pending_logons: RefCell::default(),
@@ -166,13 +168,6 @@ impl Gateway {
     /// Returns the number of sessions that are logged in.
     pub fn get_session_count(&self) -> usize {
         self.directory.borrow().len()
-    }
-
-    /// Returns each session that is connected or has just disconnected, and whether it is connected.
-    pub fn take_announcements(&self) -> Vec<(SessionId, bool)> {
-        let directory = self.directory.borrow();
-        let ended = self.ended_sessions.take().into_iter().filter(|id| !directory.contains_key(id));
-        directory.keys().map(|&id| (id, true)).chain(ended.map(|id| (id, false))).collect()
     }
 
     /// Applies a change of its login or firm to the session's connection. Returns false if it has

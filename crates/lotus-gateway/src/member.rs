@@ -3,6 +3,7 @@
 use super::Gateway;
 use super::adapter::Adapter;
 use super::attachment::Attachment;
+use super::presence::LeaseGuard;
 use super::renames::Renames;
 use super::route::Route;
 use super::throttle::Throttle;
@@ -12,7 +13,7 @@ use lotus_access::{Connection, Grant, Logout};
 use lotus_ledger::Login;
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
-use lotus_types::{FirmId, PartitionId, RequestId, SessionId};
+use lotus_types::{DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use std::time::Duration;
@@ -28,8 +29,10 @@ pub(super) struct Member {
     pub session: SessionId,
     pub firm: FirmId,
     pub login: Login,
-    /// A front end may clear it before [`start`](Self::start).
-    pub cancel_on_disconnect: bool,
+    /// A front end sets it before [`start`](Self::start).
+    pub policy: DisconnectPolicy,
+    /// `None` before the start, and for an auxiliary login.
+    pub lease_guard: Option<Box<LeaseGuard>>,
     /// False for version 1 of the native protocol, which lacks `GenerationStarted`.
     pub knows_generations: bool,
     pub grant: Box<Grant>,
@@ -69,7 +72,8 @@ impl Member {
         let windows =
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
         Self {
-            cancel_on_disconnect: true,
+            policy: DisconnectPolicy::default(),
+            lease_guard: None,
             grant: Box::new(gateway.reference.logins.create_grant(session)),
             throttle: gateway.create_throttle(firm),
             gateway,
@@ -97,6 +101,7 @@ impl Member {
     /// partitions that the session may have used.
     pub fn start(&mut self, positions: &[PartitionPosition]) {
         self.has_started = true;
+        self.start_lease();
         for position in positions {
             self.get_attachment(position.partition).set_delivered(position.last_report_number);
         }

@@ -1,9 +1,11 @@
 //! The front end for the native protocol.
 
+use super::presence::compute_native_timeouts;
 use super::session::{MESSAGES_PER_ACTIVATION, Session};
 use lotus_access::{Logout, authenticate};
 use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
 use lotus_runtime::{Context, Time};
+use lotus_types::{DisconnectPolicy, GRACE_PERIOD_RANGE};
 use std::time::Duration;
 
 /// How far a login epoch may be ahead of the wall clock, which bounds a session's self-lockout.
@@ -12,7 +14,7 @@ const MAX_EPOCH_LEAD: Duration = Duration::from_hours(24);
 impl Session {
     /// Handles the next complete messages. Returns whether more may be waiting.
     #[inline]
-    pub fn read_native_messages(&mut self, context: &Context<Self>) -> Result<bool, Logout> {
+    pub fn read_native_messages(&mut self, context: &mut Context<Self>) -> Result<bool, Logout> {
         self.connection.clone().read_messages(
             context.get_time(),
             MESSAGES_PER_ACTIVATION,
@@ -25,7 +27,7 @@ impl Session {
         &mut self,
         message: ClientMessage,
         arrival_time: Time,
-        context: &Context<Self>,
+        context: &mut Context<Self>,
     ) -> Result<(), Logout> {
         match (&mut self.member, message) {
             (Some(member), ClientMessage::Request { request, expiry }) => {
@@ -47,15 +49,20 @@ impl Session {
         Ok(())
     }
 
-    fn log_in(&mut self, message: ClientMessage, context: &Context<Self>) -> Result<(), Logout> {
+    fn log_in(
+        &mut self,
+        message: ClientMessage,
+        context: &mut Context<Self>,
+    ) -> Result<(), Logout> {
         let ClientMessage::Login {
             protocol_version,
             session,
             secret,
             login_epoch,
             cancel_on_disconnect,
+            is_auxiliary,
+            disconnect_grace_period_ms,
             partitions,
-            ..
         } = message
         else {
             unreachable!("the caller has matched a Login");
@@ -70,15 +77,37 @@ impl Session {
         if partitions.iter().any(|position| position.partition.0 >= partition_count) {
             return Err(LogoutReason::InvalidReportNumber.into());
         }
+        let grace_period = Some(Duration::from_millis(disconnect_grace_period_ms.into()))
+            .filter(|period| !period.is_zero());
+        if grace_period.is_some_and(|period| !GRACE_PERIOD_RANGE.contains(&period)) {
+            let [min, max] =
+                [GRACE_PERIOD_RANGE.start(), GRACE_PERIOD_RANGE.end()].map(Duration::as_millis);
+            let text = format_args!(
+                "disconnect_grace_period_ms is {disconnect_grace_period_ms}, expected 0 or {min} to {max}"
+            );
+            return Err(Logout::with_text(LogoutReason::ProtocolError, text));
+        }
         let mut member = self.create_member(session, firm, login_epoch, context)?;
-        member.cancel_on_disconnect = cancel_on_disconnect;
+        member.policy = match (is_auxiliary, cancel_on_disconnect) {
+            (true, _) => DisconnectPolicy::Auxiliary,
+            (false, true) => DisconnectPolicy::CancelOrders(compute_native_timeouts(
+                &gateway.options,
+                grace_period,
+            )),
+            (false, false) => DisconnectPolicy::KeepOrders,
+        };
+        // A short grace period needs both ends to notice silence as quickly.
+        let heartbeat_interval =
+            gateway.options.session_heartbeat_interval.min(grace_period.unwrap_or(Duration::MAX));
+        self.connection.set_heartbeat_interval(heartbeat_interval);
+        context.set_timer(context.get_time() + heartbeat_interval);
         member.knows_generations = protocol_version >= 2;
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,
             gateway_time: context.get_time().0,
             order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
-            heartbeat_interval_ms: gateway.options.session_heartbeat_interval.as_millis() as u32,
+            heartbeat_interval_ms: heartbeat_interval.as_millis() as u32,
         });
         self.member.insert(member).start(&partitions);
         Ok(())

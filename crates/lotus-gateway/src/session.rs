@@ -55,6 +55,9 @@ impl Session {
             context.set_timer(deadline);
         }
         let result = result.and_then(|()| self.connection.check_limits());
+        if let (Err(logout), Some(member)) = (&result, &mut self.member) {
+            member.record_end(Some(logout.reason));
+        }
         result.map_err(|logout| match is_fix {
             true => self.close_fix(Some(logout)),
             false => self.connection.log_out(logout),
@@ -107,7 +110,10 @@ impl Process for Session {
         };
         match result {
             Ok(true) => context.wake(),
-            Ok(false) if self.connection.socket.is_closed() => return Err(self.close_fix(None)),
+            Ok(false) if self.connection.socket.is_closed() => {
+                self.member.iter_mut().for_each(|member| member.record_end(None));
+                return Err(self.close_fix(None));
+            }
             _ => {}
         }
         self.finish_activation(result.map(drop), context)
@@ -133,9 +139,6 @@ impl Process for Session {
         {
             self.gateway.directory.borrow_mut().remove(&member.session);
             self.gateway.active_sessions.borrow_mut().remove(&member.session);
-            if self.gateway.options.cancel_on_disconnect {
-                self.gateway.ended_sessions.borrow_mut().insert(member.session);
-            }
         }
     }
 }

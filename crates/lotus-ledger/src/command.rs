@@ -4,7 +4,8 @@
 
 use super::{CheckpointRequest, GenerationStart, MarketCommand, ProtectionCommand};
 use lotus_types::{
-    Action, FirmId, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
+    Action, DisconnectPolicy, DisconnectTimeouts, FirmId, Instrument, NodeId, OrderId, RequestId,
+    RequestLabel, SessionId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +38,8 @@ pub enum EntryHeader {
 pub enum Command {
     /// Applies a member request.
     Request(RequestCommand),
-    /// Attaches a session's login.
-    Attach(Attach),
+    /// An attach of format 1, whose policy is whether the login asked for cancel on disconnect.
+    Format1Attach(Attach<bool>),
     /// Starts a new gateway epoch, which voids the gateway's requests from earlier epochs.
     Fence {
         /// The gateway that opens a stream.
@@ -62,6 +63,8 @@ pub enum Command {
     StartFormat2,
     /// Follows a restore or a forced recovery.
     StartGeneration(GenerationStart),
+    /// Attaches a session's login.
+    Attach(Attach),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.
@@ -97,7 +100,7 @@ pub struct RequestCommand {
 
 /// Makes one client connection the only one through which a session trades in the partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Attach {
+pub struct Attach<Policy = DisconnectPolicy> {
     /// The session that logs in.
     pub session: SessionId,
     /// Its firm.
@@ -106,8 +109,18 @@ pub struct Attach {
     pub gateway: NodeId,
     /// The connection that claims it.
     pub login: Login,
-    /// Whether the login asked for cancel on disconnect.
-    pub cancel_on_disconnect: bool,
+    /// What the login asks of cancel on disconnect.
+    pub policy: Policy,
+}
+
+impl From<Attach<bool>> for Attach {
+    fn from(Attach { session, firm, gateway, login, policy }: Attach<bool>) -> Self {
+        let policy = match policy {
+            true => DisconnectPolicy::CancelOrders(DisconnectTimeouts::default()),
+            false => DisconnectPolicy::KeepOrders,
+        };
+        Self { session, firm, gateway, login, policy }
+    }
 }
 
 /// Identifies one client connection of a session.

@@ -10,6 +10,7 @@ mod continuation;
 pub mod encoding;
 mod entries;
 mod epoch_bugs;
+mod exempt_orders;
 mod firm_sessions;
 mod format1;
 mod generation;
@@ -39,6 +40,7 @@ pub use itch::{ItchChannel, ItchLease};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
+pub use sessions::SessionRecord;
 pub use snapshot::{PlainBooks, Replay};
 pub use trading_day::{InstrumentStep, TradingDay};
 
@@ -190,6 +192,9 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         match *command {
             Command::Request(ref request) => return self.apply_request(request, step),
+            Command::Format1Attach(attach) => {
+                self.sessions.apply_attach(attach.into(), step.timestamp, step.sink)
+            }
             Command::Attach(attach) => {
                 self.sessions.apply_attach(attach, step.timestamp, step.sink)
             }

@@ -1,18 +1,21 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
+use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_types::{
-    FirmId, NodeId, ProtectionEvent, Quantity, Report, ReportKind, RequestId, SessionId, Symbol,
-    Timestamp,
+    DisconnectPolicy, FirmId, NodeId, ProtectionEvent, Quantity, Report, ReportKind, RequestId,
+    SessionId, Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// A session's state in one partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionRecord {
+    /// The key.
     pub session: SessionId,
     pub(crate) firm: FirmId,
     pub(crate) gateway: NodeId,
@@ -20,11 +23,17 @@ pub struct SessionRecord {
     pub epoch: u32,
     pub(crate) login: Login,
     pub(crate) highest_request_id: RequestId,
+    /// The number of its last report, or 0.
     pub last_report_number: u64,
     /// [`RoutedReport::position`] of the last report, or 0.
     pub last_report_position: u64,
+    /// Its live orders.
     pub open_order_count: u32,
     pub(crate) cancel_on_disconnect: bool,
+    /// Rounded up. 0 stands for the venue's default.
+    pub(crate) failover_timeout_seconds: u16,
+    /// Whether `login` is auxiliary. The two fields above are then an earlier login's.
+    pub(crate) is_auxiliary: bool,
     /// Whether an order was accepted since the last cancel on disconnect.
     pub(crate) has_new_orders: bool,
     /// Whether the session had no request before `login` attached, and was not revoked since.
@@ -36,6 +45,34 @@ impl SessionRecord {
     #[inline]
     pub fn is_protected(&self) -> bool {
         self.cancel_on_disconnect && self.has_new_orders && self.open_order_count > 0
+    }
+
+    /// Returns the connection that attached last.
+    pub fn get_login(&self) -> Login {
+        self.login
+    }
+
+    /// Returns whether that connection has [`DisconnectPolicy::Auxiliary`].
+    pub fn is_auxiliary(&self) -> bool {
+        self.is_auxiliary
+    }
+
+    /// Returns how long the session may stay away after a fault of the venue, if the log says so.
+    pub fn get_failover_timeout_ms(&self) -> Option<u32> {
+        Some(u32::from(self.failover_timeout_seconds) * 1000).filter(|&timeout| timeout > 0)
+    }
+
+    fn set_policy(&mut self, policy: DisconnectPolicy) {
+        self.is_auxiliary = policy == DisconnectPolicy::Auxiliary;
+        match policy {
+            DisconnectPolicy::KeepOrders => self.cancel_on_disconnect = false,
+            DisconnectPolicy::CancelOrders(timeouts) => {
+                let seconds = timeouts.failover_timeout_ms.div_ceil(1000);
+                self.failover_timeout_seconds = seconds.try_into().unwrap_or(u16::MAX);
+                self.cancel_on_disconnect = true;
+            }
+            DisconnectPolicy::Auxiliary => self.cancel_on_disconnect = self.is_protected(),
+        }
     }
 
     /// Returns whether `session_epoch` identifies the current connection.
@@ -61,6 +98,7 @@ pub struct SessionTable {
     pub(crate) gateways: Vec<GatewayState>,
     pub(crate) report_count: u64,
     pub(crate) labels: LabelTable,
+    pub(crate) exempt_orders: ExemptOrders,
     /// The number that precedes the first report of a new session or firm.
     pub(crate) generation: u64,
 }
@@ -105,7 +143,10 @@ impl SessionTable {
     /// and changes nothing, if a later connection has attached.
     pub(crate) fn end_connection(&mut self, session: SessionId, epoch: u32) -> bool {
         let record = self.records.get_mut(session).filter(|record| record.epoch == epoch);
-        record.map(|record| record.has_new_orders = false).is_some()
+        let Some(record) = record else { return false };
+        record.has_new_orders = false;
+        record.cancel_on_disconnect &= !record.is_auxiliary;
+        true
     }
 
     /// Voids the later requests of the session's connection. Returns whether it has had one.
@@ -180,9 +221,10 @@ impl SessionTable {
         timestamp: Timestamp,
         sink: &mut impl OutputSink,
     ) {
-        let Attach { session, firm, gateway, login, cancel_on_disconnect } = attach;
-        let event = ProtectionEvent::Attached { session, firm, cancel_on_disconnect };
-        if self.get(session).is_none() {
+        let Attach { session, firm, gateway, login, policy } = attach;
+        let event = ProtectionEvent::Attached { session, firm, policy };
+        let is_new = self.get(session).is_none();
+        if is_new {
             self.firms.insert(firm, session, self.generation, self.generation);
             sink.handle_protection(timestamp, event);
         }
@@ -196,10 +238,15 @@ impl SessionTable {
             last_report_number: self.generation,
             last_report_position: 0,
             open_order_count: 0,
-            cancel_on_disconnect,
+            cancel_on_disconnect: false,
+            failover_timeout_seconds: 0,
+            is_auxiliary: false,
             has_new_orders: false,
             is_first_use: true,
         });
+        if is_new {
+            record.set_policy(policy);
+        }
         if (record.gateway, record.login) != (gateway, login) {
             if login.epoch <= record.login.epoch {
                 return sink.handle_supersede(gateway, session, record.login);
@@ -212,8 +259,11 @@ impl SessionTable {
                 self.firms.insert(firm, session, record.last_report_number, self.generation);
             }
             sink.handle_protection(timestamp, event);
+            record.set_policy(policy);
+            if !record.is_auxiliary {
+                self.exempt_orders.remove_session(session);
+            }
             *record = SessionRecord {
-                cancel_on_disconnect,
                 firm,
                 gateway,
                 login,
@@ -264,6 +314,9 @@ impl SessionTable {
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         gateway.stream_number += 1;
         record.last_report_number += 1;
+        if record.is_auxiliary {
+            self.exempt_orders.handle_report(record, symbol, &kind);
+        }
         match kind {
             ReportKind::Accepted { .. } => {
                 record.open_order_count += 1;

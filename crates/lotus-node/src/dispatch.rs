@@ -8,7 +8,7 @@ use lotus_ledger::encoding::Items;
 use lotus_partition::Partitions;
 use lotus_runtime::Address;
 use lotus_transport::PeerHandler;
-use lotus_types::NodeId;
+use lotus_types::{DisconnectPolicy, NodeId};
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
@@ -23,18 +23,18 @@ impl Dispatcher {
     /// Returns false for the attach of a revoked session, from a gateway whose records are older.
     #[inline]
     fn admit_item(&self, item: &Upstream) -> bool {
-        let &Upstream::Attach { session, firm, cancel_on_disconnect, .. } = item else {
+        let &Upstream::Attach { session, firm, login, policy, .. } = item else {
             return true;
         };
-        if cancel_on_disconnect {
+        if let DisconnectPolicy::CancelOrders(timeouts) = policy {
             let _ = (self.presence)
-                .call(|presence, context| presence.handle_attach(session, context.get_time()));
+                .call(|presence, _| presence.handle_attach(session, login, timeouts));
         }
         !self.logins.is_revoked(session, firm)
     }
 
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
-        let (header, mut body) = match postcard::take_from_bytes(frame) {
+        let (header, body) = match postcard::take_from_bytes(frame) {
             Ok(parts) => parts,
             Err(error) => return Some(Err(error)),
         };
@@ -58,12 +58,7 @@ impl Dispatcher {
                 )
             }),
             FrameHeader::Presence => self.presence.call(|presence, context| {
-                let now = context.get_time();
-                while !body.is_empty() {
-                    let ((session, is_connected), remaining) = postcard::take_from_bytes(body)?;
-                    presence.handle_announcement(session, is_connected, now);
-                    body = remaining;
-                }
+                presence.queue_frame(from, body, context);
                 Ok(())
             }),
             FrameHeader::SkipVote(partition, position) => {
@@ -85,6 +80,7 @@ impl PeerHandler for Dispatcher {
     }
 
     fn handle_link_change(&self, node: NodeId) {
+        let _ = self.presence.call(|presence, _| presence.handle_link_change());
         for partition in self.partitions.list_partitions() {
             let _ = partition.applier.call(|applier, _| applier.handle_link_change(node));
         }

@@ -254,6 +254,7 @@ impl Plan {
             },
             seed: random.generate_seed(),
             cancel_on_disconnect: index != 1,
+            disconnect_grace_period: (index == 2).then_some(Duration::from_secs(1)),
             ..SessionOptions::new(addresses, credentials)
         }
     }

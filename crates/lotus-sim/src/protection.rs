@@ -5,7 +5,6 @@ use crate::random::Random;
 use crate::simulation::Simulation;
 use lotus_access::{FirmLimits, ReferenceChange};
 use lotus_node::OperatorCommand;
-use lotus_options::VenueOptions;
 use lotus_types::{
     CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, Price,
     ProtectionAction, Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
@@ -118,13 +117,5 @@ impl Simulation {
             let error = || format!("drop copy {partition} is at {actual:?}, expected {expected:?}");
             (actual >= expected).then_some(()).ok_or_else(error)
         })
-    }
-
-    /// Returns the least log time from an attach to its cancel on disconnect. A step of a wall
-    /// clock can shorten log time arbitrarily, and drift shortens it slightly.
-    pub fn get_min_grace_period(&self) -> Duration {
-        let VenueOptions { disconnect_grace_period, .. } = self.plan.venue;
-        let has_stepped = self.applied_faults.iter().any(|label| label.starts_with("StepClock"));
-        if has_stepped { Duration::ZERO } else { disconnect_grace_period * 9 / 10 }
     }
 }

@@ -201,7 +201,10 @@ impl Simulation {
         let options = CheckOptions {
             has_unrecorded_history: false,
             delivery_end_time: None,
-            min_grace_period: self.get_min_grace_period(),
+            skips_grace_check: self
+                .applied_faults
+                .iter()
+                .any(|label| label.starts_with("StepClock")),
             has_poisoned_commands: self.has_poisoned_commands,
             clock_tolerance: Duration::from_nanos(self.max_wall_offset + CLOCK_TOLERANCE),
         };

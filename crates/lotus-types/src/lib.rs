@@ -6,6 +6,7 @@
 
 mod audit;
 mod cache;
+mod disconnect;
 mod feed;
 mod fork;
 mod label;
@@ -22,6 +23,7 @@ mod symbol;
 
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
+pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
 pub use label::{

@@ -101,7 +101,7 @@ pub enum ProtectionEvent {
         /// Its firm.
         firm: FirmId,
         /// What its login asked for.
-        cancel_on_disconnect: bool,
+        policy: crate::DisconnectPolicy,
     },
     /// The limits of firms that have none of their own changed.
     DefaultLimits(RiskLimits),

@@ -44,12 +44,20 @@ class FailoverSession(Client[SessionEvent]):
         *,
         position: SessionPosition | None = None,
         cancel_on_disconnect: bool = True,
+        disconnect_grace_period: float | None = None,
+        is_auxiliary: bool = False,
         order_lifetime: float | None = None,
     ) -> None:
+        if disconnect_grace_period is not None and not 1 <= disconnect_grace_period <= 3600:
+            raise ValueError(
+                f"disconnect_grace_period is {disconnect_grace_period}, expected 1 to 3600 seconds"
+            )
         super().__init__(options)
         self._ledger = Ledger(position or SessionPosition())
         self._delivered_numbers = dict(enumerate(self._ledger.last_report_numbers))
         self._cancel_on_disconnect = cancel_on_disconnect
+        self._grace_period_ms = round((disconnect_grace_period or 0) * 1000)
+        self._is_auxiliary = is_auxiliary
         self._order_lifetime_ns = None if order_lifetime is None else round(order_lifetime * 1e9)
         self._connection: Connection | None = None
         self._clock = GatewayClock(0, 0)
@@ -176,6 +184,8 @@ class FailoverSession(Client[SessionEvent]):
             secret=self._options.credentials.get_secret_bytes(),
             login_epoch=self._ledger.login_epoch,
             cancel_on_disconnect=self._cancel_on_disconnect,
+            is_auxiliary=self._is_auxiliary,
+            disconnect_grace_period_ms=self._grace_period_ms,
             partitions=partitions,
         )
         connection.send_message(login)

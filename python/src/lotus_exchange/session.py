@@ -29,7 +29,9 @@ class Session(FailoverSession):
     event, exactly once. The session stops if 1,048,576 events are not received.
 
     Without a `position`, all the session's reports are replayed. With `cancel_on_disconnect`, the
-    venue cancels the session's day orders once it has had no connection for a grace period.
+    venue cancels the session's day orders once it has had no connection for
+    `disconnect_grace_period` seconds: 1 to 3,600, or None for the venue's default. `is_auxiliary`
+    makes cancel on disconnect ignore this login and the orders that it enters.
     `order_lifetime` is how many seconds after its call an order or replace may still be sequenced.
     It must cover the network delay, and is twice the venue's order deadline by default. If it ends
     before a login, the request is not sent and the outcome is `Refused`.

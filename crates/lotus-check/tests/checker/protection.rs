@@ -9,11 +9,11 @@ fn add_event(history: &mut History, event: ProtectionEvent) {
 }
 
 /// `MAKER` has the live orders 1 and 2, and `TAKER`, of another firm, has the live order 1.
-fn create_history(cancel_on_disconnect: bool) -> History {
+fn create_history(policy: DisconnectPolicy) -> History {
     let mut history = History::new();
     for (session, order_id) in [(MAKER, 1), (MAKER, 2), (TAKER, 1)] {
         let firm = FirmId(session.0);
-        add_event(&mut history, ProtectionEvent::Attached { session, firm, cancel_on_disconnect });
+        add_event(&mut history, ProtectionEvent::Attached { session, firm, policy });
         history.submit_request(session, create_order(order_id, Side::Buy, 10_000, 10));
     }
     history
@@ -22,7 +22,7 @@ fn create_history(cancel_on_disconnect: bool) -> History {
 #[test]
 fn detects_a_mass_cancel_that_misses_an_order_or_takes_another_firms() {
     let cancel_orders = |orders: &[(SessionId, u64)]| {
-        let mut history = create_history(true);
+        let mut history = create_history(DisconnectPolicy::KeepOrders);
         let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
         let request = history.send_request(MAKER, Action::Protection(action));
         history.add_output(MAKER, request, Ok(Sequence(0)), &[]);
@@ -55,7 +55,7 @@ fn detects_an_order_that_passes_a_limit() {
         (RiskLimits { max_order_notional: 19, ..none }, Some("NotionalLimit")),
         (RiskLimits { max_open_orders: 2, ..none }, Some("OpenOrderLimit")),
     ] {
-        let mut history = create_history(true);
+        let mut history = create_history(DisconnectPolicy::KeepOrders);
         add_event(&mut history, ProtectionEvent::FirmLimits(FirmId(MAKER.0), Some(limits)));
         // The sale is valued at the best bid of 1.00.
         history.submit_request(MAKER, create_order(3, Side::Sell, 5, 20));
@@ -74,27 +74,47 @@ fn detects_an_order_that_passes_a_kill_switch() {
     history.assert_violation("KillSwitch");
 }
 
+fn create_policy(grace_seconds: u64) -> DisconnectPolicy {
+    let grace_period = Duration::from_secs(grace_seconds);
+    DisconnectPolicy::CancelOrders(DisconnectTimeouts::new(grace_period, Duration::ZERO))
+}
+
+/// Adds a cancel on disconnect of `TAKER` that removes `order_ids`.
+fn end_session(mut history: History, order_ids: &[u64]) -> History {
+    let event = ProtectionEvent::SessionEnded { session: TAKER, is_revoked: false, is_last: true };
+    add_event(&mut history, event);
+    for &order_id in order_ids {
+        history.remove_order(TAKER, order_id, CancelReason::Disconnected);
+    }
+    history
+}
+
 #[test]
 fn detects_a_cancel_on_disconnect_that_is_early_or_unrequested() {
-    let end_session = |cancel_on_disconnect, min_grace_period| {
-        let mut history = create_history(cancel_on_disconnect);
-        history.options.min_grace_period = min_grace_period;
-        add_event(
-            &mut history,
-            ProtectionEvent::SessionEnded { session: TAKER, is_revoked: false, is_last: true },
-        );
-        history.remove_order(TAKER, 1, CancelReason::Disconnected);
-        history
+    end_session(create_history(create_policy(0)), &[1]).assert_correct();
+    for policy in [DisconnectPolicy::KeepOrders, DisconnectPolicy::Auxiliary, create_policy(1)] {
+        end_session(create_history(policy), &[1]).assert_violation("canceled on disconnect");
+    }
+}
+
+#[test]
+fn detects_a_cancel_on_disconnect_that_an_auxiliary_login_has_changed() {
+    let cancel_orders = |order_ids: &[u64]| {
+        let mut history = create_history(create_policy(0));
+        let (firm, policy) = (FirmId(TAKER.0), DisconnectPolicy::Auxiliary);
+        add_event(&mut history, ProtectionEvent::Attached { session: TAKER, firm, policy });
+        history.submit_request(TAKER, create_order(2, Side::Buy, 10_000, 10));
+        end_session(history, order_ids)
     };
-    end_session(true, Duration::ZERO).assert_correct();
-    end_session(false, Duration::ZERO).assert_violation("canceled on disconnect");
-    end_session(true, Duration::from_secs(1)).assert_violation("canceled on disconnect");
+    cancel_orders(&[1]).assert_correct();
+    cancel_orders(&[2]).assert_violation("journal report");
+    cancel_orders(&[1, 2]).assert_violation("journal report");
 }
 
 #[test]
 fn detects_a_drop_copy_that_is_misnumbered_or_reaches_another_firm() {
     let receive_copy = |firm, number| {
-        let mut history = create_history(true);
+        let mut history = create_history(DisconnectPolicy::KeepOrders);
         let JournalRecord::Report(session, report) = history.journal[3] else { unreachable!() };
         history.drop_copies.push((FirmId(firm), DropCopy { number, session, report }));
         history

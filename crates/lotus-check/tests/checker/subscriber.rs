@@ -73,7 +73,7 @@ fn accepts_an_empty_instrument_only_if_it_is_listed_before_the_next_feed_message
         let event = ProtectionEvent::Attached {
             session: SessionId(3),
             firm: FirmId(3),
-            cancel_on_disconnect: false,
+            policy: Default::default(),
         };
         history.journal.insert(listing_index - 1, JournalRecord::Protection(LOG_TIME, event));
         history

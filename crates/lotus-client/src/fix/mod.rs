@@ -183,6 +183,13 @@ impl FixSessionState {
                 .put_value(tag::ENCRYPT_METHOD, 0_u32)
                 .put_value(tag::HEART_BT_INT, HEARTBEAT_SECONDS);
             writer.put_optional(tag::RESET_SEQ_NUM_FLAG, self.numbers.is_none().then_some(true));
+            let SessionOptions { cancel_on_disconnect, disconnect_grace_period, .. } = self.options;
+            writer
+                .put_optional(tag::CANCEL_ON_DISCONNECT, (!cancel_on_disconnect).then_some(false));
+            writer.put_optional(
+                tag::DISCONNECT_GRACE_PERIOD,
+                disconnect_grace_period.map(|period| period.as_secs()),
+            );
             writer.put_text(tag::PASSWORD, credentials.secret.expose_hex());
         });
         let timeout_ns = self.backoff.scale_timeout(convert_to_ns(self.options.login_timeout));

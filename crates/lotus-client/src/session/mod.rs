@@ -236,8 +236,10 @@ impl SessionState {
             secret: self.options.credentials.secret,
             login_epoch,
             cancel_on_disconnect: self.options.cancel_on_disconnect,
-            is_auxiliary: false,
-            disconnect_grace_period_ms: 0,
+            is_auxiliary: self.options.is_auxiliary,
+            // An invalid period must stay invalid, so that the venue refuses it.
+            disconnect_grace_period_ms: (self.options.disconnect_grace_period)
+                .map_or(0, |period| period.as_millis().clamp(1, u32::MAX.into()) as u32),
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);

@@ -15,8 +15,14 @@ pub struct SessionOptions {
     /// The login.
     pub credentials: Credentials,
     /// Whether the venue cancels the session's day orders once it has been without a connection for
-    /// the venue's grace period, also after a logout. The default is true.
+    /// the grace period, also after a logout. The default is true.
     pub cancel_on_disconnect: bool,
+    /// That grace period, from 1 s to 1 h. It also limits the heartbeat interval, and the extra time
+    /// after a fault of the venue. The default, `None`, selects the venue's.
+    pub disconnect_grace_period: Option<Duration>,
+    /// For a tool that uses another program's session: cancel on disconnect then ignores this login
+    /// and the orders that it enters. It overrides `cancel_on_disconnect`. FIX does not have it.
+    pub is_auxiliary: bool,
     /// How the blocking client connects. The default allows only loopback addresses.
     pub tls: TlsOptions,
     /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
@@ -47,6 +53,8 @@ impl SessionOptions {
             first_gateway_index: credentials.session.0 as usize,
             credentials,
             cancel_on_disconnect: true,
+            disconnect_grace_period: None,
+            is_auxiliary: false,
             tls: TlsOptions::default(),
             login_timeout: Duration::from_millis(400),
             response_timeout: Duration::from_millis(190),

@@ -5,8 +5,9 @@ use crate::{
     CompId, Disconnect, FieldError, FieldProblem, Link, Message, Output, ParseValue, SECOND,
     message_type, tag,
 };
-use lotus_types::{Secret, SessionId, Timestamp};
+use lotus_types::{GRACE_PERIOD_RANGE, Secret, SessionId, Timestamp};
 use std::fmt::Display;
+use std::time::Duration;
 
 /// The venue's `SenderCompID`.
 pub const VENUE_COMP_ID: &str = "LOTUS";
@@ -21,13 +22,18 @@ pub struct Logon {
     pub secret: Secret,
     /// The login epoch: `SendingTime` in microseconds.
     pub epoch: u64,
+    /// `HeartBtInt`.
+    pub heartbeat_seconds: u32,
+    /// `CancelOnDisconnect`, which is true by default.
+    pub cancel_on_disconnect: bool,
+    /// `DisconnectGracePeriod`.
+    pub grace_period: Option<Duration>,
     pub(super) comp_id: CompId,
     pub(super) number: u32,
     pub(super) arrival_time: u64,
     pub(super) sending_time: Timestamp,
     /// The Unix time at which the gateway read it.
     pub(super) read_time: Timestamp,
-    pub(super) heartbeat_seconds: u32,
     pub(super) is_reset: bool,
     pub(super) next_expected: Option<u32>,
 }
@@ -59,7 +65,13 @@ impl Logon {
         .ok_or_else(|| fail("Password (554) must be the session's 64 hexadecimal digits"))?;
         let heartbeat_seconds = message.get_field(tag::HEART_BT_INT)?;
         let is_reset = message.get_flag(tag::RESET_SEQ_NUM_FLAG)?;
+        let grace_seconds = message.find_field::<u32>(tag::DISCONNECT_GRACE_PERIOD)?;
+        let grace_period = grace_seconds.map(|seconds| Duration::from_secs(seconds.into()));
         for (tag, is_valid) in [
+            (
+                tag::DISCONNECT_GRACE_PERIOD,
+                grace_period.is_none_or(|period| GRACE_PERIOD_RANGE.contains(&period)),
+            ),
             (tag::ENCRYPT_METHOD, message.get_field::<u32>(tag::ENCRYPT_METHOD)? == 0),
             (tag::HEART_BT_INT, (1..=MAX_HEARTBEAT_SECONDS).contains(&heartbeat_seconds)),
             (tag::MSG_SEQ_NUM, number == 1 || !is_reset),
@@ -83,6 +95,8 @@ impl Logon {
             sending_time: message.get_field(tag::SENDING_TIME)?,
             read_time: wall_time,
             heartbeat_seconds,
+            cancel_on_disconnect: message.find_field(tag::CANCEL_ON_DISCONNECT)?.unwrap_or(true),
+            grace_period,
             is_reset,
             next_expected: message.find_field(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,
         })

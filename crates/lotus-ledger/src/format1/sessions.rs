@@ -25,6 +25,7 @@ impl From<SessionTable> for sessions::SessionTable {
             report_count: old.report_count,
             generation: 0,
             labels: old.labels.into(),
+            exempt_orders: Default::default(),
         }
     }
 }
@@ -58,6 +59,8 @@ impl From<SessionRecord> for sessions::SessionRecord {
             last_report_position: old.last_report_position,
             open_order_count: old.open_order_count,
             cancel_on_disconnect: old.cancel_on_disconnect,
+            failover_timeout_seconds: 0,
+            is_auxiliary: false,
             has_new_orders: old.has_new_orders,
             is_first_use: old.is_first_use,
         }

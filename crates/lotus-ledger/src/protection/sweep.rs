@@ -109,11 +109,15 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let instrument = filter.instruments.start;
+        let symbol = self.get_symbol(instrument, step.position)?;
         *scan_cursor = None;
         if !self.skip_if_declared(instrument, step)? {
             *scan_cursor = step.access_book(instrument, |book| {
                 book.scan_orders(cursor, SCAN_LENGTH, |order| {
-                    if filter.is_selected(order) {
+                    if filter.is_selected(order)
+                        && !(filter.reason == CancelReason::Disconnected
+                            && self.sessions.exempt_orders.contains_order(symbol, order))
+                    {
                         selected.push(Reverse((order.reference, order.session, order.order_id)));
                     }
                 })

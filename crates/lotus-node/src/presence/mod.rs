@@ -1,57 +1,46 @@
 //! Cancel on disconnect: decides when a session is gone, and has its orders canceled.
 //!
-//! Each gateway repeatedly announces its connected sessions to every node, which renews a lease for
-//! each. When a lease expires, the node commits a command in the partitions that it leads. Leases
-//! are soft state and only time that command: its effect depends on the log alone, and an attach
-//! that precedes it voids it. `journal/cancel-on-disconnect.md` has the alternatives.
+//! Each gateway announces a lease for each of its connections to every node, when it changes and
+//! once per round. When a lease expires, the node commits a command in the partitions that it leads.
+//! Every node holds every lease, so a change of leader restarts no timeout. Leases are soft state
+//! and only time that command: its effect depends on the log alone, and an attach that precedes it
+//! voids it. `journal/cancel-on-disconnect-timeouts.md` has the alternatives.
 
+mod availability;
+mod copy;
 mod leases;
 mod watch;
 
-use leases::{Leases, SHARD_COUNT};
-use lotus_frames::{FrameHeader, send_frame};
-use lotus_gateway::Gateway;
+use availability::{Availability, LONG_OUTAGE_MS};
+use leases::Leases;
+use lotus_frames::{
+    FrameHeader, Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS, send_frame,
+};
+use lotus_gateway::{Gateway, convert_to_milliseconds};
+use lotus_ledger::Login;
 use lotus_ledger::encoding::append_encoded;
 use lotus_options::VenueOptions;
 use lotus_partition::Partitions;
 use lotus_runtime::{
-    Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, Time,
+    Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, System,
 };
 use lotus_transport::Peers;
-use lotus_types::{PartitionId, SessionId};
-use std::collections::BTreeMap;
+use lotus_types::{DisconnectTimeouts, NodeId, PartitionId, SessionId};
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 use watch::Watch;
 
-const ROUNDS_PER_GRACE_PERIOD: u32 = 10;
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// The sessions, leases or session records that one kind of work handles in one activation.
-const SLICE_LENGTH: usize = 1024;
-const SLICE_INTERVAL: Duration = Duration::from_millis(2);
-
-/// The times that follow from the settings.
-#[derive(Clone, Copy)]
-struct Timing {
-    round_interval: Duration,
-    /// The lease after a connection has closed. A new one is announced up to a round late.
-    closed_lease: Duration,
-    /// The lease of a connected session. If its gateway stops silently, an idle client notices
-    /// only at its next heartbeat.
-    connected_lease: Duration,
-}
-
-impl Timing {
-    fn new(options: &VenueOptions) -> Self {
-        let round_interval = (options.disconnect_grace_period / ROUNDS_PER_GRACE_PERIOD)
-            .clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
-        let closed_lease = options.disconnect_grace_period + round_interval;
-        let connected_lease = closed_lease + options.session_heartbeat_interval;
-        Self { round_interval, closed_lease, connected_lease }
-    }
-}
+/// The longest that a login or a close waits to be announced.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A cancel waits this long for the announcement of a login that was just in time.
+const ANNOUNCEMENT_DELAY_MS: Milliseconds = 50;
+/// The leases or sessions that one kind of work handles in one activation.
+const SLICE_LENGTH: usize = 256;
+const SLICE_INTERVAL: Duration = Duration::from_micros(500);
+/// Overflow drops the frame, and counts as a long outage.
+const MAX_INBOX_LENGTH: usize = 8192;
 
 /// The parts of a node that its [`Presence`] process works with.
 #[derive(Clone)]
@@ -62,86 +51,173 @@ pub(crate) struct PresenceOptions {
     pub partitions: Partitions,
 }
 
+struct ReceivedFrame {
+    sender: NodeId,
+    arrival_time: Milliseconds,
+    body: Box<[u8]>,
+}
+
 pub(crate) struct Presence {
     options: PresenceOptions,
-    timing: Timing,
+    system: System,
     leases: Leases,
-    /// No session counts as gone before then, because this node has started, stalled or been cut
-    /// off, and the whole cluster may have been with it.
-    earliest_cancel_time: Time,
-    next_round_time: Time,
-    /// What this round has yet to announce: each session and whether it is connected.
-    announcements: Vec<(SessionId, bool)>,
-    next_shard: usize,
+    availability: Availability,
+    copy: copy::CopyState,
+    /// One frame is handled per activation, however many gateways send at once.
+    inbox: VecDeque<ReceivedFrame>,
+    next_round_time: Milliseconds,
+    /// The next session to announce, while a round lasts.
+    round_cursor: Option<SessionId>,
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
 }
 
+fn shift_leases(leases: &mut [(SessionId, Lease)], offset: Milliseconds) {
+    leases.iter_mut().for_each(|(_, lease)| *lease = lease.shift_time(offset));
+}
+
 impl Presence {
     pub fn start(parent: &Supervisor, options: PresenceOptions) -> Address<Self> {
-        let process_options = ProcessOptions::with_class(Class::Background);
-        let address = parent.get_system().create_address("presence", process_options);
+        let system = parent.get_system().clone();
+        let address =
+            system.create_address("presence", ProcessOptions::with_class(Class::Background));
         parent.start_child(&address, Restart::Permanent, move || Self {
-            timing: Timing::new(&options.venue),
             leases: Leases::default(),
-            earliest_cancel_time: Time::ZERO,
-            next_round_time: Time::ZERO,
-            announcements: Vec::new(),
-            next_shard: SHARD_COUNT,
+            availability: Availability::new(convert_to_milliseconds(system.get_time())),
+            copy: copy::CopyState::default(),
+            inbox: VecDeque::new(),
+            next_round_time: 0,
+            round_cursor: None,
             watches: BTreeMap::new(),
             options: options.clone(),
+            system: system.clone(),
         });
         address
     }
 
-    pub fn handle_announcement(&mut self, session: SessionId, is_connected: bool, now: Time) {
-        let Timing { connected_lease, closed_lease, .. } = self.timing;
-        *self.leases.get_expiry_mut(session) =
-            now + if is_connected { connected_lease } else { closed_lease };
+    fn get_time(&self) -> Milliseconds {
+        convert_to_milliseconds(self.system.get_time())
+    }
+
+    fn is_enabled(&self) -> bool {
+        self.options.venue.cancel_on_disconnect
+    }
+
+    pub fn queue_frame(&mut self, sender: NodeId, body: &[u8], context: &mut Context<Self>) {
+        let arrival_time = self.get_time();
+        if self.inbox.len() < MAX_INBOX_LENGTH {
+            self.inbox.push_back(ReceivedFrame { sender, arrival_time, body: body.into() });
+        } else {
+            self.availability = Availability::new(arrival_time);
+        }
+        context.wake();
+    }
+
+    /// Repeats the announcements that the link may have lost.
+    pub fn handle_link_change(&mut self) {
+        self.next_round_time = 0;
     }
 
     /// Covers a connection that trades before its gateway has announced it.
-    pub fn handle_attach(&mut self, session: SessionId, now: Time) {
-        if self.options.venue.cancel_on_disconnect {
-            self.leases.extend_lease(session, now + self.timing.closed_lease);
+    pub fn handle_attach(
+        &mut self,
+        session: SessionId,
+        login: Login,
+        timeouts: DisconnectTimeouts,
+    ) {
+        let is_current = self.leases.get(session).is_none_or(|known| {
+            known.is_new_login(login)
+                || known.get_effective_lease().is_some_and(|lease| lease.login == login)
+        });
+        if is_current && self.is_enabled() {
+            let (start_time, duration_ms) = (self.get_time(), timeouts.failover_timeout_ms);
+            let lease = Lease { login, state: LeaseState::Connected, start_time, duration_ms };
+            self.leases.merge_lease(session, lease);
         }
     }
 
-    fn start_round(&mut self, now: Time) {
-        let PresenceOptions { peers, venue, gateway, .. } = &self.options;
-        if now > self.next_round_time + self.timing.round_interval || peers.is_isolated() {
-            self.earliest_cancel_time = now + self.timing.connected_lease;
-        }
-        self.next_round_time = now + self.timing.round_interval;
-        self.next_shard %= SHARD_COUNT;
-        if let Some(gateway) = gateway
-            && venue.cancel_on_disconnect
-            && self.announcements.is_empty()
-        {
-            self.announcements = gateway.take_announcements();
-        }
-    }
-
-    fn announce_sessions(&mut self) {
-        let slice =
-            self.announcements.split_off(self.announcements.len().saturating_sub(SLICE_LENGTH));
-        if slice.is_empty() {
-            return;
-        }
-        let (peers, mut items) = (&self.options.peers, Vec::new());
-        slice.iter().for_each(|announcement| append_encoded(&mut items, announcement));
-        for node in peers.get_placement().iterate_nodes() {
-            send_frame(peers, node, FrameHeader::Presence, |frame| frame.extend_from_slice(&items));
+    fn handle_frame(&mut self, frame: ReceivedFrame, now: Milliseconds) {
+        let ReceivedFrame { sender, arrival_time, body } = frame;
+        let message = postcard::from_bytes(&body)
+            .unwrap_or_else(|error| panic!("node {sender} sent a malformed frame: {error}"));
+        match message {
+            PresenceMessage::Leases(leases) => self.merge_leases(leases, arrival_time),
+            PresenceMessage::RequestCopy { nonce, shard, complete_since } => {
+                let complete_since = arrival_time.saturating_add(complete_since);
+                self.handle_copy_request((sender, nonce), shard, complete_since, now);
+            }
+            PresenceMessage::Copy { nonce, next_shard, complete_since, leases } => {
+                if self.is_awaited_part(nonce) {
+                    self.merge_leases(leases, arrival_time);
+                    let complete_since = arrival_time.saturating_add(complete_since);
+                    self.continue_copy(sender, next_shard, complete_since, now);
+                }
+            }
         }
     }
 
-    fn take_expired(&mut self, now: Time) -> Vec<SessionId> {
-        let (mut expired, mut lease_count) = (Vec::new(), 0);
-        while self.next_shard < SHARD_COUNT && lease_count < SLICE_LENGTH {
-            lease_count += self.leases.take_expired(self.next_shard, now, &mut expired);
-            self.next_shard += 1;
+    fn merge_leases(&mut self, leases: Vec<(SessionId, Lease)>, arrival_time: Milliseconds) {
+        for (session, lease) in leases {
+            self.leases.merge_lease(session, lease.shift_time(arrival_time));
         }
-        expired
+    }
+
+    fn send_message(&self, nodes: impl IntoIterator<Item = NodeId>, message: &PresenceMessage) {
+        let mut body = Vec::new();
+        append_encoded(&mut body, message);
+        for node in nodes {
+            let append_body = |frame: &mut Vec<u8>| frame.extend_from_slice(&body);
+            send_frame(&self.options.peers, node, FrameHeader::Presence, append_body);
+        }
+    }
+
+    fn send_leases(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        mut leases: Vec<(SessionId, Lease)>,
+    ) {
+        if !leases.is_empty() {
+            shift_leases(&mut leases, -self.get_time());
+            self.send_message(nodes, &PresenceMessage::Leases(leases));
+        }
+    }
+
+    /// Sends one slice of the gateway's leases, and returns whether more may remain.
+    fn announce_leases(&mut self, now: Milliseconds) -> bool {
+        let Some(gateway) = &self.options.gateway else { return false };
+        if self.round_cursor.is_none() && now >= self.next_round_time {
+            self.round_cursor = Some(SessionId(0));
+            self.next_round_time = now + Milliseconds::from(ROUND_INTERVAL_MS);
+        }
+        let announcements = &gateway.announcements;
+        let mut leases = announcements.take_changes(SLICE_LENGTH);
+        let capacity = SLICE_LENGTH - leases.len();
+        if !self.is_enabled() {
+            return capacity == 0;
+        }
+        self.round_cursor = (self.round_cursor)
+            .and_then(|session| announcements.renew_leases(session, capacity, now, &mut leases));
+        let has_more = leases.len() == SLICE_LENGTH;
+        let nodes = self.options.peers.get_placement().iterate_nodes();
+        self.send_leases(nodes, leases);
+        has_more
+    }
+
+    /// Returns whether this node hears the gateways, and any partition trades.
+    fn update_availability(&mut self, now: Milliseconds) -> bool {
+        let peers = &self.options.peers;
+        let mut groups = peers.get_placement().iterate_groups();
+        let is_available = self.is_enabled()
+            && !peers.is_isolated()
+            && groups.any(|group| peers.get_leader(group).is_some());
+        if self.availability.record_sample(now, is_available) {
+            self.copy.restart();
+        }
+        if let Some(gateway) = &self.options.gateway {
+            let start = self.availability.responsive_since;
+            gateway.announcements.set_responsive_interval(start, now + LONG_OUTAGE_MS);
+        }
+        is_available
     }
 }
 
@@ -149,21 +225,40 @@ impl Process for Presence {
     type Message = Infallible;
 
     fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.earliest_cancel_time = context.get_time() + self.timing.connected_lease;
         self.handle_timer(context)
     }
 
-    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
-        let now = context.get_time();
-        if now >= self.next_round_time {
-            self.start_round(now);
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        if let Some(frame) = self.inbox.pop_front() {
+            let now = self.get_time();
+            // After a stall, this can run before the timer does.
+            self.update_availability(now);
+            self.handle_frame(frame, now);
         }
-        self.announce_sessions();
-        let expired = self.take_expired(now);
-        let has_work = self.advance_watches(&expired, now)
-            || !self.announcements.is_empty()
-            || self.next_shard < SHARD_COUNT;
-        context.set_timer(if has_work { now + SLICE_INTERVAL } else { self.next_round_time });
+        if !self.inbox.is_empty() {
+            context.wake();
+        }
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = self.get_time();
+        if self.update_availability(now) {
+            self.poll_copy(now);
+        }
+        let mut has_work = self.announce_leases(now);
+        // A lease that expired later may have its renewal in the inbox or on its way.
+        let merged_until = self.inbox.front().map_or(now, |frame| frame.arrival_time);
+        let cutoff_time = merged_until - ANNOUNCEMENT_DELAY_MS;
+        if self.availability.can_cancel(cutoff_time) {
+            has_work |= self.advance_watches(cutoff_time);
+        }
+        let delay = match (has_work, self.is_enabled()) {
+            (true, _) => SLICE_INTERVAL,
+            (false, true) => POLL_INTERVAL,
+            (false, false) => Duration::from_millis(ROUND_INTERVAL_MS.into()),
+        };
+        context.set_timer(context.get_time() + delay);
         Ok(())
     }
 }

@@ -1,101 +1,148 @@
 //! Turns expired leases into commands of the partitions that this node leads.
 
 use super::{Presence, SLICE_LENGTH};
-use lotus_ledger::{Command, Ledger, ProtectionCommand};
-use lotus_runtime::Time;
+use lotus_frames::{Lease, LeaseState, Milliseconds};
+use lotus_gateway::compute_native_timeouts;
+use lotus_ledger::{Command, Ledger, ProtectionCommand, SessionRecord};
+use lotus_transport::GroupId;
 use lotus_types::SessionId;
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 /// A command takes no further session once it has this many orders, because the partition's other
 /// commands wait for it.
 const ORDERS_PER_COMMAND: u64 = 2048;
+const SESSIONS_PER_COMMAND: usize = 512;
 /// The least time between two commands of a partition, each of which scans its books.
-const COMMAND_INTERVAL: Duration = Duration::from_millis(20);
+const COMMAND_INTERVAL_MS: Milliseconds = 20;
+/// A command that was lost, or voided by the attach of an auxiliary login, is repeated after this.
+const RETRY_INTERVAL_MS: Milliseconds = 500;
+/// Scans find the orders of a connection whose lease had already expired.
+const SCAN_INTERVAL_MS: Milliseconds = 20_000;
 
-/// The progress in one term of one partition.
+/// The progress in one term of one partition. It starts with a scan of all sessions.
+#[derive(Default)]
 pub(super) struct Watch {
     term: u64,
-    /// A session may have attached at the previous leader just before this term.
-    earliest_cancel_time: Time,
-    /// Sessions whose leases have expired.
-    expired: VecDeque<SessionId>,
-    next_command_time: Time,
+    /// Protected sessions whose leases may have expired.
+    candidates: BTreeSet<SessionId>,
+    next_command_time: Milliseconds,
     /// The next session record of the current scan.
     scan_index: usize,
-    next_scan_time: Time,
+    next_scan_time: Milliseconds,
 }
 
 impl Presence {
-    /// Does one slice of work in each partition, and returns whether more remains.
-    pub(super) fn advance_watches(&mut self, expired: &[SessionId], now: Time) -> bool {
-        let (mut previous, mut has_work) = (std::mem::take(&mut self.watches), false);
+    /// Does one slice of work, and returns whether more remains. Only leases that have expired by
+    /// `cutoff_time` count as expired.
+    pub(super) fn advance_watches(&mut self, cutoff_time: Milliseconds) -> bool {
+        let max_count = (4 * SLICE_LENGTH).div_ceil(self.watches.len().max(4));
+        let expired = self.leases.take_expired(cutoff_time, max_count);
+        let (mut previous, mut has_worked) = (std::mem::take(&mut self.watches), false);
         for partition in self.options.partitions.list_partitions() {
-            let id = partition.id;
+            let (id, mut granted) = (partition.id, Vec::new());
             partition.propose_commands(|term, ledger| {
-                let mut watch =
-                    previous.remove(&id).filter(|watch| watch.term == term).unwrap_or(Watch {
-                        term,
-                        earliest_cancel_time: now + self.options.venue.disconnect_grace_period,
-                        expired: VecDeque::new(),
-                        next_command_time: now,
-                        scan_index: 0,
-                        next_scan_time: now,
-                    });
-                watch.expired.extend(expired.iter().filter(|&&session| {
-                    ledger.sessions.get(session).is_some_and(|record| record.is_protected())
+                let Some(mut watch) = previous.remove(&id).filter(|watch| watch.term == term)
+                else {
+                    self.watches.insert(id, Watch { term, ..Watch::default() });
+                    return None;
+                };
+                watch.candidates.extend(expired.iter().filter(|&&session| {
+                    ledger.sessions.get(session).is_some_and(SessionRecord::is_protected)
                 }));
-                self.scan_sessions(&mut watch, ledger, now);
-                let command = self.end_expired_sessions(&mut watch, ledger, now);
-                has_work |= !watch.expired.is_empty() || watch.scan_index > 0;
+                let mut command = None;
+                let is_due = cutoff_time >= watch.next_command_time && !watch.candidates.is_empty();
+                if !has_worked && is_due {
+                    command = self.end_sessions(&mut watch, ledger, cutoff_time, &mut granted);
+                    has_worked = true;
+                } else if !has_worked && cutoff_time >= watch.next_scan_time {
+                    self.scan_sessions(&mut watch, ledger, cutoff_time);
+                    has_worked = true;
+                }
                 self.watches.insert(id, watch);
                 command
             });
+            if !granted.is_empty() {
+                // The next leader then continues these timeouts.
+                let voters = self.options.peers.get_placement().get_voters(GroupId(id.0)).to_vec();
+                self.send_leases(voters, granted);
+            }
         }
-        has_work
+        has_worked || self.leases.has_due_check(cutoff_time)
     }
 
-    /// Gives a lease to each protected session that has none, as after a restart, or when the lease
-    /// expired while another node led the partition.
-    fn scan_sessions(&mut self, watch: &mut Watch, ledger: &Ledger, now: Time) {
-        if now < watch.next_scan_time || !self.options.venue.cancel_on_disconnect {
-            return;
-        }
+    fn scan_sessions(&self, watch: &mut Watch, ledger: &Ledger, cutoff_time: Milliseconds) {
+        let has_lease = |session| {
+            let lease = self.leases.get_effective_lease(session);
+            lease.is_some_and(|lease| lease.get_expiry() > cutoff_time)
+        };
         let next_index = ledger.sessions.scan_records(watch.scan_index, SLICE_LENGTH, |record| {
-            if record.is_protected() && !self.leases.contains(record.session) {
-                self.leases.extend_lease(record.session, now + self.timing.closed_lease);
+            if record.is_protected() && !has_lease(record.session) {
+                watch.candidates.insert(record.session);
             }
         });
         watch.scan_index = next_index.unwrap_or(0);
         if next_index.is_none() {
-            watch.next_scan_time = now + self.timing.connected_lease;
+            watch.next_scan_time = cutoff_time + SCAN_INTERVAL_MS;
         }
     }
 
-    fn end_expired_sessions(
+    /// Returns the command for the next candidates that are gone. One whose login no gateway has
+    /// announced, as after a restart of the cluster, gets a lease, which is added to `granted`.
+    fn end_sessions(
         &mut self,
         watch: &mut Watch,
         ledger: &Ledger,
-        now: Time,
+        cutoff_time: Milliseconds,
+        granted: &mut Vec<(SessionId, Lease)>,
     ) -> Option<Command> {
-        let earliest_time = watch.earliest_cancel_time.max(self.earliest_cancel_time);
         let (mut sessions, mut order_count) = (Vec::new(), 0);
-        for _ in 0..SLICE_LENGTH {
-            let has_capacity = now >= watch.next_command_time && order_count < ORDERS_PER_COMMAND;
-            let Some(session) = watch.expired.pop_front_if(|_| has_capacity) else { break };
-            if now < earliest_time {
-                self.leases.extend_lease(session, earliest_time);
-            } else if let Some(record) = ledger.sessions.get(session)
-                && record.is_protected()
-                && !self.leases.contains(session)
-            {
-                sessions.push((session, record.epoch));
-                order_count += u64::from(record.open_order_count);
+        let default_timeouts = compute_native_timeouts(&self.options.venue, None);
+        let candidates = std::iter::from_fn(|| watch.candidates.pop_first());
+        let records = candidates.take(SESSIONS_PER_COMMAND).flat_map(|id| ledger.sessions.get(id));
+        for record in records.filter(|record| record.is_protected()) {
+            let (session, login) = (record.session, record.get_login());
+            let duration_ms =
+                record.get_failover_timeout_ms().unwrap_or(default_timeouts.failover_timeout_ms);
+            match self.find_cancel_time(record, duration_ms) {
+                None => {
+                    let (state, start_time) = (LeaseState::Connected, self.get_time());
+                    let lease = Lease { login, state, start_time, duration_ms };
+                    self.leases.merge_lease(session, lease);
+                    granted.push((session, lease));
+                }
+                Some(time) if time > cutoff_time => self.leases.schedule_check(session, time),
+                Some(_) => {
+                    self.leases.schedule_check(session, cutoff_time + RETRY_INTERVAL_MS);
+                    sessions.push((session, record.epoch));
+                    order_count += u64::from(record.open_order_count);
+                }
+            }
+            if order_count >= ORDERS_PER_COMMAND {
+                break;
             }
         }
         (!sessions.is_empty()).then(|| {
-            watch.next_command_time = now + COMMAND_INTERVAL;
+            watch.next_command_time = cutoff_time + COMMAND_INTERVAL_MS;
             Command::Protection(ProtectionCommand::Disconnect(sessions.into()))
+        })
+    }
+
+    /// Returns `None` if this node has no lease for the session's last login.
+    fn find_cancel_time(
+        &self,
+        record: &SessionRecord,
+        failover_timeout_ms: u32,
+    ) -> Option<Milliseconds> {
+        let known = (self.leases.get(record.session))
+            .filter(|known| record.is_auxiliary() || !known.is_new_login(record.get_login()))?;
+        let (lease, complete_since) =
+            (known.get_effective_lease()?, self.availability.complete_since);
+        Some(match lease.start_time < complete_since {
+            // The session may have been logged in, or unable to log in, until the outage ended.
+            true => {
+                lease.get_expiry().max(complete_since + Milliseconds::from(failover_timeout_ms))
+            }
+            false => lease.get_expiry(),
         })
     }
 }

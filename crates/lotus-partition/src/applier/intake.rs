@@ -28,9 +28,8 @@ impl Applier {
                 if self
                     .get_state()
                     .is_some_and(|state| state.ledger.has_other_firm(session, firm)) => {}
-            (Upstream::Attach { session, firm, login, cancel_on_disconnect }, Some(_)) => {
-                let command =
-                    Command::Attach(Attach { session, firm, gateway, login, cancel_on_disconnect });
+            (Upstream::Attach { session, firm, login, policy }, Some(_)) => {
+                let command = Command::Attach(Attach { session, firm, gateway, login, policy });
                 self.call_sequencer(|sequencer| sequencer.append_command(&command));
             }
             (Upstream::Checkpoint(request), Some(_)) => {

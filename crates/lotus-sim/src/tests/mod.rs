@@ -3,6 +3,7 @@
 mod administration;
 mod control_log;
 mod data_loss;
+mod disconnect;
 mod fix;
 mod generations;
 mod handover;

@@ -21,7 +21,7 @@ impl RawSession {
         Self::log_on_with_fields(venue, node, sessions, number, "")
     }
 
-    fn log_on_with_fields(
+    pub fn log_on_with_fields(
         venue: &Venue,
         node: usize,
         [session, secret_owner]: [usize; 2],

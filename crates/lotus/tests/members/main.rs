@@ -5,6 +5,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod console;
+mod disconnect;
 mod feed;
 mod fix;
 mod generations;

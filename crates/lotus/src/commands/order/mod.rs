@@ -77,12 +77,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let (gateways, credentials, tls) =
         arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
-    // The order must keep resting after this process has exited.
-    let options = SessionOptions {
-        cancel_on_disconnect: false,
-        tls,
-        ..SessionOptions::new(gateways, credentials)
-    };
+    // A new order must outlive this process, and the session's other orders must stay protected.
+    let options =
+        SessionOptions { is_auxiliary: true, tls, ..SessionOptions::new(gateways, credentials) };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
     let Some(symbol) = symbol else {
         let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };

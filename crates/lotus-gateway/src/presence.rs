@@ -1,0 +1,182 @@
+//! The gateway's side of cancel on disconnect: each login's timeouts, and the leases to announce.
+
+use super::member::Member;
+use lotus_frames::{Lease, LeaseState, Milliseconds};
+use lotus_options::VenueOptions;
+use lotus_protocol::LogoutReason;
+use lotus_runtime::{System, Time};
+use lotus_types::{DisconnectPolicy, DisconnectTimeouts, SessionId};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// Stock QuickFIX tries to connect every 30 s, and its first attempt can find the gateway down.
+const FIX_RECONNECT_ALLOWANCE: Duration = Duration::from_secs(60);
+/// A close is repeated until this long after its lease has expired.
+const CLOSE_RETENTION_MS: Milliseconds = 5000;
+
+/// Converts a time of the node's clock.
+pub fn convert_to_milliseconds(time: Time) -> Milliseconds {
+    (time.0 / 1_000_000) as Milliseconds
+}
+
+/// Returns the timeouts of a native login. An idle client notices a silent gateway at its next
+/// heartbeat.
+pub fn compute_native_timeouts(
+    options: &VenueOptions,
+    grace_period: Option<Duration>,
+) -> DisconnectTimeouts {
+    compute_timeouts(options, grace_period, options.session_heartbeat_interval)
+}
+
+/// Returns the policy of a FIX logon. An engine notices a silent gateway after 2.4 intervals.
+pub(super) fn compute_fix_policy(
+    options: &VenueOptions,
+    logon: &lotus_fix::Logon,
+) -> DisconnectPolicy {
+    if !logon.cancel_on_disconnect {
+        return DisconnectPolicy::KeepOrders;
+    }
+    let detection_time = Duration::from_millis(2400) * logon.heartbeat_seconds;
+    let allowance = detection_time + FIX_RECONNECT_ALLOWANCE;
+    DisconnectPolicy::CancelOrders(compute_timeouts(options, logon.grace_period, allowance))
+}
+
+/// A `grace_period` that the login has chosen also limits its `failover_allowance`.
+fn compute_timeouts(
+    options: &VenueOptions,
+    grace_period: Option<Duration>,
+    failover_allowance: Duration,
+) -> DisconnectTimeouts {
+    match grace_period {
+        Some(period) => DisconnectTimeouts::new(period, failover_allowance.min(period)),
+        None => DisconnectTimeouts::new(options.disconnect_grace_period, failover_allowance),
+    }
+}
+
+/// The leases of one gateway's connections. The node's presence process sends them to every node.
+#[derive(Default)]
+pub struct Announcements {
+    /// Of each session's latest connection here.
+    leases: RefCell<BTreeMap<SessionId, Lease>>,
+    /// At most two for each connection. They are taken faster than logins can add them.
+    changes: RefCell<VecDeque<(SessionId, Lease)>>,
+    /// See [`set_responsive_interval`](Self::set_responsive_interval).
+    responsive_interval: Cell<(Milliseconds, Milliseconds)>,
+}
+
+impl Announcements {
+    /// A close outside `start..end` is attributed to a stall of this node, and not to the member.
+    pub fn set_responsive_interval(&self, start: Milliseconds, end: Milliseconds) {
+        self.responsive_interval.set((start, end));
+    }
+
+    /// Returns the oldest `max_count` logins and closes that have not been taken yet.
+    pub fn take_changes(&self, max_count: usize) -> Vec<(SessionId, Lease)> {
+        let mut changes = self.changes.borrow_mut();
+        let count = changes.len().min(max_count);
+        changes.drain(..count).collect()
+    }
+
+    /// Appends the leases of `max_count` sessions from `first_session` on to `output`, and returns
+    /// where to continue.
+    pub fn renew_leases(
+        &self,
+        first_session: SessionId,
+        max_count: usize,
+        now: Milliseconds,
+        output: &mut Vec<(SessionId, Lease)>,
+    ) -> Option<SessionId> {
+        let (mut leases, mut obsolete) = (self.leases.borrow_mut(), Vec::new());
+        let mut remaining = leases.range_mut(first_session..);
+        for (&session, lease) in remaining.by_ref().take(max_count) {
+            if lease.state == LeaseState::Connected {
+                lease.start_time = now;
+            } else if now > lease.get_expiry() + CLOSE_RETENTION_MS {
+                obsolete.push(session);
+            }
+            output.push((session, *lease));
+        }
+        let next_session = remaining.next().map(|(&session, _)| session);
+        obsolete.iter().for_each(|session| _ = leases.remove(session));
+        next_session
+    }
+
+    fn record_change(&self, session: SessionId, lease: Lease) {
+        self.changes.borrow_mut().push_back((session, lease));
+        let mut leases = self.leases.borrow_mut();
+        let latest = leases.entry(session).or_insert(lease);
+        if lease.state == LeaseState::Connected || latest.login == lease.login {
+            *latest = lease;
+        }
+    }
+}
+
+/// Announces the end of a connection when it is dropped, so also after a panic.
+pub(super) struct LeaseGuard {
+    announcements: Rc<Announcements>,
+    system: System,
+    session: SessionId,
+    grace_period_ms: u32,
+    /// Has the failover timeout, unless [`Member::record_end`] finds another cause than the venue.
+    final_lease: Lease,
+}
+
+impl Drop for LeaseGuard {
+    fn drop(&mut self) {
+        let start_time = convert_to_milliseconds(self.system.get_time());
+        self.announcements.record_change(self.session, Lease { start_time, ..self.final_lease });
+    }
+}
+
+impl Member {
+    /// Makes the connection count for cancel on disconnect. Its login must have been accepted.
+    pub fn start_lease(&mut self) {
+        let timeouts = match self.policy {
+            DisconnectPolicy::Auxiliary => return,
+            DisconnectPolicy::CancelOrders(timeouts) => timeouts,
+            // A partition keeps the previous policy until this connection has attached to it.
+            DisconnectPolicy::KeepOrders => compute_native_timeouts(&self.gateway.options, None),
+        };
+        let lease = Lease {
+            login: self.login,
+            state: LeaseState::Connected,
+            start_time: convert_to_milliseconds(self.get_time()),
+            duration_ms: timeouts.failover_timeout_ms,
+        };
+        self.gateway.announcements.record_change(self.session, lease);
+        self.lease_guard = Some(Box::new(LeaseGuard {
+            announcements: self.gateway.announcements.clone(),
+            system: self.gateway.system.clone(),
+            session: self.session,
+            grace_period_ms: timeouts.grace_period_ms,
+            final_lease: Lease { state: LeaseState::Closed, ..lease },
+        }));
+    }
+
+    /// Records why the connection ends. `reason` is `None` if the client has closed it.
+    #[cold]
+    pub fn record_end(&mut self, reason: Option<LogoutReason>) {
+        let now = convert_to_milliseconds(self.get_time());
+        let Some(guard) = &mut self.lease_guard else { return };
+        // The native protocol accepts a login before the partitions have checked it.
+        let is_refused = match reason {
+            Some(LogoutReason::Superseded) => {
+                self.attachments.iter().all(|attachment| attachment.session_epoch == 0)
+                    && self.unannounced_count > 0
+            }
+            Some(LogoutReason::InvalidReportNumber) => {
+                self.last_request_id.0 == 0
+                    || self.attachments.iter().all(|attachment| attachment.settled_nonce.is_none())
+            }
+            _ => false,
+        };
+        let (start, end) = guard.announcements.responsive_interval.get();
+        if is_refused {
+            guard.final_lease.state = LeaseState::Refused;
+        } else if reason != Some(LogoutReason::Move) && (start..end).contains(&now) {
+            guard.final_lease.duration_ms = guard.grace_period_ms;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The orders that a pending cancel on disconnect must leave, because an auxiliary login entered them.
+
+use crate::sessions::SessionRecord;
+use lotus_book::RestingOrder;
+use lotus_types::{OrderId, Quantity, ReportKind, SessionId, Symbol};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Holds only live orders.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ExemptOrders(BTreeMap<SessionId, BTreeSet<(Symbol, OrderId)>>);
+
+impl ExemptOrders {
+    pub fn contains_order(&self, symbol: Symbol, order: &RestingOrder) -> bool {
+        self.0.get(&order.session).is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
+    }
+
+    /// Makes the policy of an ordinary login cover all of the session's orders.
+    pub fn remove_session(&mut self, session: SessionId) {
+        self.0.remove(&session);
+    }
+
+    /// Follows a report of a session whose last login is auxiliary.
+    #[cold]
+    pub fn handle_report(&mut self, record: &SessionRecord, symbol: Symbol, kind: &ReportKind) {
+        let orders = self.0.entry(record.session).or_default();
+        match *kind {
+            ReportKind::Accepted { order_id, .. } if record.cancel_on_disconnect => {
+                orders.insert((symbol, order_id));
+            }
+            ReportKind::Replaced { order_id, new_order_id, .. } => {
+                let was_exempt = orders.remove(&(symbol, order_id));
+                orders.extend(was_exempt.then_some((symbol, new_order_id)));
+            }
+            ReportKind::Canceled { order_id, .. }
+            | ReportKind::Executed { order_id, open_quantity: Quantity(0), .. } => {
+                orders.remove(&(symbol, order_id));
+            }
+            _ => {}
+        }
+        if orders.is_empty() {
+            self.remove_session(record.session);
+        }
+    }
+}

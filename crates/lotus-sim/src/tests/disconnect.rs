@@ -1,0 +1,359 @@
+//! When cancel on disconnect fires, for each kind of login and fault. Times come from the journal.
+
+use super::scenarios::{
+    GATEWAY, PARTITION, REPLICAS, ROUND_TRIP, create_kill, create_order, run_fault, run_script,
+};
+use crate::client::{Member, Workload};
+use crate::clock::WALL_TIME_ORIGIN;
+use crate::fault::{Fault, list_two_way_links};
+use crate::network::{Service, get_address};
+use crate::plan::{Plan, SECRET};
+use crate::random::{MILLISECOND, Random, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_check::{CheckOptions, PartitionChecker};
+use lotus_client::{Credentials, FixSessionState, OrderSession, SessionOptions, SessionState};
+use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID, message_type, tag};
+use lotus_node::Node;
+use lotus_options::VenueOptions;
+use lotus_protocol::{ClientMessage, PartitionPosition};
+use lotus_types::{
+    Action, CancelReason, JournalRecord, OrderId, Price, Quantity, Report, ReportKind, SessionId,
+    Side, Timestamp,
+};
+use std::ops::Range;
+use std::time::Duration;
+
+const SESSION: SessionId = SessionId(0);
+/// The venue's default, and also its heartbeat interval.
+const GRACE_PERIOD: Duration = Duration::from_secs(10);
+const ONE_SECOND: Option<Duration> = Some(Duration::from_secs(1));
+const SERVICES: [Service; 2] = [Service::Order, Service::Fix];
+
+fn run_seeds(seeds: Range<u64>, script: impl Fn(&mut Simulation, u64) -> Verdict) {
+    run_with_grace_period(GRACE_PERIOD, seeds, script);
+}
+
+/// Runs `script` with `SESSION` disconnected, and then checks the journal.
+fn run_with_grace_period(
+    grace_period: Duration,
+    seeds: Range<u64>,
+    script: impl Fn(&mut Simulation, u64) -> Verdict,
+) {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.member_count, plan.subscriber_count, plan.fix_garble_percent) = (2, 1, None);
+        plan.venue = VenueOptions {
+            cancel_on_disconnect: true,
+            disconnect_grace_period: grace_period,
+            session_heartbeat_interval: grace_period,
+            order_deadline: Duration::from_millis(100),
+            ..VenueOptions::default()
+        };
+    };
+    for seed in seeds {
+        let violations = run_script(seed, adjust_plan, |simulation, _| {
+            simulation.access_member(0, Member::disconnect);
+            simulation.run_for(2 * SECOND)?;
+            script(simulation, seed)?;
+            // The scripts check the times, also around refused logins, which the log does not show.
+            let options = CheckOptions {
+                has_unrecorded_history: true,
+                skips_grace_check: true,
+                ..CheckOptions::default()
+            };
+            let recording = Default::default();
+            let mut checker = PartitionChecker::new(PARTITION, &recording, options);
+            simulation.read_journals().unwrap()[0].iter().for_each(|it| checker.check_record(it));
+            Err(checker.finish().violations)
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+/// Starts a new client of `SESSION`, which enters the day order `order_id`.
+fn start_client(
+    simulation: &mut Simulation,
+    service: Service,
+    order_id: u64,
+    adjust_options: impl FnOnce(&mut SessionOptions),
+) -> Verdict {
+    simulation.run_for(ROUND_TRIP)?;
+    let Simulation { now, ref plan, .. } = *simulation;
+    let credentials = Credentials { session: SESSION, secret: SECRET };
+    let mut options = SessionOptions::new([get_address(GATEWAY, service)], credentials);
+    adjust_options(&mut options);
+    let wall_time = Timestamp(WALL_TIME_ORIGIN + now);
+    let mut state = match service {
+        Service::Fix => OrderSession::Fix(FixSessionState::new(options, 1, now, wall_time).into()),
+        _ => OrderSession::Native(SessionState::new(options, None, now, wall_time)),
+    };
+    state.connect(now);
+    let (host, workload) = (plan.get_member_host(0), Workload::new(plan, Random::new(0)));
+    simulation.members[0] =
+        Member::new(host, SESSION, (state, None), plan.traffic, workload, Random::new(0));
+    simulation.network.wake_host(host, now);
+    simulation.run_for(10 * ROUND_TRIP)?;
+    submit_action(simulation, create_order(order_id, Side::Buy, 10))
+}
+
+fn submit_action(simulation: &mut Simulation, action: Action) -> Verdict {
+    let symbol = simulation.plan.instruments[0].symbol;
+    simulation.members[0].reports.clear();
+    simulation.access_member(0, |member, context| member.send_request(symbol, action, context));
+    simulation.run_for(2 * ROUND_TRIP)?;
+    let kind = simulation.members[0].reports.last().expect("the request has an outcome").kind;
+    assert!(matches!(kind, ReportKind::Accepted { .. } | ReportKind::Replaced { .. }), "{kind:?}");
+    Ok(())
+}
+
+/// Closes the client's connection, and returns the time.
+fn stop_client(simulation: &mut Simulation) -> u64 {
+    simulation.access_member(0, Member::disconnect);
+    simulation.now
+}
+
+/// Asserts that exactly `expected_ids` are canceled, each within `delay_ms` after `start_time`.
+fn assert_canceled(
+    simulation: &mut Simulation,
+    expected_ids: &[u64],
+    start_time: u64,
+    delay_ms: Range<u64>,
+) -> Verdict {
+    let end_time = start_time + delay_ms.end * MILLISECOND;
+    simulation.run_for(end_time.saturating_sub(simulation.now) + SECOND)?;
+    let mut actual_ids = Vec::new();
+    for record in &simulation.read_journals().unwrap()[0] {
+        if let JournalRecord::Report(SESSION, Report { timestamp, kind, .. }) = *record
+            && let ReportKind::Canceled { order_id, reason: CancelReason::Disconnected, .. } = kind
+        {
+            let actual_ms = timestamp.0.saturating_sub(WALL_TIME_ORIGIN + start_time) / MILLISECOND;
+            assert!(delay_ms.contains(&actual_ms), "after {actual_ms} ms, expected {delay_ms:?}");
+            actual_ids.push(order_id.0);
+        }
+    }
+    assert_eq!(actual_ids, expected_ids);
+    Ok(())
+}
+
+#[test]
+fn cancels_after_the_grace_period_that_a_login_has_chosen() {
+    run_seeds(0..4, |simulation, seed| {
+        let service = SERVICES[seed as usize % 2];
+        start_client(simulation, service, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        simulation.run_for(5 * SECOND)?;
+        stop_client(simulation);
+        simulation.run_for(950 * MILLISECOND)?;
+        simulation.access_member(0, |member, context| member.reconnect(false, context));
+        simulation.run_for(2 * SECOND)?;
+        let stop_time = stop_client(simulation);
+        assert_canceled(simulation, &[1], stop_time, 1000..1200)
+    });
+}
+
+#[test]
+fn limits_the_failover_allowance_to_a_chosen_grace_period() {
+    run_seeds(0..2, |simulation, seed| {
+        let service = SERVICES[seed as usize];
+        start_client(simulation, service, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        simulation.start_fault(&create_kill(&[GATEWAY]));
+        assert_canceled(simulation, &[1], simulation.now, 2000..3200)
+    });
+}
+
+#[test]
+fn notices_a_silent_client_sooner_if_it_has_chosen_a_short_grace_period() {
+    run_seeds(0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        assert_canceled(simulation, &[1], simulation.now, 3900..4200)
+    });
+}
+
+#[test]
+fn keeps_all_orders_of_a_session_whose_last_login_has_opted_out() {
+    run_seeds(0..2, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        stop_client(simulation);
+        start_client(simulation, SERVICES[seed as usize], 2, |it| it.cancel_on_disconnect = false)?;
+        let stop_time = stop_client(simulation);
+        assert_canceled(simulation, &[], stop_time, 0..12_000)
+    });
+}
+
+#[test]
+fn ignores_an_auxiliary_login_and_the_orders_that_it_enters() {
+    run_seeds(0..2, |simulation, seed| {
+        start_client(simulation, SERVICES[seed as usize], 1, |_| {})?;
+        let stop_time = stop_client(simulation);
+        start_client(simulation, Service::Order, 2, |options| options.is_auxiliary = true)?;
+        for (order_id, new_order_id) in [(OrderId(1), OrderId(3)), (OrderId(2), OrderId(4))] {
+            let (side, price, quantity) = (Side::Buy, Price(50), Quantity(20));
+            let replace = Action::Replace { order_id, new_order_id, side, price, quantity };
+            submit_action(simulation, replace)?;
+        }
+        assert_canceled(simulation, &[3], stop_time, 10_000..10_200)?;
+        submit_action(simulation, create_order(5, Side::Buy, 10))?;
+        stop_client(simulation);
+        assert_canceled(simulation, &[3], stop_time, 10_000..33_000)
+    });
+}
+
+/// Returns a login that the venue refuses for its sequence number, its epoch or its position.
+fn encode_refused_login(kind: u64, now: u64) -> (Service, Vec<u8>) {
+    let mut output = Output::default();
+    output.wall_time = Timestamp(WALL_TIME_ORIGIN + now);
+    if kind == 0 {
+        let ids = ["0", VENUE_COMP_ID].map(|id| CompId::from(id).unwrap());
+        Link::new(ids, 1, 1, 30, 0).send_message(&mut output, message_type::LOGON, |writer| {
+            writer.put_value(tag::ENCRYPT_METHOD, 0_u32).put_value(tag::HEART_BT_INT, 30_u32);
+            writer.put_text(tag::PASSWORD, SECRET.expose_hex());
+        });
+        return (Service::Fix, output.bytes);
+    }
+    let (login_epoch, last_report_number) =
+        if kind == 1 { (1, 0) } else { (output.wall_time.0 / 1000, 99) };
+    let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
+    let login = ClientMessage::Login {
+        protocol_version: 1,
+        session: SESSION,
+        secret: SECRET,
+        login_epoch,
+        cancel_on_disconnect: true,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
+        partitions: vec![position],
+    };
+    login.encode(&mut output.bytes);
+    (Service::Order, output.bytes)
+}
+
+#[test]
+fn cancels_in_time_while_logins_are_refused() {
+    run_seeds(0..3, |simulation, kind| {
+        start_client(simulation, Service::Fix, 1, |_| {})?;
+        simulation.run_for(2 * SECOND)?;
+        let stop_time = stop_client(simulation);
+        for _ in 0..4 {
+            simulation.run_for(3 * SECOND)?;
+            let Simulation { network, plan, now, .. } = simulation;
+            let (service, bytes) = encode_refused_login(kind, *now);
+            let address = get_address(GATEWAY, service);
+            let endpoint = network.connect(plan.get_member_host(0), address, *now);
+            assert_eq!(network.send(endpoint, &bytes, *now), bytes.len());
+        }
+        assert_canceled(simulation, &[1], stop_time, 10_000..10_200)
+    });
+}
+
+/// For `duration`, kills, pauses or isolates one matching node after the other.
+fn fail_nodes_in_turn(simulation: &mut Simulation, kind: u64, duration: u64) -> Verdict {
+    let end_time = simulation.now + duration;
+    for node in REPLICAS.into_iter().cycle() {
+        let fault = match kind % 4 {
+            0 => create_kill(&[node]),
+            1 => Fault::Pause { nodes: vec![node] },
+            2 => Fault::Cut { links: list_two_way_links(&[node], &[0, 1, 2, 3]) },
+            _ => Fault::CrashProcess { node, name: "presence".to_owned() },
+        };
+        run_fault(simulation, &fault, 1200 * MILLISECOND)?;
+        simulation.wait_until_healthy()?;
+        simulation.run_for(600 * MILLISECOND)?;
+        if simulation.now >= end_time {
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn cancels_in_time_through_repeated_leader_changes() {
+    run_seeds(0..8, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |_| {})?;
+        let stop_time = stop_client(simulation);
+        fail_nodes_in_turn(simulation, seed, 13 * SECOND)?;
+        assert_canceled(simulation, &[1], stop_time, 10_000..12_000)
+    });
+}
+
+#[test]
+fn cancels_in_time_through_repeated_leader_changes_after_a_restart_of_the_cluster() {
+    run_seeds(0..4, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |options| {
+            options.disconnect_grace_period = Some(GRACE_PERIOD / 2);
+        })?;
+        stop_client(simulation);
+        run_fault(simulation, &create_kill(&[0, 1, 2, 3]), 20 * SECOND)?;
+        let restart_time = simulation.now;
+        simulation.run_for(3 * SECOND)?;
+        fail_nodes_in_turn(simulation, seed, 12 * SECOND)?;
+        assert_canceled(simulation, &[1], restart_time, 10_000..14_000)
+    });
+}
+
+#[test]
+fn keeps_the_orders_of_a_connected_client_with_the_shortest_grace_period_through_faults() {
+    run_seeds(0..4, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        fail_nodes_in_turn(simulation, seed, 5 * SECOND)?;
+        for duration in [900 * MILLISECOND, 5 * SECOND] {
+            run_fault(simulation, &Fault::Pause { nodes: vec![0, 1, 2, 3] }, duration)?;
+            simulation.run_for(2 * SECOND)?;
+        }
+        assert_canceled(simulation, &[], simulation.now, 0..2000)
+    });
+}
+
+#[test]
+fn keeps_the_orders_of_a_connected_client_whose_timeouts_are_shorter_than_a_round() {
+    run_with_grace_period(Duration::from_millis(100), 0..8, |simulation, seed| {
+        simulation.run_for(seed * 125 * MILLISECOND)?;
+        start_client(simulation, Service::Order, 1, |_| {})?;
+        // The failover delays the attach until after the login's announcement.
+        let pause = Fault::Pause { nodes: Vec::from_iter(simulation.find_leader(PARTITION)) };
+        simulation.access_member(0, |member, context| member.reconnect(false, context));
+        run_fault(simulation, &pause, SECOND)?;
+        assert_canceled(simulation, &[], simulation.now, 0..1000)
+    });
+}
+
+#[test]
+fn cancels_in_time_through_short_stalls_of_the_whole_cluster() {
+    run_seeds(0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |_| {})?;
+        let stop_time = stop_client(simulation);
+        for _ in 0..7 {
+            simulation.run_for(1500 * MILLISECOND)?;
+            run_fault(simulation, &Fault::Pause { nodes: vec![0, 1, 2, 3] }, 300 * MILLISECOND)?;
+        }
+        assert_canceled(simulation, &[1], stop_time, 10_000..11_000)
+    });
+}
+
+/// The client has a heartbeat interval of 30 s, so its failover timeout is 10 + 72 + 60 s.
+#[test]
+fn waits_for_two_attempts_of_a_stock_fix_engine_if_the_venue_ended_its_connection() {
+    run_seeds(0..5, |simulation, kind| {
+        start_client(simulation, Service::Fix, 1, |_| {})?;
+        let fault_time = simulation.now;
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        if kind == 0 {
+            simulation.nodes[GATEWAY].access_venue(fault_time, Node::prepare_to_stop);
+            simulation.run_for(5 * ROUND_TRIP)?;
+        }
+        let fault = match kind {
+            0 | 1 => create_kill(&[GATEWAY]),
+            2 => create_kill(&[0, 1, 2, 3]),
+            3 => Fault::CrashProcess { node: GATEWAY, name: "router".to_owned() },
+            _ => Fault::Pause { nodes: vec![GATEWAY] },
+        };
+        simulation.start_fault(&fault);
+        simulation.run_for(SECOND)?;
+        simulation.access_member(0, |member, context| member.pause_until(context.now, context));
+        stop_client(simulation);
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(&fault);
+        match kind {
+            0 => assert_canceled(simulation, &[1], fault_time, 142_000..143_200),
+            _ => assert_canceled(simulation, &[], fault_time, 0..61_000),
+        }
+    });
+}
