@@ -32,6 +32,15 @@ Three failures of its first runs against `c7d5adb` were its own. It took feed re
 unique only in an instrument. It did not record replaces, so it objected to cancels that followed a failed one. And its subscriber
 that stays at a stale node stayed forever at a replica that had been moved away.
 
+These runs used release builds and 6 nodes, on 32 cores that compilers shared at load averages of 15 to 60. That is the
+probable cause of the refusals. None found a fault in the venue.
+
+| Seed | Commit | Rate | `order_deadline` | Requests | Refused | Faults | Longest gap with a quorum | Checks after the load |
+|---|---|---|---|---|---|---|---|---|
+| 3 | `c7d5adb` | 120,000 | 5 ms | 3,233,932 | 45% | 7 | 765 ms | 7.9 s |
+| 6 | `932138c` | 120,000 | 5 ms | 2,868,628 | 43% | 6 | 137 ms | 5.9 s |
+| 7 | `932138c` | 12,000 | 30 ms | 1,444,708 | 0.8% | 18, of every kind | 125 ms | 8.5 s |
+
 ## Method of the Python check
 
 A Python client, book and checker followed the documents alone. The first version
