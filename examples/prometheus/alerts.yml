@@ -20,6 +20,10 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "Partition {{ $labels.partition }} has no leader" }
+      - alert: LotusPartitionLostData
+        expr: max by (partition) (lotus_partition_loss_proven) == 1
+        labels: { severity: critical }
+        annotations: { summary: "Partition {{ $labels.partition }} has lost committed entries and stopped" }
       - alert: LotusStandbyLagging
         expr: max by (partition) (lotus_partition_lagging_standbys) > 0
         for: 2m

@@ -9,6 +9,7 @@ tests:
       - { series: 'lotus_partition_trading{partition="0",instance="a"}', values: 1+0x40 0+0x40 }
       - { series: 'lotus_partition_trading{partition="0",instance="b"}', values: 0+0x81 }
       - { series: 'lotus_partition_trading{partition="1",instance="a"}', values: 1+0x40 stale }
+      - { series: 'lotus_partition_loss_proven{partition="0"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_partition_lagging_standbys{partition="0"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="0.002048"}', values: 0+100x40 4000+0x40 }
       - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="0.008192"}', values: 0+100x81 }
@@ -29,6 +30,7 @@ tests:
           - { labels: '{alertname="LotusNodeDown"}', value: 1 }
           - { labels: '{alertname="LotusNodeNotReady"}', value: 1 }
           - { labels: '{alertname="LotusPartitionNotTrading"}', value: 2 }
+          - { labels: '{alertname="LotusPartitionLostData"}', value: 1 }
           - { labels: '{alertname="LotusStandbyLagging"}', value: 1 }
           - { labels: '{alertname="LotusSlowResponses"}', value: 1 }
           - { labels: '{alertname="LotusManyRefusals"}', value: 1 }

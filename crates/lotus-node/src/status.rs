@@ -56,7 +56,10 @@ impl NodeStatus {
     pub fn check_restoration(&self) -> Result<(), &'static str> {
         // No group depends on a learner yet, so healing takes no gateway out of service.
         let is_restored = |replica: &GroupStatus| replica.is_learner || replica.is_restored();
-        if !self.control.has_synchronized_layout {
+        let replicas = self.partitions.iter().map(|partition| &partition.replica);
+        if replicas.chain(&self.control.replica).any(GroupStatus::is_loss_proven) {
+            Err("a group has lost committed entries and waits for an operator")
+        } else if !self.control.has_synchronized_layout {
             Err("the node is fetching the layout")
         } else if !self.control.replica.iter().all(is_restored) {
             Err("the control replica is recovering")

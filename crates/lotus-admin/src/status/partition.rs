@@ -63,10 +63,12 @@ impl PartitionSummary {
     /// Returns whether the partition has no leader and waits for something that an operator can
     /// override.
     pub fn can_force_recovery(&self) -> bool {
-        // While a replica repeats its probes, it is briefly in that phase and cannot be forced.
-        let majority_loss = format_variant(RecoveryPhase::MajorityLostData);
-        let is_waiting =
-            |replica: &ReplicaSummary| replica.can_force_recovery || replica.state == majority_loss;
+        // While a replica repeats its probes, it is briefly in such a phase and cannot be forced.
+        let phases =
+            [RecoveryPhase::MajorityLostData, RecoveryPhase::LossProven].map(format_variant);
+        let is_waiting = |replica: &ReplicaSummary| {
+            replica.can_force_recovery || phases.contains(&replica.state)
+        };
         self.leader.is_none() && self.replicas.iter().any(is_waiting)
     }
 
@@ -83,7 +85,9 @@ impl PartitionSummary {
             nodes.sort();
             nodes
         };
-        if let Some(replica) =
+        if !list_replicas(&format_variant(RecoveryPhase::LossProven)).is_empty() {
+            "an operator, because committed entries are provably lost".to_owned()
+        } else if let Some(replica) =
             list_replicas(&format_variant(RecoveryPhase::MajorityLostData)).first()
         {
             let nodes = sort_nodes(replica);

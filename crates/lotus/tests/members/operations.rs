@@ -3,9 +3,11 @@
 use crate::venue::*;
 use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_config::Durability;
-use lotus_types::{PartitionId, Symbol};
+use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
+use lotus_types::{NodeId, PartitionId, Symbol};
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::sync::Arc;
 
 impl Venue {
     /// A replica can also be forced while a link is still coming up, so this waits until every
@@ -31,6 +33,26 @@ impl Venue {
             }
             self.cluster.start_node(node).unwrap();
         }
+    }
+
+    /// Copies what `lotus init` writes for `node` over its data directory.
+    fn copy_initial_data(&self, node: u16) {
+        let (config, source) = (self.cluster.get_config(), tempfile::tempdir().unwrap());
+        let placement = lotus_admin::compute_placement(config);
+        let groups = lotus_replication::list_founded_groups(&placement, NodeId(node));
+        let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: node };
+        create_store(Arc::new(OsFileSystem), source.path(), identity, &groups).unwrap();
+        let log = config.nodes[usize::from(node)].data_directory.join("log");
+        fs::create_dir_all(&log).unwrap();
+        for entry in fs::read_dir(source.path().join("log")).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), log.join(entry.file_name())).unwrap();
+        }
+    }
+
+    fn wait_for_state(&self, partition: usize, state: &str) {
+        self.wait_for_status(|status| {
+            status.partitions[partition].replicas.iter().all(|replica| replica.state == state)
+        });
     }
 
     fn verify_journals(&self) {
@@ -241,5 +263,66 @@ fn hands_over_the_partitions_of_a_node_with_slow_links() {
 
     venue.wait_for_status(|status| status.is_trading && count_leaderships(status) == 0);
     venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99"), 0);
+    venue.verify_journals();
+}
+
+#[test]
+fn neither_loses_nor_counts_a_log_because_of_the_directory_from_init() {
+    let venue = Venue::start();
+    venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);
+    venue.cluster.stop().unwrap();
+    (0..3).for_each(|node| venue.copy_initial_data(node));
+    venue.cluster.start().unwrap();
+    venue.wait_until_replicated();
+    venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
+
+    venue.cluster.stop().unwrap();
+    for node in 0..2 {
+        venue.cluster.wipe_node(node).unwrap();
+        venue.copy_initial_data(node);
+    }
+    venue.cluster.start().unwrap();
+    (0..3).for_each(|partition| venue.wait_for_state(partition, "majority_lost_data"));
+}
+
+#[test]
+fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
+    let venue = Venue::start();
+    let (cluster, partition) = (&venue.cluster, SYMBOL.get_partition(PARTITION_COUNT));
+    venue.wait_until_replicated();
+    cluster.stop().unwrap();
+    (0..2).for_each(|node| cluster.save_node_data(node).unwrap());
+    cluster.start().unwrap();
+    venue.wait_until_replicated();
+    cluster.stop_nodes(&[2]).unwrap();
+    venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 1"), 0);
+    venue.wait_for_status(|status| {
+        let get_commit_index = |node: usize| {
+            let partitions = &status.nodes[node].parsed_status.as_ref()?.partitions;
+            Some(partitions[usize::from(partition.0)].replica.commit_index)
+        };
+        get_commit_index(0) == get_commit_index(1)
+    });
+
+    // Without node 1, node 2 learns the commit position of node 0 but copies no entry.
+    cluster.kill_nodes(&[1]).unwrap();
+    cluster.start_node(2).unwrap();
+    venue.wait_until_operator_is_needed();
+    cluster.kill_nodes(&[0]).unwrap();
+    for node in 0..2 {
+        cluster.rollback_node(node).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    venue.wait_for_state(partition.0.into(), "loss_proven");
+
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("provably lost") && text.contains("force-recovery"), "{text}");
+    let body = venue.send_http(0, "GET /ready", &[]).body;
+    assert!(body.contains("has lost committed entries"), "{body}");
+    let series = format!("lotus_partition_loss_proven{{partition=\"{partition}\"}}");
+    assert_eq!(crate::monitoring::sum_series(&venue, &[0, 1, 2], &series), 3);
+
+    venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    venue.wait_until_replicated();
     venue.verify_journals();
 }

@@ -39,7 +39,7 @@ const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
 ];
 
-const PARTITION_GAUGES: [Gauge<PartitionStatus>; 8] = [
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 9] = [
     ("partition_trading", "Whether this replica accepts orders", |status| {
         Some((status.phase == PartitionPhase::Trading).into())
     }),
@@ -61,6 +61,11 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 8] = [
     ("partition_missing_entries", "Retained entries that the replica has yet to fetch", |status| {
         Some(status.replica.history.missing_entry_count)
     }),
+    (
+        "partition_loss_proven",
+        "1 if the partition has lost committed entries and stopped",
+        |status| Some(status.replica.is_loss_proven().into()),
+    ),
 ];
 
 pub(super) fn create_routes() -> Router<Api> {
