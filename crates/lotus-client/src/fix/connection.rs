@@ -101,12 +101,13 @@ impl Connection {
                     ledger.resend_requests(link, output, link.get_resend_range(message)?)
                 }
                 LOGOUT | REJECT => return Ok(Some(read_logout(message))),
-                NEWS if ledger.has_reports()
-                    && message.find_field(tag::HEADLINE)?
-                        == Some(lotus_fix::HISTORY_CHANGED_HEADLINE) =>
+                NEWS if message.find_field(tag::HEADLINE)?
+                    == Some(lotus_fix::HISTORY_CHANGED_HEADLINE) =>
                 {
                     let text: &str = message.get_field(tag::TEXT)?;
-                    return Ok(Some(create_logout(LogoutReason::InvalidReportNumber, text)));
+                    if !ledger.follow_fork(text) {
+                        return Ok(Some(create_logout(LogoutReason::InvalidReportNumber, text)));
+                    }
                 }
                 BUSINESS_MESSAGE_REJECT
                     if message.get_field(tag::BUSINESS_REJECT_REASON) != Ok("1") =>

@@ -50,8 +50,15 @@ impl Ledger {
         }
     }
 
-    pub fn has_reports(&self) -> bool {
-        self.report_numbers.iter().any(|&number| number > 0)
+    /// Enters the generation that `text` announces. Returns false if a report passed on is void.
+    pub fn follow_fork(&mut self, text: &str) -> bool {
+        let numbers = Vec::from_iter(text.split(' ').filter_map(|word| word.parse::<u64>().ok()));
+        let [partition, last_number, generation] = numbers[..] else { return false };
+        let Some(number) = self.report_numbers.get_mut(partition as usize) else { return false };
+        if *number > 0 && *number == last_number {
+            *number = generation;
+        }
+        *number <= last_number || *number >= generation
     }
 
     pub fn get_partition_count(&self) -> u16 {
