@@ -289,12 +289,20 @@ impl Member {
             );
             return Err(Logout::with_text(LogoutReason::Move, text));
         }
-        if has_adapter && !attachment.is_confirmed {
-            // After a forced recovery, the position that the venue saved can be beyond the log. The
-            // member cannot choose another, so it must not be locked out.
-            attachment.set_delivered(attachment.delivered.min(attached.last_report_number));
-        }
         if attachment.delivered > attached.last_report_number {
+            // Only the position in a native login is a member's claim. The venue has produced any
+            // other, so the leader must learn that its log lacks that report.
+            if has_adapter || attachment.is_confirmed {
+                let replay = Upstream::Replay {
+                    session: attached.session,
+                    after_number: attachment.delivered,
+                };
+                if let Some(stream) = self.get_route(partition).get_stream() {
+                    self.send_upstream(partition, stream, &replay);
+                }
+                let text = format_args!("partition {partition} has lost reports of this session");
+                return Err(Logout::with_text(LogoutReason::Move, text));
+            }
             let text = format_args!(
                 "last_report_number is {} in partition {partition}, but its last report is {}",
                 attachment.delivered, attached.last_report_number

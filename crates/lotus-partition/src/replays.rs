@@ -23,6 +23,17 @@ pub struct ReplayQuery {
 }
 
 impl ReplayQuery {
+    /// Describes the loss that this query proves by starting beyond the log. A gateway asks only
+    /// from positions that the venue has produced, never from a member's unchecked claim.
+    pub(crate) fn find_loss(&self, ledger: &Ledger) -> Option<String> {
+        let Self { session, after_number, .. } = *self;
+        let last_number = ledger
+            .sessions
+            .get_last_report_number(session)
+            .max(ledger.generations.get_current_number());
+        (after_number > last_number).then(|| format!("session {session} has received report {after_number}, but its last in the log is {last_number}"))
+    }
+
     fn find_fork(&self, ledger: &Ledger) -> Option<Fork> {
         ledger.generations.find_fork(NumberedStream::Reports(self.session), self.after_number)
     }

@@ -286,7 +286,7 @@ impl Applier {
         let partition = &self.partition;
         let result = state.apply_slice(partition, &mut self.streams);
         if let Some(evidence) = self.streams.loss_evidence.take() {
-            tracing::error!(partition = %partition.id, evidence, "committed entries are lost");
+            partition.group.report_loss(&evidence);
         }
         match result {
             Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_) | ApplyError::WouldBlock(_)) => {
@@ -332,7 +332,9 @@ impl Process for Applier {
         if self.streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
             return Ok(());
         }
-        if let Some(gap) =
+        if let Some(evidence) = self.get_state().and_then(|state| query.find_loss(&state.ledger)) {
+            self.partition.group.report_loss(&evidence);
+        } else if let Some(gap) =
             self.get_state().and_then(|state| self.replays.find_gap(query, &state.ledger))
         {
             self.streams.send(query.gateway, &gap);

@@ -119,6 +119,19 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
     }
 }
 
+/// Returns every replica to its backed-up disk while `stopped_nodes` restart.
+fn roll_back_replicas(simulation: &mut Simulation, stopped_nodes: &[usize]) -> Verdict {
+    simulation.start_fault(&create_kill(stopped_nodes));
+    REPLICAS.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
+    simulation.end_fault(&create_kill(stopped_nodes));
+    simulation.run_for(5 * SECOND)
+}
+
+fn has_proven_loss(simulation: &Simulation, partition: lotus_types::PartitionId) -> bool {
+    let mut statuses = simulation.nodes.iter().filter_map(|node| node.get_group_status(partition));
+    statuses.all(|status| status.is_loss_proven())
+}
+
 #[test]
 fn stops_a_partition_whose_log_ends_before_the_position_of_a_gateway() {
     for seed in 0..4 {
@@ -128,20 +141,68 @@ fn stops_a_partition_whose_log_ends_before_the_position_of_a_gateway() {
             |simulation, _| {
                 REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
                 send_action(simulation, create_order(1, Side::Buy, 10))?;
-                simulation.start_fault(&create_kill(&REPLICAS));
-                REPLICAS
-                    .iter()
-                    .for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
-                simulation.end_fault(&create_kill(&REPLICAS));
-                simulation.run_for(5 * SECOND)?;
-                let report_count = simulation.members[0].reports.len();
 
-                send_traffic(simulation, 100)?;
+                roll_back_replicas(simulation, &REPLICAS)?;
 
-                assert_eq!(simulation.members[0].reports.len(), report_count);
+                assert!(has_proven_loss(simulation, PARTITION));
                 Ok(())
             },
         );
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
+}
+
+#[test]
+fn stops_only_the_member_if_its_own_claim_is_beyond_the_log() {
+    let violations = run_script(
+        0,
+        |_| {},
+        |simulation, _| {
+            REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+
+            let events = roll_back_replicas(simulation, &[0, 1, 2, GATEWAY]).unwrap_err();
+
+            assert!(events[0].contains("InvalidReportNumber"), "{events:?}");
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                member.pause_until(u64::MAX, context)
+            });
+            simulation.run_for(2 * SECOND)?;
+            assert!(simulation.find_leader(PARTITION).is_some());
+            Ok(())
+        },
+    );
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() {
+    let adjust_plan = |plan: &mut Plan| {
+        let create_node = |id: u16| crate::plan::NodePlan {
+            zone: id % 3,
+            is_matching: id < 9,
+            is_gateway: id == 9,
+            drift_ppm: 0,
+        };
+        plan.nodes = (0..10).map(create_node).collect();
+        (plan.partition_count, plan.probe_symbols) = (3, crate::plan::list_probe_symbols(3));
+        plan.fix_garble_percent = Some(0);
+    };
+    let violations = run_script(0, adjust_plan, |simulation, _| {
+        let (symbol, voters) = (simulation.plan.probe_symbols[0], get_status(simulation, 0).voters);
+        assert!(voters.iter().all(|node| REPLICAS.contains(&node.get_index())), "{voters:?}");
+        simulation.run_for(SECOND)?;
+        REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
+        simulation.access_member(0, |member, context| {
+            member.send_request(symbol, create_order(1, Side::Buy, 10), context);
+        });
+        // The member confirms the report.
+        simulation.run_for(2 * SECOND)?;
+
+        roll_back_replicas(simulation, &[0, 1, 2, 9])?;
+
+        assert!(has_proven_loss(simulation, PARTITION));
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
