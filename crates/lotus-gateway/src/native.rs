@@ -92,6 +92,7 @@ impl Session {
             (true, _) => DisconnectPolicy::Auxiliary,
             (false, true) => DisconnectPolicy::CancelOrders(compute_native_timeouts(
                 &gateway.options,
+                &gateway.reference,
                 grace_period,
             )),
             (false, false) => DisconnectPolicy::KeepOrders,

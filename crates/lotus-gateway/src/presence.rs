@@ -1,6 +1,7 @@
 //! The gateway's side of cancel on disconnect: each login's timeouts, and the leases to announce.
 
 use super::member::Member;
+use lotus_access::Reference;
 use lotus_frames::{Lease, LeaseState, Milliseconds};
 use lotus_options::VenueOptions;
 use lotus_protocol::LogoutReason;
@@ -25,14 +26,15 @@ pub fn convert_to_milliseconds(time: Time) -> Milliseconds {
 /// heartbeat.
 pub fn compute_native_timeouts(
     options: &VenueOptions,
+    reference: &Reference,
     grace_period: Option<Duration>,
 ) -> DisconnectTimeouts {
-    compute_timeouts(options, grace_period, options.session_heartbeat_interval)
+    compute_timeouts(reference, grace_period, options.session_heartbeat_interval)
 }
 
 /// Returns the policy of a FIX logon. An engine notices a silent gateway after 2.4 intervals.
 pub(super) fn compute_fix_policy(
-    options: &VenueOptions,
+    reference: &Reference,
     logon: &lotus_fix::Logon,
 ) -> DisconnectPolicy {
     if !logon.cancel_on_disconnect {
@@ -40,18 +42,21 @@ pub(super) fn compute_fix_policy(
     }
     let detection_time = Duration::from_millis(2400) * logon.heartbeat_seconds;
     let allowance = detection_time + FIX_RECONNECT_ALLOWANCE;
-    DisconnectPolicy::CancelOrders(compute_timeouts(options, logon.grace_period, allowance))
+    DisconnectPolicy::CancelOrders(compute_timeouts(reference, logon.grace_period, allowance))
 }
 
 /// A `grace_period` that the login has chosen also limits its `failover_allowance`.
 fn compute_timeouts(
-    options: &VenueOptions,
+    reference: &Reference,
     grace_period: Option<Duration>,
     failover_allowance: Duration,
 ) -> DisconnectTimeouts {
     match grace_period {
         Some(period) => DisconnectTimeouts::new(period, failover_allowance.min(period)),
-        None => DisconnectTimeouts::new(options.disconnect_grace_period, failover_allowance),
+        None => DisconnectTimeouts::new(
+            reference.get_protection().disconnect_grace_period,
+            failover_allowance,
+        ),
     }
 }
 
@@ -137,7 +142,9 @@ impl Member {
             DisconnectPolicy::Auxiliary => return,
             DisconnectPolicy::CancelOrders(timeouts) => timeouts,
             // A partition keeps the previous policy until this connection has attached to it.
-            DisconnectPolicy::KeepOrders => compute_native_timeouts(&self.gateway.options, None),
+            DisconnectPolicy::KeepOrders => {
+                compute_native_timeouts(&self.gateway.options, &self.gateway.reference, None)
+            }
         };
         let lease = Lease {
             login: self.login,

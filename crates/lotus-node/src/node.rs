@@ -3,7 +3,7 @@
 use crate::dispatch::Dispatcher;
 use crate::options::NodeOptions;
 use crate::presence::{Presence, PresenceOptions};
-use crate::reference::Follower;
+use crate::reference::{Follower, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
 use lotus_feed::FeedServer;
@@ -68,6 +68,10 @@ impl Node {
         let partition_count = peers.get_placement().get_group_count() as u16;
         let reference =
             Reference::new(control.clone(), cluster_id, partition_count, rules_parser.clone());
+        let importer = load_reference(&reference, &load_initial_records).unwrap_or_else(|cause| {
+            system.stop_node(ExitReason::Error(cause));
+            None
+        });
         let options =
             PartitionOptions { peers: peers.clone(), venue, rules_parser, retention, cluster_id };
         let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
@@ -96,18 +100,14 @@ impl Node {
             PresenceOptions {
                 peers: peers.clone(),
                 venue,
+                reference: reference.clone(),
                 gateway: gateway.clone(),
                 partitions: partitions.clone(),
             },
         );
         let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence, logins });
-        let follower = Follower::start(
-            root,
-            reference.clone(),
-            dispatcher.clone(),
-            partition_count,
-            &load_initial_records,
-        );
+        let follower =
+            Follower::start(root, reference.clone(), dispatcher.clone(), partition_count, importer);
         peers.register(Service::Application, dispatcher.clone());
         Self {
             root: root.clone(),

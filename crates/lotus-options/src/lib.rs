@@ -26,10 +26,6 @@ pub struct VenueOptions {
     /// The most unanswered orders of one firm from one gateway to one partition. Cancels have a
     /// separate limit that is four times as high.
     pub firm_window: u32,
-    /// Whether logins may ask for cancel on disconnect.
-    pub cancel_on_disconnect: bool,
-    /// How long such a session may be without a connection.
-    pub disconnect_grace_period: Duration,
     /// A deliberate defect, for showing that a checker detects it.
     #[cfg(feature = "planted-bugs")]
     pub planted_bug: Option<PlantedBug>,
@@ -49,8 +45,6 @@ impl Default for VenueOptions {
             commit_window: 8192,
             mailbox_capacity: 8192,
             firm_window: 4096,
-            cancel_on_disconnect: false,
-            disconnect_grace_period: Duration::from_secs(10),
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
         }

@@ -60,6 +60,8 @@ pub(crate) struct Plan {
     pub edited_rules: VenueRules,
     /// The nodes whose files have those settings and one more instrument.
     pub edited_nodes: Vec<HostIndex>,
+    /// Further logins of the probing firm, which never connect.
+    pub idle_login_count: usize,
     pub retention: RetentionOptions,
     /// Whether members use order options and an operator interrupts trading.
     pub has_market_features: bool,
@@ -110,6 +112,7 @@ impl Plan {
             protection: ProtectionOptions::default(),
             edited_rules: VenueRules::default(),
             edited_nodes: Vec::new(),
+            idle_login_count: 0,
             retention: RetentionOptions::default(),
             has_market_features: false,
             fix_garble_percent: None,

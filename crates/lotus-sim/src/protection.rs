@@ -16,8 +16,9 @@ impl Plan {
     /// Turns on the protection requests, and limits that the members reach but the probes do not.
     pub fn enable_protection(&mut self, random: &mut Random) {
         self.protection_percent = random.choose(&[1, 4, 12]);
-        self.venue.cancel_on_disconnect = true;
-        self.venue.disconnect_grace_period = Duration::from_millis(random.choose(&[20, 100, 300]));
+        self.protection.cancel_on_disconnect = true;
+        self.protection.disconnect_grace_period =
+            Duration::from_millis(random.choose(&[20, 100, 300]));
         self.protection.risk_limits = generate_risk_limits(random);
         self.protection.rate_limits = RateLimits {
             session_rate: random.choose(&[0, 600]),

@@ -37,8 +37,8 @@ impl Plan {
             records.push(ReferenceRecord::Firm(FirmId(id), firm));
         }
         let hashes = Some(SecretHashes::compute(&SECRET));
-        for index in 0..=self.member_count {
-            let login = LoginRecord { firm: self.get_firm(index), hashes };
+        for index in 0..=self.member_count + self.idle_login_count {
+            let login = LoginRecord { firm: self.get_firm(index.min(self.member_count)), hashes };
             records.push(ReferenceRecord::Login(SessionId(index as u32), login));
         }
         Rc::new(move || Ok(Some(records.clone())))

@@ -108,7 +108,7 @@ impl Session {
         // The login can have been revoked or used since its first check.
         let firm = self.authorize_logon(&logon)?;
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
-        member.policy = crate::presence::compute_fix_policy(&self.gateway.options, &logon);
+        member.policy = crate::presence::compute_fix_policy(&self.gateway.reference, &logon);
         member.adapter = Some(Box::default());
         let owner = (member.session, member.login);
         let register = Register::new(&self.gateway, owner, RegisterKind::Fix, Box::default());

@@ -13,6 +13,7 @@ mod watch;
 
 use availability::{Availability, LONG_OUTAGE_MS};
 use leases::Leases;
+use lotus_access::Reference;
 use lotus_frames::{
     FrameHeader, Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS, send_frame,
 };
@@ -47,6 +48,7 @@ const MAX_INBOX_LENGTH: usize = 8192;
 pub(crate) struct PresenceOptions {
     pub peers: Peers,
     pub venue: VenueOptions,
+    pub reference: Rc<Reference>,
     pub gateway: Option<Rc<Gateway>>,
     pub partitions: Partitions,
 }
@@ -100,7 +102,7 @@ impl Presence {
     }
 
     fn is_enabled(&self) -> bool {
-        self.options.venue.cancel_on_disconnect
+        self.options.reference.get_protection().cancel_on_disconnect
     }
 
     pub fn queue_frame(&mut self, sender: NodeId, body: &[u8], context: &mut Context<Self>) {

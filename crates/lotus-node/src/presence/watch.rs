@@ -96,7 +96,8 @@ impl Presence {
         granted: &mut Vec<(SessionId, Lease)>,
     ) -> Option<Command> {
         let (mut sessions, mut order_count) = (Vec::new(), 0);
-        let default_timeouts = compute_native_timeouts(&self.options.venue, None);
+        let default_timeouts =
+            compute_native_timeouts(&self.options.venue, &self.options.reference, None);
         let candidates = std::iter::from_fn(|| watch.candidates.pop_first());
         let records = candidates.take(SESSIONS_PER_COMMAND).flat_map(|id| ledger.sessions.get(id));
         for record in records.filter(|record| record.is_protected()) {

@@ -37,19 +37,14 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    /// Applies the stored records and, if the import is incomplete, reads the files. That blocks.
     pub fn start(
         parent: &Supervisor,
         reference: Rc<Reference>,
         dispatcher: Rc<Dispatcher>,
         partition_count: u16,
-        load_records: &RecordLoader,
+        importer: Option<Importer>,
     ) -> Address<Self> {
         let system = parent.get_system();
-        let importer = create_importer(&reference, load_records).unwrap_or_else(|cause| {
-            system.stop_node(ExitReason::Error(cause));
-            None
-        });
         let importer = Rc::new(RefCell::new(importer));
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
@@ -89,7 +84,9 @@ impl Follower {
     }
 }
 
-fn create_importer(
+/// Applies the stored records and, if the import is incomplete, reads the files. It blocks, and must
+/// precede the start of every process that reads the settings.
+pub(crate) fn load_reference(
     reference: &Reference,
     load_records: &RecordLoader,
 ) -> Result<Option<Importer>, String> {

@@ -14,7 +14,7 @@ use lotus_check::{CheckOptions, PartitionChecker};
 use lotus_client::{Credentials, FixSessionState, OrderSession, SessionOptions, SessionState};
 use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID, message_type, tag};
 use lotus_node::Node;
-use lotus_options::VenueOptions;
+use lotus_options::{ProtectionOptions, VenueOptions};
 use lotus_protocol::{ClientMessage, PartitionPosition};
 use lotus_types::{
     Action, CancelReason, JournalRecord, OrderId, Price, Quantity, Report, ReportKind, SessionId,
@@ -41,9 +41,14 @@ fn run_with_grace_period(
 ) {
     let adjust_plan = |plan: &mut Plan| {
         (plan.member_count, plan.subscriber_count, plan.fix_garble_percent) = (2, 1, None);
-        plan.venue = VenueOptions {
+        plan.protection = ProtectionOptions {
             cancel_on_disconnect: true,
             disconnect_grace_period: grace_period,
+            ..ProtectionOptions::default()
+        };
+        plan.edited_rules.protection =
+            ProtectionOptions { disconnect_grace_period: grace_period / 5, ..plan.protection };
+        plan.venue = VenueOptions {
             session_heartbeat_interval: grace_period,
             order_deadline: Duration::from_millis(100),
             ..VenueOptions::default()
@@ -355,5 +360,18 @@ fn waits_for_two_attempts_of_a_stock_fix_engine_if_the_venue_ended_its_connectio
             0 => assert_canceled(simulation, &[1], fault_time, 142_000..143_200),
             _ => assert_canceled(simulation, &[], fault_time, 0..61_000),
         }
+    });
+}
+
+#[test]
+fn applies_a_changed_default_grace_period_to_later_logins_without_a_restart() {
+    run_seeds(0..2, |simulation, seed| {
+        let (previous, settings) = (String::new(), crate::reference::EDITED_SETTINGS.to_owned());
+        let change = lotus_access::ReferenceChange::ReplaceSettings { previous, settings };
+        assert!(simulation.change_reference(0, change));
+        simulation.run_for(SECOND)?;
+        start_client(simulation, SERVICES[seed as usize], 1, |_| {})?;
+        let stop_time = stop_client(simulation);
+        assert_canceled(simulation, &[1], stop_time, 2000..2200)
     });
 }

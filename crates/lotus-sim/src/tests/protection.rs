@@ -11,7 +11,7 @@ use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_access::{FirmLimits, ReferenceChange};
 use lotus_node::OperatorCommand;
-use lotus_options::VenueOptions;
+use lotus_options::{ProtectionOptions, VenueOptions};
 use lotus_types::{
     Action, CancelReason, CancelScope, OperatorAction, ProtectionAction, RejectReason, ReportKind,
     RiskLimits, Side, TimeInForce,
@@ -29,9 +29,12 @@ fn run_with_orders(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
     let adjust_plan = |plan: &mut Plan| {
         plan.nodes.iter_mut().for_each(|node| node.is_gateway = true);
         (plan.member_count, plan.subscriber_count) = (2, 1);
-        plan.venue = VenueOptions {
+        plan.protection = ProtectionOptions {
             cancel_on_disconnect: true,
             disconnect_grace_period: Duration::from_nanos(GRACE_PERIOD),
+            ..ProtectionOptions::default()
+        };
+        plan.venue = VenueOptions {
             session_heartbeat_interval: Duration::from_nanos(HEARTBEAT_INTERVAL),
             order_deadline: Duration::from_millis(100),
             ring_capacity: plan.venue.ring_capacity,

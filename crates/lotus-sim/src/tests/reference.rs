@@ -123,3 +123,33 @@ fn cancels_the_orders_of_a_delisted_instrument_and_keeps_it_halted_when_it_is_li
         Ok(())
     });
 }
+
+/// The simulator fails an activation that exceeds its budget, as one that visits every login does.
+#[test]
+fn imports_and_revokes_60_000_logins_within_the_budget_of_each_activation() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.venue.order_deadline, plan.idle_login_count) = (Duration::from_millis(100), 60_000);
+        (plan.store.segment_size, plan.store.max_log_size) = (1 << 20, 64 << 20);
+        (plan.replica, plan.network.window_size) = (Default::default(), 256 << 10);
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, _| {
+        let member = simulation.plan.member_count;
+        assert_eq!(find_rejection(simulation, 1)?, None);
+        simulation.access_member(member, crate::client::Member::disconnect);
+        for is_revoked in [true, false] {
+            let change =
+                ReferenceChange::SetFirmRevoked(simulation.plan.get_firm(member), is_revoked);
+            assert!(simulation.change_reference(3, change));
+            simulation.run_for(SECOND)?;
+        }
+        simulation.access_member(member, |member, context| member.reconnect(false, context));
+        simulation.run_for(SECOND)?;
+        let report = list_reports(simulation).pop();
+        assert!(matches!(
+            report,
+            Some(ReportKind::Canceled { reason: CancelReason::Operator, .. })
+        ));
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

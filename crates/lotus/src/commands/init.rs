@@ -36,6 +36,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
     let config = create_cluster(&arguments.directory, &addresses, &options, |config, _| {
+        lotus_admin::ReferenceFiles::load(config)?.write_login_hashes(config)?;
         for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
             // Members' software may verify the name instead of the address.
             if host.trim().parse::<IpAddr>().is_err()
@@ -64,6 +65,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             node_file.display()
         )?;
     }
+    let logins_file = config.logins_file.display();
+    writeln!(output, "Leave {logins_file} out of the copies: it has the members' secrets.")?;
     if let Some(ca_file) = config.get_tls_options().ca_file {
         writeln!(output, "Connections use TLS. Give members {}.", ca_file.display())?;
         writeln!(output, "Of the directory tls, node N needs only ca.pem and node-N.*.")?;

@@ -59,8 +59,6 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             order_deadline: settings.order_deadline,
             cancel_deadline: settings.cancel_deadline,
             session_heartbeat_interval: settings.session_heartbeat_interval,
-            cancel_on_disconnect: settings.cancel_on_disconnect,
-            disconnect_grace_period: settings.disconnect_grace_period,
             ..VenueOptions::default()
         },
         retention: RetentionOptions {

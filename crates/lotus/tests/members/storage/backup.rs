@@ -23,6 +23,10 @@ fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
     assert!(venue.run_operator_command(&back_up, 1).contains("is not empty"));
     venue.cluster.stop().unwrap();
     assert_eq!(list_trade_quantities(&backup), [3]);
+    for path in lotus_testing::list_files(&backup) {
+        let secret = venue.get_credentials(1).secret.expose_hex();
+        assert!(!String::from_utf8_lossy(&fs::read(&path).unwrap()).contains(&secret), "{path:?}");
+    }
 
     let restore = format!("restore --from {}", backup.display());
     assert!(venue.run_operator_command(&restore, 1).contains("already contains a store"));
