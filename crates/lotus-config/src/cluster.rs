@@ -156,13 +156,18 @@ impl ClusterConfig {
 
     /// Reads and validates the instruments, firms and logins. It omits logins without a secret.
     pub fn load_reference_data(&self) -> Result<ReferenceData, ConfigError> {
-        let instruments = reference::read_instruments(&self.instruments_file)?;
-        reference::check_locates(&instruments, self.partition_count)
-            .map_err(|cause| ConfigError::new(&self.instruments_file, cause))?;
+        let (instruments, reference_prices) = reference::read_instruments(&self.instruments_file)?;
+        reference::check_instruments(
+            &instruments,
+            &reference_prices,
+            self.partition_count,
+            &self.settings,
+        )
+        .map_err(|cause| ConfigError::new(&self.instruments_file, cause))?;
         let firms = reference::read_firms(&self.firms_file)?;
         let rows = self.load_login_rows(Some(&firms), || None)?;
         let logins = rows.iter().filter_map(crate::LoginRow::get_login).collect();
-        Ok(ReferenceData { instruments, firms, logins })
+        Ok(ReferenceData { instruments, reference_prices, firms, logins })
     }
 
     /// Returns the bearer token that is valid only for `GET /metrics`.

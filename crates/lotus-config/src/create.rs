@@ -80,8 +80,13 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let path = directory.join(CLUSTER_FILE_NAME);
     validate_cluster(partition_count, &nodes, settings)
         .map_err(|(_, cause)| ConfigError::new(&path, cause))?;
-    crate::reference::check_locates(&reference_data.instruments, partition_count)
-        .map_err(|cause| ConfigError::new(&path, cause))?;
+    crate::reference::check_instruments(
+        &reference_data.instruments,
+        &reference_data.reference_prices,
+        partition_count,
+        settings,
+    )
+    .map_err(|cause| ConfigError::new(&path, cause))?;
 
     let format_secret = || format!("{}\n", generate_secret().expose_hex()).into_bytes();
     let cluster_id = hex::encode(generate_bytes::<16>());

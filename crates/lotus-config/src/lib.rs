@@ -32,7 +32,8 @@ pub use files::{
 pub use logins::{Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins};
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
-    Firm, ReferenceData, escape_cell, has_only_known_columns, read_firms, read_instruments,
+    Firm, ReferenceData, ReferencePrices, escape_cell, has_only_known_columns, read_firms,
+    read_instruments,
 };
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};

@@ -1,14 +1,14 @@
 //! Instruments, firms and logins, and their CSV files.
 
-use crate::{ConfigError, Login, LoginRow, Row, TableReader};
-use lotus_types::{FirmId, Instrument, Quantity};
-use std::collections::HashMap;
+use crate::{ConfigError, Login, LoginRow, Row, Settings, TableReader};
+use lotus_types::{FirmId, Instrument, Price, Quantity, Symbol};
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
 use std::hash::Hash;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-const INSTRUMENT_COLUMNS: [&str; 3] = ["symbol", "tick_size", "lot_size"];
+const INSTRUMENT_COLUMNS: [&str; 4] = ["symbol", "tick_size", "lot_size", "reference_price"];
 const FIRM_COLUMNS: [&str; 2] = ["firm", "name"];
 /// A spreadsheet evaluates a cell that starts with one of these, unless `'` precedes it.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
@@ -22,21 +22,27 @@ pub struct Firm {
     pub name: String,
 }
 
+/// The reference price until the first trade, of each instrument that has one.
+pub type ReferencePrices = BTreeMap<Symbol, Price>;
+
 /// The contents of the three CSV files, in file order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReferenceData {
     /// Instruments with distinct symbols.
     pub instruments: Vec<Instrument>,
+    /// Their reference prices.
+    pub reference_prices: ReferencePrices,
     /// Firms with distinct ids.
     pub firms: Vec<Firm>,
     /// Logins with distinct sessions and known firms.
     pub logins: Vec<Login>,
 }
 
-/// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units) and `lot_size`.
-pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
-    let mut lot_size_sum = 0_u64;
-    read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
+/// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units), `lot_size` and
+/// optionally `reference_price`.
+pub fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
+    let (mut lot_size_sum, mut prices) = (0_u64, ReferencePrices::new());
+    let instruments = read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
         let instrument = Instrument { symbol, tick_size, lot_size };
@@ -45,20 +51,33 @@ pub fn read_instruments(path: &Path) -> Result<Vec<Instrument>, ConfigError> {
             return Err(row.create_error("the row is the sum of the rows above; remove it, or move it to the top if it is an instrument"));
         }
         lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
+        if !row.is_empty(3) {
+            let price = row.parse_price(3)?;
+            (instrument.check_reference_price(price, Price::MAX))
+                .map_err(|cause| row.create_error(cause))?;
+            prices.insert(symbol, price);
+        }
         Ok((symbol, instrument))
-    })
+    })?;
+    Ok((instruments, prices))
 }
 
-/// Checks that each of `instruments` gets an ITCH locate code.
-pub(crate) fn check_locates(
+/// Checks that each of `instruments` gets an ITCH locate code, and that `settings` allow its price.
+pub(crate) fn check_instruments(
     instruments: &[Instrument],
+    prices: &ReferencePrices,
     partition_count: u16,
+    settings: &Settings,
 ) -> Result<(), String> {
+    let (max_price, _) = settings.get_trading_rules().get_order_maximums();
     let mut listed_counts = vec![0; partition_count.into()];
     for instrument in instruments {
         let index = usize::from(instrument.symbol.get_partition(partition_count).0);
         instrument.check_locate(listed_counts[index], partition_count)?;
         listed_counts[index] += 1;
+        if let Some(&price) = prices.get(&instrument.symbol) {
+            instrument.check_reference_price(price, max_price)?;
+        }
     }
     Ok(())
 }
@@ -110,11 +129,24 @@ impl ReferenceData {
         })
     }
 
-    /// Returns the contents of an instruments file.
+    /// Returns the contents of an instruments file. It has `reference_price` only if a row needs it.
     pub fn format_instruments(&self) -> Vec<u8> {
-        format_table(INSTRUMENT_COLUMNS, &self.instruments, |instrument| {
-            let Instrument { symbol, tick_size, lot_size } = instrument;
-            [symbol.to_string(), tick_size.format_decimal(), lot_size.to_string()]
+        let format_row = |Instrument { symbol, tick_size, lot_size }: &Instrument| {
+            let price = self.reference_prices.get(symbol).map(|price| price.format_decimal());
+            [
+                symbol.to_string(),
+                tick_size.format_decimal(),
+                lot_size.to_string(),
+                price.unwrap_or_default(),
+            ]
+        };
+        if !self.reference_prices.is_empty() {
+            return format_table(INSTRUMENT_COLUMNS, &self.instruments, format_row);
+        }
+        let [columns @ .., _] = INSTRUMENT_COLUMNS;
+        format_table(columns, &self.instruments, |instrument| {
+            let [values @ .., _] = format_row(instrument);
+            values
         })
     }
 

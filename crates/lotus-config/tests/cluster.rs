@@ -12,6 +12,7 @@ fn create_reference_data(login_count: u32) -> ReferenceData {
     let create_login =
         |index| Login { session: SessionId(index), firm: FirmId(7), secret: generate_secret() };
     ReferenceData {
+        reference_prices: Default::default(),
         instruments: vec![Instrument {
             symbol,
             tick_size: Price(12_500),

@@ -57,11 +57,12 @@ fn assert_unique<K: Ord>(keys: impl ExactSizeIterator<Item = K>) {
 /// Reads the input as each reference table. Accepted rows are unique and in range.
 pub fn check_tables(input: &[u8]) -> bool {
     let path = write_input(input);
-    let instruments = check_result(&path, read_instruments(&path)).unwrap_or_default();
+    let (instruments, prices) = check_result(&path, read_instruments(&path)).unwrap_or_default();
     assert_unique(instruments.iter().map(|instrument| instrument.symbol));
     for instrument in &instruments {
         assert!((Price(1)..=Price::MAX).contains(&instrument.tick_size), "{instrument:?}");
         assert!((Quantity(1)..=Quantity::MAX).contains(&instrument.lot_size), "{instrument:?}");
+        assert_ne!(prices.get(&instrument.symbol), Some(&Price(0)));
     }
     let firms = check_result(&path, read_firms(&path)).unwrap_or_default();
     assert_unique(firms.iter().map(|firm| firm.id));
@@ -76,6 +77,7 @@ pub fn create_table_seeds() -> Vec<Vec<u8>> {
     let utf16 = "\u{feff}firm\tname\r\n1\tMüller\r\n".encode_utf16().flat_map(u16::to_le_bytes);
     vec![
         "symbol,tick_size,lot_size\nACME,0.01,100\nBOLT,1.25,\"1,000,000\"\n".into(),
+        "symbol,tick_size,lot_size,reference_price\nACME,0.01,1,20.50\nBOLT,1,1,\n".into(),
         "Title\n\nlot_size;symbol;tick_size\n100;ACME;0,01\n".into(),
         "\u{feff}firm,name\r\n1,\"A, \"\"B\"\"\"\r\n2,'=C\r\n".into(),
         format!("session,firm,secret\n1,1,{SECRET_HEX}\n").into(),

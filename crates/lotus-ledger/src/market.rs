@@ -56,8 +56,6 @@ pub enum MarketCommand {
         /// The time of the transition.
         scheduled_time: Timestamp,
     },
-    /// Gives an instrument a reference price, unless it has one.
-    SetInitialPrice(Symbol, Price),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -86,13 +84,6 @@ impl Ledger {
         match self.generations.restrict_command(command) {
             MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into(), step)?,
             MarketCommand::SetRules(rules) => self.set_rules(rules, step)?,
-            MarketCommand::SetInitialPrice(symbol, price) => {
-                if let Some(instrument) = self.find_instrument(symbol)
-                    && step.access_book(instrument, |book| book.get_reference_price())?.is_none()
-                {
-                    self.set_reference_price(symbol, price, step)?;
-                }
-            }
             MarketCommand::ContinueDay { phase, scheduled_time } => {
                 if phase.is_market_phase()
                     && self.advance_schedule(Some(scheduled_time))
@@ -168,6 +159,23 @@ impl Ledger {
         }
         (0..self.instruments.len() as InstrumentIndex)
             .try_for_each(|index| self.apply_control(index, BookControl::SetRules(rules), step))
+    }
+
+    pub(super) fn set_initial_price(
+        &mut self,
+        symbol: Symbol,
+        price: Price,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if let Some(index) = self.find_instrument(symbol)
+            && self.trading_day.instruments[index as usize].initial_price.replace(price)
+                != Some(price)
+            && step.access_book(index, |book| book.get_last_price())?.is_none()
+            && !self.set_reference_price(symbol, price, step)?
+        {
+            tracing::error!(%symbol, %price, "ignoring a reference_price that no order can have");
+        }
+        Ok(())
     }
 
     /// Returns false, and changes nothing, unless an order in `symbol` could have `price`.

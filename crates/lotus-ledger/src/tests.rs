@@ -294,12 +294,24 @@ fn values_the_offers_of_an_uncross_in_slices_except_under_the_rules_of_format_1(
 }
 
 #[test]
-fn applies_only_the_first_valid_initial_price() {
+fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_once() {
     let (mut replay, symbol) = (create_empty_book(), "S0".parse().unwrap());
-    let commands =
-        [0, u64::MAX, 5, 6].map(|price| MarketCommand::SetInitialPrice(symbol, Price(price)));
+    let list_price =
+        |price| Command::Protection(ProtectionCommand::SetInitialPrice(symbol, Price(price)));
+    let action = OperatorAction::SetReferencePrice { symbol, price: Price(6) };
+    let operator_command =
+        Command::Protection(ProtectionCommand::Operator { command_id: 1, action });
+    let trade = vec![create_order(1, Side::Buy, 8, 1), create_order(2, Side::Sell, 8, 1)];
+    for (commands, expected) in [
+        (vec![list_price(0), list_price(u64::MAX)], None),
+        (vec![list_price(5)], Some(5)),
+        (vec![operator_command.clone(), list_price(5)], Some(6)),
+        (vec![list_price(7)], Some(7)),
+        (trade, Some(8)),
+        (vec![list_price(9), operator_command], Some(8)),
+    ] {
+        apply_commands(&mut replay, commands);
 
-    apply_commands(&mut replay, commands.map(Command::Market));
-
-    assert_eq!(replay.books.books[0].get_reference_price(), Some(Price(5)));
+        assert_eq!(replay.books.books[0].get_reference_price(), expected.map(Price));
+    }
 }

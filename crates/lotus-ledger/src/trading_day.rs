@@ -73,6 +73,8 @@ pub struct InstrumentDay {
     pub(crate) is_probe: bool,
     /// Set from an auction's first extension until its end or a new reference price.
     pub extension: Option<AuctionExtension>,
+    /// The listing's latest reference price. Repeating it must not undo an operator's price.
+    pub(crate) initial_price: Option<Price>,
 }
 
 /// The state of an auction whose price was outside the collar.

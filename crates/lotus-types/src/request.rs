@@ -29,6 +29,19 @@ impl Instrument {
         Ok(())
     }
 
+    /// Checks that `price` is a multiple of the tick size, up to `max_price`.
+    pub fn check_reference_price(&self, price: Price, max_price: Price) -> Result<(), String> {
+        if (Price(1)..=max_price).contains(&price) && price.0.is_multiple_of(self.tick_size.0) {
+            return Ok(());
+        }
+        let [price, tick_size, maximum] =
+            [price, self.tick_size, max_price].map(|value| value.format_decimal());
+        Err(format!(
+            "reference_price {price} of {} is not a multiple of {tick_size} in {tick_size}..={maximum}",
+            self.symbol
+        ))
+    }
+
     /// Checks that the instrument's partition, which lists `listed_count` others, has an ITCH locate
     /// code for it. The partitions share the 65,535 codes equally.
     pub fn check_locate(&self, listed_count: usize, partition_count: u16) -> Result<(), String> {

@@ -248,3 +248,36 @@ fn verify_fails_on_a_replica_from_another_history() {
 
     workspace.assert_failure("journal verify --dir cluster", 1, "differs from the log");
 }
+
+#[test]
+fn protects_a_new_instrument_with_the_reference_price_of_its_listing() {
+    let workspace = Workspace::new();
+    let write_price = |price: &str| {
+        let text = format!("Symbol;Tick Size;Lot Size;Reference Price\nA;0,01;1;{price}\nB;1;1;\n");
+        fs::write(workspace.get_path("own.csv"), text).unwrap();
+    };
+    let start = format!("up --dir cluster --detach --instruments own.csv {OPTIONS}");
+    for price in ["0", "100,0001", "200001"] {
+        write_price(price);
+        workspace.assert_failure(&start, 1, "of A is not a multiple of 0.01 in 0.01..=");
+    }
+    write_price("100,00");
+    workspace.run_command(&start);
+    let list = "admin list-instrument --dir cluster --tick-size 0.01 --lot-size 1";
+    workspace.run_command(&format!("{list} C --reference-price 100"));
+    workspace.run_command(&format!("{list} A"));
+
+    for symbol in ["A", "C"] {
+        let order = format!("order new buy {symbol} 1 121 --dir cluster");
+        let text = common::capture_output(&mut workspace.create_command(&order), 3).concat();
+        assert!(text.contains("outside the price band"), "{text}");
+    }
+    workspace.run_command("order new buy B 1 121 --dir cluster");
+    let file = fs::read_to_string(workspace.get_path("cluster/instruments.csv")).unwrap();
+    for text in [file, workspace.run_command("admin instruments --dir cluster")] {
+        assert!(
+            text.contains("A,0.01,1,100.00\nB,1.00,1,\n") && text.contains("C,0.01,1,100.00"),
+            "{text}"
+        );
+    }
+}

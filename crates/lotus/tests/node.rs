@@ -34,7 +34,7 @@ impl TestNode {
                 journal_segment_size: 1 << 20,
                 ..Settings::default()
             },
-            reference_data: ReferenceData { instruments, firms: Vec::new(), logins: Vec::new() },
+            reference_data: ReferenceData { instruments, ..ReferenceData::default() },
         };
         let directory = tempfile::tempdir().unwrap();
         let cluster = LocalCluster::create(directory.path(), &options).unwrap();

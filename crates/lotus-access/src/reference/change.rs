@@ -6,7 +6,7 @@ use super::{
 use crate::logins::{LoginPage, LoginRecord, SecretHashes, get_page_index};
 use lotus_ledger::encoding::append_encoded;
 use lotus_placement::{MAX_CHANGE_LENGTH, RecordWrite};
-use lotus_types::{FirmId, Instrument, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, Price, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::mem::discriminant;
 
@@ -67,6 +67,13 @@ impl ReferenceChange {
         use ReferenceRecord::{Firm, Listing, Login, Settings};
         let key = self.get_key();
         Ok(match (self, current) {
+            (
+                Self::ListInstrument(instrument),
+                Some(Listing(ListingRecord { mut reference_price, .. })),
+            ) => {
+                reference_price.take_if(|price| !price.0.is_multiple_of(instrument.tick_size.0));
+                Listing(ListingRecord { instrument, is_delisted: false, reference_price })
+            }
             (Self::ListInstrument(instrument), _) => instrument.into(),
             (Self::DelistInstrument(_), Some(Listing(listing))) => {
                 Listing(ListingRecord { is_delisted: true, ..listing })
@@ -208,6 +215,11 @@ impl Reference {
                     return Err(format!("\"{symbol}\" is not a symbol"));
                 }
                 instrument.check_sizes()?;
+                if let ReferenceRecord::Listing(listing) = record
+                    && let Some(price) = listing.reference_price
+                {
+                    instrument.check_reference_price(price, Price::MAX)?;
+                }
                 if !has_record(record.get_key()) {
                     let count = &instrument_counts[self.get_partition_index(symbol)];
                     let listed_count = count.replace(count.get() + 1);

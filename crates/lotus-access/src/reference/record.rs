@@ -2,7 +2,7 @@
 
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
-use lotus_types::{FirmId, Instrument, RateLimits, RiskLimits, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -40,6 +40,8 @@ pub struct ListingRecord {
     pub instrument: Instrument,
     /// Whether it has no orders and accepts none.
     pub is_delisted: bool,
+    /// Its reference price until its first trade.
+    pub reference_price: Option<Price>,
 }
 
 /// One item of reference data. The order of the variants is part of the stored format.
@@ -60,7 +62,7 @@ pub enum ReferenceRecord {
 
 impl From<Instrument> for ReferenceRecord {
     fn from(instrument: Instrument) -> Self {
-        Self::Listing(ListingRecord { instrument, is_delisted: false })
+        Self::Listing(ListingRecord { instrument, is_delisted: false, reference_price: None })
     }
 }
 

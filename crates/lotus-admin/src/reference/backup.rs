@@ -52,8 +52,10 @@ impl BackupReference {
         let [instruments, firms, logins] = TABLE_FILES.map(|name| backup_directory.join(name));
         let records: Vec<_> = read_json(&backup_directory.join(BACKUP_RECORDS_FILE))?;
         let records: Vec<_> = records.into_iter().map(ReferenceRecord::upgrade_format).collect();
+        let (instruments, reference_prices) = read_instruments(&instruments)?;
         let mut files = ReferenceFiles {
-            instruments: Some(read_instruments(&instruments)?),
+            instruments: Some(instruments),
+            reference_prices,
             firms: Some(read_firms(&firms)?),
             logins: Some(read_login_rows(&logins, None, || None)?),
         };

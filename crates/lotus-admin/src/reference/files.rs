@@ -7,8 +7,8 @@ use lotus_access::{
     SecretHashes,
 };
 use lotus_config::{
-    ClusterConfig, Credential, Firm, LoginRow, ReferenceData, WriteMode, format_login_rows,
-    read_firms, read_instruments, write_file,
+    ClusterConfig, Credential, Firm, LoginRow, ReferenceData, ReferencePrices, WriteMode,
+    format_login_rows, read_firms, read_instruments, write_file,
 };
 use lotus_types::{Instrument, Secret, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,8 @@ use std::path::{Path, PathBuf};
 pub struct ReferenceFiles {
     /// The instruments file.
     pub instruments: Option<Vec<Instrument>>,
+    /// Its `reference_price` column.
+    pub reference_prices: ReferencePrices,
     /// The firms file.
     pub firms: Option<Vec<Firm>>,
     /// The logins file.
@@ -54,7 +56,9 @@ impl ReferenceFiles {
         let ClusterConfig { instruments_file, firms_file, .. } = config;
         let instruments = instruments_file.exists().then(|| read_instruments(instruments_file));
         let firms = firms_file.exists().then(|| read_firms(firms_file));
-        Ok(Self { instruments: instruments.transpose()?, firms: firms.transpose()?, logins: None })
+        let (instruments, prices) = instruments.transpose()?.unzip();
+        let reference_prices = prices.unwrap_or_default();
+        Ok(Self { instruments, reference_prices, firms: firms.transpose()?, logins: None })
     }
 
     /// Like [`load`](Self::load), but generates the secrets that the logins file lacks.
@@ -77,8 +81,12 @@ impl ReferenceFiles {
 
     /// Returns files that agree with `directory`, and that have only hashes of the secrets.
     pub fn from_directory(directory: &Directory) -> Self {
-        let mut files =
-            Self { instruments: Some(vec![]), firms: Some(vec![]), logins: Some(vec![]) };
+        let mut files = Self {
+            instruments: Some(vec![]),
+            firms: Some(vec![]),
+            logins: Some(vec![]),
+            ..Self::default()
+        };
         files.update_rows(directory.iterate_records());
         files
     }
@@ -105,7 +113,14 @@ impl ReferenceFiles {
     }
 
     pub(super) fn iterate_records(&self) -> impl Iterator<Item = ReferenceRecord> {
-        let instruments = self.instruments.iter().flatten().map(|&instrument| instrument.into());
+        let instruments = self.instruments.iter().flatten().map(|&instrument| {
+            let reference_price = self.reference_prices.get(&instrument.symbol).copied();
+            ReferenceRecord::Listing(ListingRecord {
+                instrument,
+                is_delisted: false,
+                reference_price,
+            })
+        });
         let firms = self.firms.iter().flatten().map(|Firm { id, name }| {
             ReferenceRecord::Firm(*id, FirmRecord { name: name.clone(), ..FirmRecord::default() })
         });
@@ -151,6 +166,10 @@ impl ReferenceFiles {
         records.for_each(|record| match *record {
             ReferenceRecord::Listing(listing) if !listing.is_delisted => {
                 instruments.push(listing.instrument);
+                match listing.reference_price {
+                    Some(price) => self.reference_prices.insert(listing.instrument.symbol, price),
+                    None => self.reference_prices.remove(&listing.instrument.symbol),
+                };
             }
             ReferenceRecord::Firm(id, ref firm) => firms.push(Firm { id, name: firm.name.clone() }),
             ReferenceRecord::Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
@@ -215,6 +234,7 @@ impl ReferenceFiles {
     fn format_files(&self, paths: [PathBuf; 3]) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
         let data = ReferenceData {
             instruments: self.instruments.clone().unwrap_or_default(),
+            reference_prices: self.reference_prices.clone(),
             firms: self.firms.clone().unwrap_or_default(),
             ..ReferenceData::default()
         };
@@ -261,7 +281,10 @@ impl ReferenceFiles {
             files.insert_secrets(logins.map(|login| (login.session, login.secret)));
             files.insert_secrets(new_secret);
         }
-        files.instruments.take_if(|rows| Some(&*rows) == original.instruments.as_ref());
+        let has_same_prices = files.reference_prices == original.reference_prices;
+        files
+            .instruments
+            .take_if(|rows| has_same_prices && Some(&*rows) == original.instruments.as_ref());
         files.firms.take_if(|rows| Some(&*rows) == original.firms.as_ref());
         files.logins.take_if(|rows| Some(&*rows) == original.logins.as_ref());
         files.store_without_loss(config)
@@ -316,9 +339,12 @@ fn compare_row(current: Option<&ReferenceRecord>, row: ReferenceRecord) -> Optio
     Some(Difference { description, change })
 }
 
-fn describe_listing(ListingRecord { instrument, .. }: &ListingRecord) -> String {
+fn describe_listing(ListingRecord { instrument, reference_price, .. }: &ListingRecord) -> String {
+    let price =
+        reference_price.map(|price| format!("reference_price {}, ", price.format_decimal()));
     format!(
-        "tick_size {} and lot_size {}",
+        "{}tick_size {} and lot_size {}",
+        price.unwrap_or_default(),
         instrument.tick_size.format_decimal(),
         instrument.lot_size
     )

@@ -117,6 +117,7 @@ impl Roster {
     pub fn into_reference_data(self) -> ReferenceData {
         let firms: BTreeSet<_> = self.taken_logins.values().map(|login| login.firm).collect();
         ReferenceData {
+            reference_prices: Default::default(),
             instruments: self.instruments,
             firms: firms.into_iter().map(|id| Firm { id, name: format!("Firm {id}") }).collect(),
             logins: self.taken_logins.into_values().collect(),

@@ -86,6 +86,7 @@ impl From<InstrumentDay> for trading_day::InstrumentDay {
             auction_end: old.auction_end,
             is_probe: old.is_probe,
             extension: None,
+            initial_price: None,
         }
     }
 }

@@ -12,7 +12,7 @@ use super::{
 };
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId,
+    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId, Price,
     ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
     SessionId, Symbol,
 };
@@ -70,6 +70,8 @@ pub enum ProtectionCommand {
     /// Stores the text of the venue settings, from which every leader derives the same rules and
     /// schedule.
     SetSettings(Box<str>),
+    /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
+    SetInitialPrice(Symbol, Price),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -116,6 +118,9 @@ impl Ledger {
                 self.protection.risk.update_firm(firm, |risk| risk.limits = limits);
                 let event = ProtectionEvent::FirmLimits(firm, limits);
                 step.sink.handle_protection(step.timestamp, event);
+            }
+            ProtectionCommand::SetInitialPrice(symbol, price) => {
+                self.set_initial_price(symbol, price, step)?;
             }
             ProtectionCommand::SetReferenceVersion(cluster_id, version) => {
                 self.protection.reference_version = (cluster_id, version);

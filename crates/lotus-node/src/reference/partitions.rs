@@ -101,12 +101,17 @@ impl PartitionUpdater {
         let mut add_command = |command| commands.push(Command::Protection(command));
         for record in records.into_iter().filter(is_relevant) {
             match record {
-                ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: true }) => {
+                ReferenceRecord::Listing(ListingRecord {
+                    instrument, is_delisted: true, ..
+                }) => {
                     add_command(ProtectionCommand::Delist(instrument.symbol));
                 }
-                ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
+                ReferenceRecord::Listing(ListingRecord { instrument, reference_price, .. }) => {
                     let listing = Listing { instrument, partition_count };
                     add_command(ProtectionCommand::UpdateListing(listing));
+                    if let Some(price) = reference_price {
+                        add_command(ProtectionCommand::SetInitialPrice(instrument.symbol, price));
+                    }
                 }
                 ReferenceRecord::Firm(firm, record) => {
                     let limits = record.limits.map(|limits| limits.risk);

@@ -88,7 +88,8 @@ impl CreationArguments {
                     .instruments
                     .iter()
                     .filter(is_tradable)
-                    .eq(existing.instruments.iter().filter(is_tradable)),
+                    .eq(existing.instruments.iter().filter(is_tradable))
+                    && given.reference_prices == existing.reference_prices,
             ),
             ("firms", given.firms == existing.firms),
             ("logins", has_same_logins),
@@ -103,7 +104,7 @@ impl CreationArguments {
         create_secret: fn() -> Secret,
     ) -> Result<ReferenceData> {
         if let Some(path) = &self.instruments {
-            data.instruments = lotus_config::read_instruments(path)?;
+            (data.instruments, data.reference_prices) = lotus_config::read_instruments(path)?;
         }
         if let Some(path) = &self.firms {
             data.firms = lotus_config::read_firms(path)?;
@@ -133,7 +134,12 @@ pub fn create_samples() -> ReferenceData {
     });
     let create_firm = |(id, name): (u32, &str)| Firm { id: FirmId(id), name: name.to_owned() };
     let firms: Vec<_> = (1..).zip(SAMPLE_FIRM_NAMES).map(create_firm).collect();
-    ReferenceData { instruments: instruments.into(), logins: create_logins(&firms), firms }
+    ReferenceData {
+        instruments: instruments.into(),
+        logins: create_logins(&firms),
+        firms,
+        ..Default::default()
+    }
 }
 
 /// Consecutive sessions belong to different firms.

@@ -111,7 +111,7 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
 
 fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
     let (config, directory) = (cluster.get_config(), arguments.directory.display());
-    let mut instruments = lotus_config::read_instruments(&config.instruments_file)?;
+    let (mut instruments, _) = lotus_config::read_instruments(&config.instruments_file)?;
     instruments.retain(|instrument| !instrument.symbol.is_reserved());
     print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
     let mut output = open_text_output();

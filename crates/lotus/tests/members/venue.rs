@@ -62,6 +62,7 @@ impl Venue {
             partition_count: Some(PARTITION_COUNT),
             settings,
             reference_data: ReferenceData {
+                reference_prices: Default::default(),
                 instruments: symbols.iter().map(create_instrument).collect(),
                 firms: (0..login_count).map(create_firm).collect(),
                 logins,

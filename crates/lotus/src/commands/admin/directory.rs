@@ -43,11 +43,18 @@ pub fn run(command: Command) -> Result<()> {
                 let ReferenceRecord::Listing(listing) = record else { continue };
                 let Instrument { symbol, tick_size, lot_size } = listing.instrument;
                 let (symbol, tick_size) = (symbol.to_string(), tick_size.format_decimal());
-                rows.push(
-                    json!({ "symbol": symbol, "tick_size": tick_size, "lot_size": lot_size }),
-                );
+                let price = listing.reference_price.map(|price| price.format_decimal());
+                rows.push(json!({
+                    "symbol": symbol,
+                    "tick_size": tick_size,
+                    "lot_size": lot_size,
+                    "reference_price": price,
+                }));
             }
-            "symbol tick_size lot_size"
+            match rows.iter().all(|row| row["reference_price"].is_null()) {
+                true => "symbol tick_size lot_size",
+                false => "symbol tick_size lot_size reference_price",
+            }
         }
         Command::Logins(_) => {
             for record in directory.iterate_records() {
@@ -107,6 +114,7 @@ fn format_csv(columns: &str, rows: &[Value]) -> Result<String> {
     for row in rows {
         table.write_record(columns.split(' ').map(|column| match &row[column] {
             Value::String(text) => escape_cell(text).to_string(),
+            Value::Null => String::new(),
             number => number.to_string(),
         }))?;
     }

@@ -28,6 +28,9 @@ pub enum Command {
         /// Every quantity is a multiple of this
         #[arg(long)]
         lot_size: u64,
+        /// The center of the price bands and the auction collar until the first trade
+        #[arg(long, value_name = "PRICE", value_parser = Price::parse_decimal)]
+        reference_price: Option<Price>,
         #[command(flatten)]
         target: Target,
     },
@@ -158,10 +161,20 @@ pub fn run(command: Command) -> Result<()> {
         anyhow::Ok(SecretHashes::compute(secret))
     };
     let (target, change) = match command {
-        Command::ListInstrument { symbol, tick_size, lot_size, target } => {
+        Command::ListInstrument { symbol, tick_size, lot_size, reference_price, target } => {
             let instrument = Instrument { symbol, tick_size, lot_size: Quantity(lot_size) };
-            notice = describe_relisting(&Directory::fetch(&target.load_config()?)?, instrument);
-            (target, ReferenceChange::ListInstrument(instrument))
+            let config = target.load_config()?;
+            let directory = Directory::fetch(&config)?;
+            notice = describe_relisting(&directory, instrument);
+            if let Some(price) = reference_price {
+                let rules = directory.resolve_settings(&config.settings)?.get_trading_rules();
+                let (max_price, _) = rules.get_order_maximums();
+                instrument.check_reference_price(price, max_price).map_err(anyhow::Error::msg)?;
+                let listing = ListingRecord { instrument, is_delisted: false, reference_price };
+                (target, ReferenceChange::Import(ReferenceRecord::Listing(listing)))
+            } else {
+                (target, ReferenceChange::ListInstrument(instrument))
+            }
         }
         Command::DelistInstrument { symbol, target } => {
             (target, ReferenceChange::DelistInstrument(symbol))
