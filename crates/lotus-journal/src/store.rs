@@ -147,8 +147,13 @@ impl StoreScan {
         crate::StateFile(root.clone()).check_compatibility()?;
         let (mut manifest, mut damage) = (replay.manifest, Vec::from_iter(replay.damage));
         let mut archives = BTreeMap::new();
+        let (groups, log) = (root.list_numbers(GROUP_PREFIX)?, root.get_child(LOG_DIRECTORY));
+        if !groups.is_empty() && !Manifest::is_present(&log)? {
+            manifest.is_damaged = true;
+            damage.push(Error::new_damage(&log.path.join(MANIFEST_NAME), "the file is missing"));
+        }
         let absent_group = manifest.get_absent_group();
-        for group in root.list_numbers(GROUP_PREFIX)?.into_iter().map(GroupId) {
+        for group in groups.into_iter().map(GroupId) {
             archives.insert(group, scan_archive(&get_group_directory(root, group), group)?);
             manifest.groups.entry(group).or_insert_with(|| absent_group.clone());
         }

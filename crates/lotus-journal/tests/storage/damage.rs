@@ -178,6 +178,21 @@ fn reports_a_missing_manifest_although_nothing_was_written_since_the_start() {
 }
 
 #[test]
+fn reports_archives_without_a_log() {
+    let entries = create_entries(1..=100, 1);
+    let disk = create_archived_log(&entries);
+    let archived_count = read(&disk).unwrap().get_group(GROUP).base.index as usize;
+    for path in [find_files(&disk, "manifest"), find_files(&disk, "segment")].concat() {
+        disk.remove_file(&path).unwrap();
+    }
+
+    assert!(read(&disk).is_err_and(|error| error.is_damage()));
+    let store = open(&disk).unwrap();
+    assert!(store.get_group(GROUP).is_damaged);
+    assert_eq!(read_log(&store, GROUP).unwrap(), entries[..archived_count]);
+}
+
+#[test]
 fn replaces_an_archive_file_of_another_node() {
     let entries = create_entries(1..=200, 1);
     let disk = create_archived_log(&entries);

@@ -98,9 +98,18 @@ fn open_with_warnings(directory: &Path) -> Result<OpenedJournals> {
     }
     let cluster = open_cluster(directory)?;
     let opened = run_with_progress("Reading the journals", || open_journals(cluster.get_config()))?;
-    opened.errors.iter().for_each(|error| eprintln!("warning: {error}"));
-    opened.empty_nodes.iter().for_each(|node| eprintln!("warning: node {node} has no data"));
+    list_defects(&opened).iter().for_each(|defect| eprintln!("warning: {defect}"));
+    if opened.is_unused_restore {
+        eprintln!("warning: no node has run here since the restore, so this reads only the backup");
+    }
     Ok(opened)
+}
+
+fn list_defects(opened: &OpenedJournals) -> Vec<String> {
+    (opened.errors.iter().map(ToString::to_string))
+        .chain(opened.empty_nodes.iter().map(|node| format!("node {node} has no data")))
+        .chain(opened.missing_data.iter().cloned())
+        .collect()
 }
 
 fn check_recordings(
@@ -127,7 +136,7 @@ fn check_recordings(
 fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
     let mut text =
         "partition  replicas  common index  last index  snapshots  resting orders".to_owned();
-    let mut errors: Vec<_> = opened.errors.iter().map(ToString::to_string).collect();
+    let mut errors = list_defects(opened);
     let mut partitions = Vec::new();
     let progress = start_progress("Verifying partitions", Some(opened.partition_count.into()));
     for partition in progress.wrap_iter((0..opened.partition_count).map(PartitionId)) {

@@ -1,7 +1,8 @@
 //! Every build opens the data that earlier releases wrote. `docs/formats.md` states the rule.
 
+use super::export_verified_trades;
 use super::fixture_writer::write_fixture;
-use crate::common::run_lotus;
+use crate::common::{capture_output, create_command, run_lotus};
 use crate::venue::*;
 use lotus_admin::reserve_addresses;
 use lotus_journal::format::FORMAT_VERSION;
@@ -18,8 +19,7 @@ const SECOND_DAY_TRADE: &str = "1010000,5,0,1";
 
 /// Verifies the journals, and returns each trade's price, quantity, maker session and maker order.
 fn list_trades(directory: &Path) -> Vec<String> {
-    run_lotus("journal verify", directory, 0);
-    let text = run_lotus("journal export --kind trades", directory, 0);
+    let text = export_verified_trades(directory);
     text.lines().skip(1).map(|row| Vec::from_iter(row.split(','))[2..6].join(",")).collect()
 }
 
@@ -95,7 +95,9 @@ fn check_fixture(path: &Path) {
     run_lotus(&format!("restore --from {}/backup", directory.display()), restored, 0);
     for directory in [directory, restored] {
         assert_eq!(list_trades(directory), [FIRST_DAY_TRADE, SECOND_DAY_TRADE]);
-        assert_eq!(list_levels(&run_lotus("journal book AAPL --json", directory, 0)), BOOK);
+        let [book, _] =
+            capture_output(create_command("journal book AAPL --json --dir").arg(directory), 0);
+        assert_eq!(list_levels(&book), BOOK);
         run_lotus("journal trace AAPL from-fix", directory, 0);
     }
 

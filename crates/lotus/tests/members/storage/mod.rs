@@ -7,7 +7,7 @@ mod repair;
 mod system_calls;
 mod versions;
 
-use crate::common::run_lotus;
+use crate::common::{capture_output, create_command, run_lotus};
 use crate::venue::*;
 use lotus_client::Outcome;
 use lotus_config::{ClusterConfig, Settings, update_settings};
@@ -16,10 +16,16 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+fn export_verified_trades(directory: &Path) -> String {
+    run_lotus("journal verify", directory, 0);
+    let [rows, _] =
+        capture_output(create_command("journal export --kind trades --dir").arg(directory), 0);
+    rows
+}
+
 /// Verifies the journals in `directory`, and returns the quantity of each trade.
 fn list_trade_quantities(directory: &Path) -> Vec<u64> {
-    run_lotus("journal verify", directory, 0);
-    let text = run_lotus("journal export --kind trades", directory, 0);
+    let text = export_verified_trades(directory);
     text.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse().unwrap()).collect()
 }
 

@@ -77,6 +77,50 @@ fn finds_and_repairs_damage_in_each_kind_of_file() {
     }
 }
 
+#[track_caller]
+fn assert_offline_tools_fail(directory: &Path, expected: &str) {
+    for command in ["verify", "export --kind trades", "trace AAPL 1", "book AAPL"] {
+        let text = run_lotus(&format!("journal {command}"), directory, 1);
+        assert!(text.contains(expected), "{command}: {text}");
+    }
+}
+
+#[test]
+fn offline_tools_refuse_a_directory_whose_nodes_never_ran() {
+    let directory = tempfile::tempdir().unwrap();
+    run_lotus("init --host 127.0.0.1,127.0.0.1,127.0.0.1", directory.path(), 0);
+
+    assert_offline_tools_fail(directory.path(), "has never run");
+}
+
+#[test]
+fn fails_verification_on_missing_data_and_waits_if_every_log_is_truncated() {
+    let venue = start_with_closed_day();
+    let (directory, nodes) = (venue.directory.path(), &venue.cluster.get_config().nodes);
+    venue.cluster.stop().unwrap();
+    venue.cluster.wipe_node(0).unwrap();
+    assert!(run_lotus("journal verify", directory, 1).contains("node 0 has no data"));
+    let trades = run_lotus("journal export --kind trades", directory, 0);
+    assert_eq!(trades.matches("AAPL").count() as u64, TRADE_COUNT);
+    venue.cluster.start().unwrap();
+    wait_until_recovered(&venue);
+    venue.cluster.stop().unwrap();
+
+    for node in nodes {
+        let path = find_file(&node.data_directory.join("log"), "segment").unwrap();
+        fs::File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+    }
+    assert_offline_tools_fail(directory, "the file has 8192 bytes");
+    venue.cluster.start().unwrap();
+    venue.wait_for_status(|status| {
+        status.partitions.iter().all(|partition| partition.can_force_recovery())
+    });
+    venue.cluster.stop().unwrap();
+
+    // The start has set the truncated files aside, but nothing has replaced their records.
+    assert_offline_tools_fail(directory, "acknowledged requests may be missing");
+}
+
 #[test]
 fn serves_every_report_and_feed_message_after_each_node_was_wiped() {
     let venue = start_with_closed_day();
