@@ -180,12 +180,18 @@ impl PartitionChecker {
 
     /// Checks the rules that need the whole journal, and returns the result.
     pub fn finish(mut self) -> CheckResult {
-        self.model.check_output_complete(&mut self.violations);
         for history in self.sessions.values() {
             history.check_end(&mut self.violations);
         }
         self.subscribers.check_end(&self.model, &mut self.violations);
         self.drop_copies.check_end(&mut self.violations);
+        self.finish_prefix()
+    }
+
+    /// Returns the result for a journal whose end is known to be lost, so that clients may have
+    /// received more than it holds.
+    pub fn finish_prefix(mut self) -> CheckResult {
+        self.model.check_output_complete(&mut self.violations);
         let violations = self.violations.into_messages();
         CheckResult { request_count: self.request_count, violations }
     }

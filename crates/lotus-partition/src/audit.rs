@@ -130,6 +130,21 @@ impl ClusterJournals {
             .map(drop)
     }
 
+    /// Like [`replay_partition`](Self::replay_partition), up to the highest stored commit index.
+    /// After a majority has lost data, later entries may be ones that a newer leader had replaced.
+    pub fn replay_committed_prefix(
+        &self,
+        partition: PartitionId,
+        visit: impl FnMut(JournalRecord),
+    ) -> Result<(), AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        let replica = replicas.iter().max_by_key(|replica| replica.commit_index);
+        let replica = replica.ok_or(AuditError::NoReplica(partition))?;
+        let is_before_commit = |replay: &Replay| replay.ledger.applied_index < replica.commit_index;
+        replay_replica(partition, replica, replicas, &mut RecordSink(visit), is_before_commit)
+            .map(drop)
+    }
+
     /// Returns the index of the snapshot with which the partition's retained history starts, or 0.
     pub fn get_start_index(&self, partition: PartitionId) -> u64 {
         self.get_replicas(partition).map_or(0, find_start_index)

@@ -51,7 +51,11 @@ impl Simulation {
             journals.verify_partition(partition)?;
             let mut records =
                 self.read_removed_days(partition, journals.get_start_index(partition))?;
-            journals.replay_partition(partition, |record| records.push(record))?;
+            if self.is_awaiting_operator(partition) {
+                journals.replay_committed_prefix(partition, |record| records.push(record))?;
+            } else {
+                journals.replay_partition(partition, |record| records.push(record))?;
+            }
             Ok(records)
         };
         self.plan.iterate_partitions().map(read_partition).collect()

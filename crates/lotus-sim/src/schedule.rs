@@ -13,7 +13,7 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     simulation.set_trading(true);
     run_overlapping_faults(simulation, &mut random)?;
     if simulation.has_majority_power_loss && simulation.check_majority_loss()? {
-        return Ok(());
+        return simulation.check_surviving_history();
     }
     if simulation.has_majority_power_loss {
         simulation.recover_control_group()?;

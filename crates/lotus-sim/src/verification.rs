@@ -118,6 +118,14 @@ impl Simulation {
     /// Checks that every node runs and every partition has a leader and caught-up standbys. With
     /// `requires_idle`, each replica must also have applied the leader's whole log.
     fn check_replicas(&self, requires_idle: bool) -> Result<(), String> {
+        self.check_selected_replicas(requires_idle, |_| true)
+    }
+
+    fn check_selected_replicas(
+        &self,
+        requires_idle: bool,
+        is_selected: impl Fn(PartitionId) -> bool,
+    ) -> Result<(), String> {
         let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
         for (host, node) in self.nodes.iter().enumerate().filter(|(_, node)| !node.is_absent) {
             if node.has_failed_disk() {
@@ -128,6 +136,7 @@ impl Simulation {
                 replicas.entry(partition.partition).or_default().push((host, partition));
             }
         }
+        replicas.retain(|&partition, _| is_selected(partition));
         for (partition, replicas) in replicas {
             let groups = || replicas.iter().map(|(_, status)| &status.replica);
             let is_healthy =
@@ -198,6 +207,22 @@ impl Simulation {
                 subscriber.record_caught_up(context)
             });
         }
+        self.check_journals(&journals)
+    }
+
+    /// Like [`check_history`](Self::check_history) while partitions wait for an operator. Only they
+    /// may have lost the end of their journals. Clients may still wait for answers.
+    pub fn check_surviving_history(&mut self) -> Verdict {
+        self.set_trading(false);
+        self.wait_until(RECOVERY_TIMEOUT, |simulation| {
+            let is_running = |partition| !simulation.is_awaiting_operator(partition);
+            simulation.check_selected_replicas(true, is_running)
+        })?;
+        let journals = self.read_journals().map_err(|error| vec![error.to_string()])?;
+        self.check_journals(&journals)
+    }
+
+    fn check_journals(&mut self, journals: &[Vec<JournalRecord>]) -> Verdict {
         let options = CheckOptions {
             has_unrecorded_history: false,
             delivery_end_time: None,
@@ -209,11 +234,15 @@ impl Simulation {
             clock_tolerance: Duration::from_nanos(self.max_wall_offset + CLOCK_TOLERANCE),
         };
         let mut violations = Vec::new();
-        for (partition, journal) in self.plan.iterate_partitions().zip(&journals) {
+        for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
             let recording = self.recording.get_partition(partition);
             let mut checker = PartitionChecker::new(partition, recording, options);
             journal.iter().for_each(|record| checker.check_record(record));
-            let result = checker.finish();
+            let result = if self.is_awaiting_operator(partition) {
+                checker.finish_prefix()
+            } else {
+                checker.finish()
+            };
             self.request_count += result.request_count;
             violations.extend(result.violations);
         }

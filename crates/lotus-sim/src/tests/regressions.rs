@@ -70,7 +70,9 @@ fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
         // It commits while the leader suspects the successor, which then returns in the same term.
         let pause = Fault::Pause { nodes: vec![successor] };
         simulation.start_fault(&pause);
+        let deadline = simulation.now + 5 * SECOND;
         while get_status(simulation, leader).is_serving {
+            assert!(simulation.now < deadline, "the leader still serves");
             simulation.run_for(MILLISECOND)?;
         }
         simulation.end_fault(&hang);
@@ -245,7 +247,9 @@ fn journals_a_request_once_when_its_batch_is_flushed_after_the_link_has_closed()
             send_action(simulation, create_order(1, Side::Buy, 10))?;
             simulation.start_fault(&create_kill(&[leader]));
             simulation.end_fault(&cut);
+            let deadline = simulation.now + 5 * SECOND;
             while !get_status(simulation, successor).is_serving {
+                assert!(simulation.now < deadline, "the successor does not serve");
                 simulation.run_for(MILLISECOND)?;
             }
             simulation.run_for(ROUND_TRIP * 3 / 2)?;
