@@ -25,6 +25,9 @@ reverted edit. To keep the alert useful, the commands update their own directory
 files may be absent.
 
 **What failed.** A replica without instruments counted as current, so a subscriber in the first milliseconds got an empty snapshot. A
-checker's mutation test found it. A replica now serves nothing until its log has settings.
+checker's mutation test found it. A replica now serves nothing until its log has settings. The presence process at first started
+before the stored settings were applied, so it took cancel on disconnect as off for a second after each restart.
 
 **Costs.** The first start needs the control group. Each change rewrites a node's whole state file in the background, 45 MB at 600,000 logins.
+With that many logins and the file present, a node used about 400 MB after its first comparison. Only the operator's copy has the secrets, so
+leaving `logins.csv` off the nodes is a manual step; `lotus status` reports an omission.

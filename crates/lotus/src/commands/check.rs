@@ -18,10 +18,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = ClusterConfig::load(&arguments.config)?;
     // A node needs these files only at the cluster's first start.
     let paths = [&config.instruments_file, &config.firms_file, &config.select_logins_file()];
-    let ReferenceData { instruments, firms, logins, .. } =
+    let (ReferenceData { instruments, firms, .. }, logins) =
         match paths.iter().any(|path| path.exists()) {
-            true => config.load_reference_data()?,
-            false => ReferenceData::default(),
+            true => (config.load_reference_data()?, config.load_login_rows(None, || None)?),
+            false => Default::default(),
         };
     let mut certificate_count = 0;
     // A node's machine has only its own certificate.

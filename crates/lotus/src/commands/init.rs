@@ -35,19 +35,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
-    let config = create_cluster(&arguments.directory, &addresses, &options, |config, _| {
-        lotus_admin::ReferenceFiles::load(config)?.write_login_hashes(config)?;
-        for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
-            // Members' software may verify the name instead of the address.
-            if host.trim().parse::<IpAddr>().is_err()
-                && config.get_certificate_file(node.id).exists()
-            {
-                let ips = [node.peer_address.ip()].into();
-                config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
+    let config =
+        create_cluster(&arguments.directory, &addresses, &options, |config, transaction| {
+            transaction.track_files(&[config.get_login_hashes_file()])?;
+            lotus_admin::ReferenceFiles::load(config)?.write_login_hashes(config)?;
+            for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
+                // Members' software may verify the name instead of the address.
+                if host.trim().parse::<IpAddr>().is_err()
+                    && config.get_certificate_file(node.id).exists()
+                {
+                    let ips = [node.peer_address.ip()].into();
+                    config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
+                }
             }
-        }
-        Ok(())
-    })?;
+            Ok(())
+        })?;
 
     print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
     let mut output = open_text_output();

@@ -20,6 +20,9 @@ fn restore_venue(venue: Venue, backup: &Path) -> Venue {
     venue.cluster.stop().unwrap();
     let directory = tempfile::tempdir().unwrap();
     run_lotus(&format!("restore --from {}", backup.display()), directory.path(), 0);
+    // The backup has only hashes, and a second restore no longer finds the original directory.
+    let logins_file = &venue.cluster.get_config().logins_file;
+    std::fs::copy(logins_file, directory.path().join("logins.csv")).unwrap();
     let store = venue.directory.path().join("store");
     if store.exists() {
         std::fs::rename(store, directory.path().join("store")).unwrap();
