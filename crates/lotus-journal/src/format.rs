@@ -316,7 +316,7 @@ pub struct Record<'a> {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
+    lotus_types::append_encoded(output, value);
 }
 
 /// Decodes a value from the front of `input` and, on success, advances it.

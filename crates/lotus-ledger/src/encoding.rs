@@ -1,41 +1,10 @@
 //! The compact encoding shared by log entries, snapshots and frames between nodes.
 
 use crate::packing::PACKED_TAG;
+pub use lotus_types::append_encoded;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
-
-/// Appends the encoding of `value` to `output`.
-pub fn append_encoded<T: Serialize + ?Sized>(output: &mut Vec<u8>, value: &T) {
-    postcard::serialize_with_flavor(value, Appender(output))
-        .expect("encoding plain data into a vector cannot fail");
-}
-
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Most integers encode to one byte, where a call to `memcpy` would dominate.
-        match bytes {
-            [byte] => self.0.push(*byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
 
 /// An element of a frame or a log entry. Its frequent values may have a [packed](crate::packing)
 /// encoding; the others use `postcard`, where none may start with `PACKED_TAG`.

@@ -8,7 +8,6 @@ use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission};
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
-use bytes::Bytes;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Command, EntryHeader};
@@ -241,8 +240,8 @@ impl Sequencer {
 
     fn propose_batch(&mut self) {
         let Partition { group, system, applier, .. } = &*self.partition;
-        let proposed = (group.get_serving_term() == self.term)
-            .then(|| group.propose(Bytes::copy_from_slice(&self.batch)).ok());
+        let proposed =
+            (group.get_serving_term() == self.term).then(|| group.propose(&self.batch).ok());
         let Some(Some(index)) = proposed else {
             // The applier closes the streams, so that the gateways fence the dropped commands.
             applier.wake();

@@ -49,7 +49,7 @@ impl SkipVotes {
             let mut entry = Vec::new();
             append_encoded(&mut entry, &EntryHeader::Skip(position));
             // The voters repeat their votes until the record commits.
-            let _ = partition.group.propose(entry.into());
+            let _ = partition.group.propose(&entry);
         }
     }
 }

@@ -102,7 +102,7 @@ impl Voter {
             let (records, layout) = (control.0.records.borrow(), control.get_layout());
             if let Some(records) = evaluate_request(&records, &layout, sender, request) {
                 // After a failure the sender retries.
-                let _ = group.propose(encode_value(&records));
+                let _ = group.propose(&encode_value(&records));
             }
         }
     }

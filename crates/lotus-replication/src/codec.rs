@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use lotus_journal::{Configuration, Entry, GroupId, LogPosition};
-use serde::Serialize;
+use lotus_types::append_encoded;
 
 use super::chunk::{ArchiveQuery, ChunkContent};
 use super::message::{CopyChunk, Message, RaftBody};
@@ -28,7 +28,7 @@ pub(super) enum DecodeError {
 
 /// Appends the frame of `message` to `output`.
 pub(super) fn encode_frame(group: GroupId, message: &Message, output: &mut Vec<u8>) {
-    encode_value(&(group.0, message), output);
+    append_encoded(output, &(group.0, message));
     match message {
         Message::Raft { body: RaftBody::Append { entries, .. }, .. }
         | Message::CopyChunk(CopyChunk { entries, .. }) => encode_entries(entries, output),
@@ -40,23 +40,31 @@ pub(super) fn encode_frame(group: GroupId, message: &Message, output: &mut Vec<u
 /// Appends consecutive `entries` to `output`.
 pub(super) fn encode_entries(entries: &[Entry], output: &mut Vec<u8>) {
     for entry in entries {
-        encode_value(&(entry.term, entry.configuration, entry.data.len()), output);
+        append_encoded(output, &(entry.term, entry.configuration, entry.data.len()));
         output.extend_from_slice(&entry.data);
     }
 }
 
-fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+pub(super) fn decode_frame(frame: &[u8]) -> Result<(GroupId, Message), DecodeError> {
+    decode_frame_with(frame, Bytes::copy_from_slice)
 }
 
-pub(super) fn decode_frame(frame: &[u8]) -> Result<(GroupId, Message), DecodeError> {
+pub(super) fn decode_group(frame: &[u8]) -> Option<GroupId> {
+    postcard::take_from_bytes(frame).ok().map(|(group, _)| GroupId(group))
+}
+
+/// Like [`decode_frame`], and lets `copy_entries` store the encoded entries of an append.
+pub(super) fn decode_frame_with(
+    frame: &[u8],
+    copy_entries: impl FnOnce(&[u8]) -> Bytes,
+) -> Result<(GroupId, Message), DecodeError> {
     let ((group, mut message), rest) = postcard::take_from_bytes::<(u16, Message)>(frame)?;
     if !has_valid_counters(&message) {
         return Err(DecodeError::InvalidPosition);
     }
     match &mut message {
         Message::Raft { term, body: RaftBody::Append { previous, entries, .. } } => {
-            *entries = decode_entries(&Bytes::copy_from_slice(rest), *previous, *term)?;
+            *entries = decode_entries(&copy_entries(rest), *previous, *term)?;
         }
         Message::CopyChunk(CopyChunk { source_last, previous, entries, .. }) => {
             *entries = decode_entries(&Bytes::copy_from_slice(rest), *previous, source_last.term)?;
@@ -74,7 +82,7 @@ pub(super) fn decode_entries(
     mut previous: LogPosition,
     max_term: u64,
 ) -> Result<Vec<Entry>, DecodeError> {
-    let mut entries = Vec::new();
+    let mut entries = Vec::with_capacity(1);
     let mut rest = &buffer[..];
     while !rest.is_empty() {
         let (term, configuration, data): (u64, Configuration, &[u8]);

@@ -3,11 +3,11 @@
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
-use bytes::Bytes;
 use lotus_journal::{Archive, Entry, GroupId};
 use lotus_runtime::{Address, Time, Waker};
 
 use super::GroupStatus;
+use super::arena::EntryArena;
 use super::consensus::Consensus;
 use super::process::ReplicaProcess;
 use lotus_types::NodeId;
@@ -22,6 +22,7 @@ pub(super) struct GroupState {
     pub id: GroupId,
     pub consensus: RefCell<Consensus>,
     pub archive: Archive,
+    pub arena: RefCell<EntryArena>,
     pub subscribers: RefCell<Vec<Waker>>,
 }
 
@@ -113,7 +114,8 @@ impl Group {
     /// Appends an entry and returns its index. It is sent and written in the current turn.
     ///
     /// The proposal has committed if the committed entry at that index has the serving term.
-    pub fn propose(&self, data: Bytes) -> Result<u64, NotLeader> {
+    pub fn propose(&self, data: &[u8]) -> Result<u64, NotLeader> {
+        let data = self.state.arena.borrow_mut().copy_data(data);
         self.call(|consensus, _| consensus.propose(data)).flatten().ok_or(NotLeader)
     }
 

@@ -5,6 +5,7 @@
 //! [`simulation`] runs without the runtime. `docs/replication.md` describes the protocol.
 
 mod archiver;
+mod arena;
 mod chunk;
 mod codec;
 mod configuration;

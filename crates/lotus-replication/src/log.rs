@@ -34,6 +34,7 @@ pub(super) struct Log {
     base: LogPosition,
     base_configuration: Configuration,
     base_offset: u64,
+    last_empty_index: u64,
     slots: VecDeque<Slot>,
 }
 
@@ -162,10 +163,31 @@ impl Log {
         max_bytes: u64,
     ) -> impl Iterator<Item = Entry> {
         assert!(first_index > self.base.index, "{first_index} is not after {:?}", self.base);
-        let limit = self.get_end_offset(first_index - 1).saturating_add(max_bytes);
-        (first_index..=last_index)
-            .take_while(move |index| self.get_end_offset(index - 1) < limit)
-            .map_while(|index| self.get_entry(index).cloned())
+        let mut offset = self.get_end_offset(first_index - 1);
+        let limit = offset.saturating_add(max_bytes);
+        let slots = self.slots.iter().skip((first_index - self.base.index - 1) as usize);
+        slots.map_while(move |slot| {
+            let start_offset = std::mem::replace(&mut offset, slot.end_offset);
+            (slot.entry.index <= last_index && start_offset < limit).then(|| slot.entry.clone())
+        })
+    }
+
+    /// Like [`iterate_entries`](Self::iterate_entries), within `send_limit` and for sending: only an
+    /// entry without data can change the configuration, and its sender adds that.
+    pub fn iterate_window(
+        &self,
+        first_index: u64,
+        last_index: u64,
+        max_bytes: u64,
+    ) -> impl Iterator<Item = Entry> {
+        let window = self.send_limit.saturating_sub(self.get_end_offset(first_index - 1));
+        self.iterate_entries(first_index, last_index, max_bytes.min(window))
+            .map(|entry| Entry { configuration: Configuration::default(), ..entry })
+    }
+
+    /// Returns an index after which no entry starts a term or changes the configuration.
+    pub fn get_last_empty_index(&self) -> u64 {
+        self.last_empty_index
     }
 
     /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
@@ -186,6 +208,9 @@ impl Log {
             {
                 entry.configuration.forced_index = entry.index;
             }
+        }
+        if entry.data.is_empty() {
+            self.last_empty_index = entry.index;
         }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
         self.slots.push_back(Slot { end_offset: self.get_end_offset(u64::MAX) + size, entry });
@@ -231,13 +256,8 @@ impl Storage for Log {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        let window = self.send_limit.saturating_sub(self.get_end_offset(low - 1));
-        let max_bytes = max_size.into().map_or(window, |max_size| max_size.min(window));
-        // Only an entry without data can change the configuration, and its sender adds that.
-        let convert_entry = |entry| {
-            convert_to_raft_entry(Entry { configuration: Configuration::default(), ..entry })
-        };
-        Ok(self.iterate_entries(low, high - 1, max_bytes).map(convert_entry).collect())
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        Ok(self.iterate_window(low, high - 1, max_bytes).map(convert_to_raft_entry).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

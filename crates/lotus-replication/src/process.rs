@@ -17,11 +17,8 @@ use super::election_log::ElectionLog;
 use super::group::GroupState;
 use super::message::Message;
 use super::replicas::Services;
-use lotus_transport::{NodeSet, Service};
+use lotus_transport::Service;
 use lotus_types::NodeId;
-
-/// The unsent bytes on a link above which no entries are added, so that it never overflows.
-const CONGESTION_BYTES: usize = 8 << 20;
 
 /// The values whose change wakes subscribers.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -45,6 +42,9 @@ pub(super) struct ReplicaProcess {
     /// The numbers and tickets of the writes that are not yet durable.
     pending_writes: VecDeque<(u64, Ticket)>,
     published: Published,
+    /// [`Peers::get_view_version`](lotus_transport::Peers::get_view_version) at the last report of
+    /// the peers, unless a link was congested then.
+    view_version: Option<u64>,
     election_log: ElectionLog,
 }
 
@@ -58,32 +58,39 @@ impl ReplicaProcess {
             effects: Vec::new(),
             pending_writes: VecDeque::new(),
             published: Published::default(),
+            view_version: None,
         }
     }
 
     pub fn handle_frame(&mut self, from: NodeId, message: Message, context: &mut Context<Self>) {
-        let (now, mut consensus) = (context.get_time(), self.state.consensus.borrow_mut());
-        let mut nodes = consensus.get_peer_nodes();
+        let (now, state) = (context.get_time(), self.state.clone());
+        let mut consensus = state.consensus.borrow_mut();
         // Its sender need not run a replica.
-        if !matches!(message, Message::Committed(_)) {
-            nodes = nodes | from.into();
+        if !matches!(message, Message::Committed(_)) && !consensus.has_peer(from) {
+            consensus.update_peer(now, from, PeerView::default());
         }
-        self.update_peers(&mut consensus, now, nodes);
+        self.update_peers(&mut consensus, now);
         consensus.handle_message(now, from, message);
         context.wake();
     }
 
-    /// Reads the state of every link. Polling it before each input and each flush guarantees that
+    /// Reports the state of every link, if one has changed. Doing so before each input and each flush guarantees that
     /// no message is attributed to, or sent on, a link other than its own.
-    fn update_peers(&self, consensus: &mut Consensus, now: Time, nodes: NodeSet) {
+    fn update_peers(&mut self, consensus: &mut Consensus, now: Time) {
         let peers = &self.services.peers;
-        for node in nodes.iter() {
+        let version = peers.get_view_version();
+        let has_new_peer = consensus.take_new_peer_flag();
+        if self.view_version.replace(version) == Some(version) && !has_new_peer {
+            return;
+        }
+        for node in consensus.get_peer_nodes().iter() {
             let view = PeerView {
                 link: peers.get_link(node).map(|link| link.0),
                 is_suspected: peers.is_suspected(node),
                 claimed_term: peers.get_claimed_term(node, self.state.id),
-                is_congested: peers.get_output_length(node) > CONGESTION_BYTES,
+                is_congested: peers.is_congested(node),
             };
+            self.view_version.take_if(|_| view.is_congested);
             consensus.update_peer(now, node, view);
         }
     }
@@ -151,8 +158,7 @@ impl ReplicaProcess {
     fn advance_replica(&mut self, context: &mut Context<Self>) -> Outcome {
         let (now, state) = (context.get_time(), self.state.clone());
         let mut consensus = state.consensus.borrow_mut();
-        let nodes = consensus.get_peer_nodes();
-        self.update_peers(&mut consensus, now, nodes);
+        self.update_peers(&mut consensus, now);
         let Services { peers, options, .. } = &*self.services;
         let is_slow = |node| peers.get_latest_round_trip(node) > Some(options.max_round_trip);
         consensus.update_slow_links(now, is_slow);

@@ -9,7 +9,7 @@ use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System}
 
 use super::ReplicaOptions;
 use super::archiver::TransferPacer;
-use super::codec::decode_frame;
+use super::codec::{decode_frame, decode_frame_with, decode_group};
 use super::consensus::Consensus;
 use super::group::{Group, GroupState};
 use super::message::Message;
@@ -48,7 +48,14 @@ impl Router {
 
 impl PeerHandler for Router {
     fn handle_frame(&self, from: NodeId, frame: &[u8]) {
-        let (group, message) = match decode_frame(frame) {
+        let replica = decode_group(frame).and_then(|id| self.groups.borrow().get(&id).cloned());
+        let result = match &replica {
+            Some(Group { state, .. }) => {
+                decode_frame_with(frame, |bytes| state.arena.borrow_mut().copy_data(bytes))
+            }
+            None => decode_frame(frame),
+        };
+        let (group, message) = match result {
             Ok(decoded) => decoded,
             Err(error) => return tracing::error!(%from, %error, "dropped a replication frame"),
         };
@@ -56,8 +63,7 @@ impl PeerHandler for Router {
             self.services.committed_positions.record_position(group, position);
         }
         // A replica that is not running misses the frame and requests a resync when it starts.
-        let address = self.groups.borrow().get(&group).map(|group| group.address.clone());
-        if let Some(address) = address {
+        if let Some(Group { address, .. }) = replica {
             let _ = address.call(|process, context| process.handle_frame(from, message, context));
         }
     }
@@ -183,7 +189,13 @@ impl Replicas {
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));
         let (consensus, subscribers) = (RefCell::new(consensus), RefCell::default());
-        let state = Rc::new(GroupState { id: group, consensus, archive, subscribers });
+        let state = Rc::new(GroupState {
+            id: group,
+            consensus,
+            archive,
+            arena: RefCell::default(),
+            subscribers,
+        });
 
         let name = format!("replica-{}", group.0);
         let address = system.create_address(name, ProcessOptions::with_class(Class::Control));

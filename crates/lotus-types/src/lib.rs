@@ -7,6 +7,7 @@
 mod audit;
 mod cache;
 mod disconnect;
+mod encoding;
 mod feed;
 mod fork;
 mod label;
@@ -24,6 +25,7 @@ mod symbol;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
+pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
 pub use label::{

@@ -23,6 +23,6 @@ impl Applier {
             GenerationStart { fork_count: get_fork_count(term), wall_time_us: timestamp.0 / 1000 };
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(start).append_to(&mut entry);
-        self.generation_term = self.partition.group.propose(entry.into()).ok().map(|_| term);
+        self.generation_term = self.partition.group.propose(&entry).ok().map(|_| term);
     }
 }

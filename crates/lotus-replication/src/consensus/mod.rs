@@ -11,6 +11,7 @@ mod backfill;
 mod catch_up;
 mod copy;
 mod election;
+mod fast_path;
 mod forcing;
 mod freshness;
 mod handover;
@@ -88,6 +89,8 @@ pub(super) struct Consensus {
     membership: Membership,
     /// The other nodes that this replica exchanges messages with, in order of preference.
     peers: Vec<Peer>,
+    /// Whether a peer was added since the driver last asked.
+    has_new_peer: bool,
     raft: Raft<Log>,
     effects: Vec<Effect>,
     /// The time of the current input.
@@ -208,6 +211,7 @@ impl Consensus {
             node,
             membership: Membership::default(),
             peers: Vec::new(),
+            has_new_peer: false,
             raft: Raft::new(&configuration, log, &logger).expect("the Raft configuration is valid"),
             effects: Vec::new(),
             now,

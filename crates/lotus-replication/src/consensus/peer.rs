@@ -114,6 +114,10 @@ impl Peer {
 }
 
 impl Consensus {
+    pub fn has_peer(&self, node: NodeId) -> bool {
+        self.find_peer(node).is_some()
+    }
+
     pub(super) fn find_peer(&self, node: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.node == node)
     }
@@ -123,7 +127,12 @@ impl Consensus {
         peer.unwrap_or_else(|| panic!("node {node} is not a peer"))
     }
 
-    /// Returns the nodes whose views the driver must report before each input and each flush.
+    /// Returns whether a peer was added since the last call. Its view has yet to be reported.
+    pub fn take_new_peer_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_peer)
+    }
+
+    /// Returns the nodes whose changed views the driver must report before each input and each flush.
     pub fn get_peer_nodes(&self) -> NodeSet {
         self.peers.iter().map(|peer| peer.node).collect()
     }
@@ -154,6 +163,7 @@ impl Consensus {
 
     pub(super) fn add_peers(&mut self, nodes: NodeSet) {
         let new_nodes = nodes - self.get_peer_nodes() - self.node.into();
+        self.has_new_peer |= !new_nodes.is_empty();
         self.peers.extend(new_nodes.iter().map(Peer::new));
         self.sort_peers();
     }

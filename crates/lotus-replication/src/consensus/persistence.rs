@@ -20,6 +20,9 @@ use lotus_types::NodeId;
 /// The number of held messages at which a replica stops handling messages that would add more.
 const MAX_HELD_MESSAGES: usize = 8192;
 
+/// The most entries that one flush removes from memory.
+const MAX_TRIM_COUNT: u64 = 1024;
+
 /// The size of one archive job at most, as a multiple of `archive_batch_bytes`.
 const MAX_BATCH_FACTOR: u64 = 4;
 
@@ -78,6 +81,11 @@ impl Persistence {
         self.issued_number + 1
     }
 
+    /// Records that the next write must include the entry at `index`.
+    pub fn record_append(&mut self, index: u64) {
+        self.first_unwritten_index.get_or_insert(index);
+    }
+
     pub fn is_durable(&self, write_number: u64) -> bool {
         write_number <= self.durable_number
     }
@@ -101,7 +109,7 @@ impl Consensus {
             raft_log.unstable.entries_size = 0;
             raft_log.unstable.offset = raft_log.store.get_last_index() + 1;
             self.invalidate_writes(first_index);
-            self.persistence.first_unwritten_index.get_or_insert(first_index);
+            self.persistence.record_append(first_index);
         }
         self.raft.mut_store().hard_state = state;
     }
@@ -234,7 +242,11 @@ impl Consensus {
                 self.raft.raft_log.commit_to(index);
             }
         }
-        self.collect_raft_output();
+        if self.raft.msgs.is_empty() {
+            self.store_commit_index()
+        } else {
+            self.collect_raft_output()
+        }
     }
 
     /// Requests a checkpoint, which follows once the entries committed so far are archived.
@@ -376,12 +388,17 @@ impl Consensus {
     }
 
     fn trim_log(&mut self) {
+        let log = self.get_log();
+        if log.count_bytes_after(log.get_base().index + 1) < self.options.min_retained_bytes {
+            return;
+        }
         // Entries stay for a standby that is catching up, or live traffic could outrun it forever.
         let standbys = self.iterate_standbys().filter(|peer| peer.view.is_reachable());
         let matched_indexes = standbys.map(|peer| self.get_progress(peer.node).matched);
         let unneeded_index = matched_indexes.fold(self.applied_index, u64::min);
         let log = self.raft.mut_store();
-        while log.get_base().index < log.archived_index {
+        let last_index = log.archived_index.min(log.get_base().index + MAX_TRIM_COUNT);
+        while log.get_base().index < last_index {
             let first_index = log.get_base().index + 1;
             let limit = if first_index <= unneeded_index {
                 self.options.min_retained_bytes

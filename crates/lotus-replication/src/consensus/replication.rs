@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lotus_runtime::Time;
-use raft::{Progress, ProgressState, eraftpb};
+use raft::{Progress, ProgressState};
 
 use super::Consensus;
 use super::peer::{Peer, PeerRole, Standby};
@@ -15,11 +15,7 @@ impl Consensus {
     /// Appends an entry and returns its index, unless this replica is not serving.
     pub fn propose(&mut self, data: Bytes) -> Option<u64> {
         self.get_serving_term()?;
-        let is_appended =
-            self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
-        assert!(is_appended, "raft refused an entry although it has no size limit");
-        self.store_raft_state();
-        Some(self.get_log().get_last_index())
+        Some(self.append_proposal(data))
     }
 
     /// Returns the term in which this replica leads and knows that all entries of earlier terms
@@ -55,6 +51,9 @@ impl Consensus {
             && let RaftBody::Heartbeat { commit, .. } = &mut body
         {
             *commit = self.get_log().get_last_index().min(*commit);
+        }
+        if term == self.raft.term && self.try_fast_step(from, &mut body) {
+            return;
         }
         match body {
             RaftBody::VoteRequest(request) => self.handle_vote_request(from, term, request),
@@ -136,7 +135,7 @@ impl Consensus {
             .then_some(self.raft.raft_log.committed)
     }
 
-    fn send_raft_message(&mut self, to: NodeId, term: u64, mut body: RaftBody) {
+    pub(super) fn send_raft_message(&mut self, to: NodeId, term: u64, mut body: RaftBody) {
         if let RaftBody::Append { entries, .. } = &mut body {
             // A new leader's broadcast bypasses `open_window`, and its entry bypasses the log.
             if let Some(bound) = self.get_send_bound(to) {
@@ -187,7 +186,7 @@ impl Consensus {
         }
     }
 
-    fn get_progress_mut(&mut self, node: NodeId) -> &mut Progress {
+    pub(super) fn get_progress_mut(&mut self, node: NodeId) -> &mut Progress {
         self.raft.mut_prs().get_mut(get_raft_id(node)).expect("every standby has a progress")
     }
 
@@ -295,6 +294,9 @@ impl Consensus {
     }
 
     fn send_new_entries(&mut self, node: NodeId) {
+        if self.get_progress(node).next_idx > self.get_log().get_last_index() {
+            return;
+        }
         self.open_window(node, None);
         loop {
             let (progress, log) = (self.get_progress(node), self.get_log());
@@ -304,8 +306,10 @@ impl Consensus {
             {
                 return;
             }
-            self.raft.send_append(get_raft_id(node));
-            self.collect_raft_output();
+            if !self.try_fast_send(node) {
+                self.raft.send_append(get_raft_id(node));
+                self.collect_raft_output();
+            }
         }
     }
 

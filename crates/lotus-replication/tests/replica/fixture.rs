@@ -175,7 +175,7 @@ impl Fixture {
         let leader = self.find_leader().expect("there is a leader");
         for number in 1..=count {
             let data = Bytes::from(format!("{:ENTRY_LENGTH$}", self.acknowledged.len()));
-            let index = self.get_group(leader).propose(data.clone()).unwrap();
+            let index = self.get_group(leader).propose(&data).unwrap();
             self.acknowledged.push((index, data));
             if number % 10 == 0 || number == count {
                 self.wait_until(MILLISECOND, |groups| groups[leader].get_commit_index() >= index);

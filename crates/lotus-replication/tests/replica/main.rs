@@ -3,7 +3,6 @@
 mod fixture;
 mod tombstones;
 
-use bytes::Bytes;
 use lotus_replication::{NotLeader, RecoveryPhase};
 use lotus_runtime::ExitReason;
 use lotus_runtime::testing::WakeCounter;
@@ -24,7 +23,7 @@ fn starts_every_group_on_its_preferred_leader_and_keeps_it() {
             assert_eq!(node.peers.get_leader(group.get_id()), Some((preferred, 1)));
         }
     }
-    assert_eq!(fixture.get_group(fixture.voters[1]).propose(Bytes::new()), Err(NotLeader));
+    assert_eq!(fixture.get_group(fixture.voters[1]).propose(&[]), Err(NotLeader));
 }
 
 #[test]
@@ -114,7 +113,7 @@ fn resumes_crashed_replica_process_without_recovery_while_a_voter_is_down() {
     fixture.lose_power(third);
     let process = fixture.harness.get_system(preferred).find_process("replica-0").unwrap();
     process.exit(ExitReason::Error("injected".into()));
-    assert_eq!(fixture.get_group(preferred).propose(Bytes::new()), Err(NotLeader));
+    assert_eq!(fixture.get_group(preferred).propose(&[]), Err(NotLeader));
 
     fixture.wait_for_leader(2 * MILLISECOND);
     fixture.commit_entries(100);

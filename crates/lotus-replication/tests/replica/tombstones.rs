@@ -39,7 +39,7 @@ fn recycles_the_shared_log_and_keeps_the_tombstone_across_a_power_loss() {
     let mut other_groups = fixture.nodes.iter().map(|node| node.groups[1].clone());
     let leader = other_groups.find(|group| group.get_serving_term().is_some()).unwrap();
     for _ in 0..2000 {
-        leader.propose(vec![7; 1000].into()).unwrap();
+        leader.propose(&[7; 1000]).unwrap();
         fixture.harness.advance(MILLISECOND);
     }
     let log_files = fixture.disks[node]

@@ -189,6 +189,7 @@ impl Peers {
 
     /// Recomputes what derives from the claims, suspicions and routes.
     pub(crate) fn refresh_view(&self) {
+        self.record_view_change();
         let placement = self.get_placement();
         let is_isolated = self.compute_isolation();
         let mut view = self.state.view.borrow_mut();

@@ -14,6 +14,9 @@ use std::time::Duration;
 /// The most unsent bytes on one connection. A write beyond it ends the link.
 pub(super) const OUTPUT_LIMIT: usize = 32 << 20;
 
+/// The unsent bytes above which no log entries are added, so that a link never overflows.
+pub(super) const CONGESTION_BYTES: usize = 8 << 20;
+
 /// Why a link ended or a connection attempt failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum LinkError {
@@ -164,6 +167,7 @@ impl Peers {
         if peer.link.take().is_some() {
             tracing::warn!(peer = node.0, cause = %error, "link is down");
             peer.last_error = Some(error);
+            self.record_view_change();
             drop(peer);
             self.update_suspicion(node);
             self.wake_link_process(node);
@@ -219,7 +223,11 @@ impl Peers {
         socket.write_with(write).map_err(|error| {
             self.reset_link(node, error.into());
             LinkDown
-        })
+        })?;
+        if socket.get_output_length() > CONGESTION_BYTES {
+            self.record_view_change();
+        }
+        Ok(())
     }
 
     /// Handles the input of the main connection to `node`.

@@ -5,7 +5,7 @@
 
 use super::directory::Directory;
 use super::handshake::Authenticator;
-use super::link::{Link, LinkError};
+use super::link::{CONGESTION_BYTES, Link, LinkError};
 use super::loopback::Loopback;
 use super::wire::{self, Claims, FrameKind};
 use crate::membership::{RemoteClock, View};
@@ -93,6 +93,7 @@ pub(crate) struct State {
     announced_links: Vec<Cell<Option<LinkId>>>,
     handlers: RefCell<[Option<Rc<dyn PeerHandler>>; SERVICE_COUNT]>,
     last_serial: Cell<u64>,
+    view_version: Cell<u64>,
 }
 
 /// A cheap handle to the links, failure detector and leadership claims of the local node.
@@ -147,6 +148,7 @@ impl Peers {
             announced_links: vec![Cell::new(None); MAX_NODE_COUNT],
             handlers: RefCell::default(),
             last_serial: Cell::new(0),
+            view_version: Cell::new(0),
         });
         let peers = Self { state };
         peers.refresh_view();
@@ -204,6 +206,22 @@ impl Peers {
             return self.state.loopback.get_length();
         }
         self.read_link(node, |link| link.socket.get_output_length()).unwrap_or(0)
+    }
+
+    /// Returns whether so much is unsent on the link to `node` that log entries must wait.
+    pub fn is_congested(&self, node: NodeId) -> bool {
+        self.get_output_length(node) > CONGESTION_BYTES
+    }
+
+    /// Returns a number that changes with every link, suspicion and claim, and when a link becomes
+    /// congested. It does not change when the congestion ends.
+    #[inline]
+    pub fn get_view_version(&self) -> u64 {
+        self.state.view_version.get()
+    }
+
+    pub(crate) fn record_view_change(&self) {
+        self.state.view_version.update(|version| version + 1);
     }
 
     /// Like [`get_output_length`](Self::get_output_length), for [`Service::Bulk`].
