@@ -75,6 +75,12 @@ fn finds_and_repairs_damage_in_each_kind_of_file() {
         venue.cluster.stop().unwrap();
         assert_eq!(list_trade_quantities(venue.directory.path()), Vec::from_iter(1..=TRADE_COUNT));
     }
+
+    // The repair has split this archive into several files.
+    let archive = venue.cluster.get_config().nodes[2].data_directory.join(group);
+    fs::remove_file(find_file(&archive, "entries").unwrap()).unwrap();
+    let text = run_lotus("journal verify", venue.directory.path(), 1);
+    assert!(text.contains("on node 2 lacks entries 1 to"), "{text}");
 }
 
 #[track_caller]
