@@ -80,6 +80,7 @@ impl BackupReference {
             &config.instruments_file,
             &config.firms_file,
             &config.logins_file,
+            &config.get_login_hashes_file(),
         ])?;
         write_file(&path, &serde_json::to_vec(&self.records)?, WriteMode::Replace)?;
         self.files.store_files(config)
