@@ -199,7 +199,8 @@ fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() 
         // The member confirms the report.
         simulation.run_for(2 * SECOND)?;
 
-        roll_back_replicas(simulation, &[0, 1, 2, 9])?;
+        // Every node restarts, so that only the stored position remains as evidence.
+        roll_back_replicas(simulation, &Vec::from_iter(0..10))?;
 
         assert!(has_proven_loss(simulation, PARTITION));
         Ok(())
