@@ -49,5 +49,21 @@ not measured: the one later run took 4.4 s, on a machine with a load average of 
 ## A backfill with hundreds of snapshots
 
 Group seed 99406 copied 2,000 entries with a snapshot after every third, and was still copying at the simulator's limit of 5 s. Commit `5a841d2`
-let a backfill exceed that limit while it advanced. That loosened a failing test, so it was reverted. The slow copy is not fixed, and the two
+let a backfill exceed that limit while it advanced. That loosened a failing test, so it was reverted. The two
 million seeds that passed on `a7f5a21` ran with the looser limit.
+
+The trace showed 10 ms for each snapshot, whatever its size: three reads on the source, one after another, and a write.
+
+| Option | Result |
+|---|---|
+| Start the next step before the write ends | Not built. It saves one job in four, and the time still grows with the snapshots |
+| Several requests in flight | Not built. The source and the gap file both assume one |
+| A step covers at least 64 entries | Chosen. The seed passes, and so do seeds 0 to 199,999 with one fixed 5 s limit on every wait |
+
+**Wrong guess:** that nothing would miss a skipped snapshot. In seeds 218844, 247561 and 290171 a replica lost the snapshot at which
+its retained history starts, and its peers had skipped it. The venue recomputes that snapshot on every replica before it removes a
+day, and the control group's are 256 entries apart. The simulated application did not recompute. It now does, but only for backfilled
+entries at which some replica's history starts.
+
+Seed 299872 showed an older defect. An ineligible leader required only its own readiness of a learner, so it handed the group to one
+that lacked its history. A complete leader now requires a complete learner.
