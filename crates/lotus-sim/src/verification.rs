@@ -7,6 +7,7 @@ use crate::market_data::check_streams;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
+use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
     Action, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity, RequestId, Side,
@@ -124,7 +125,7 @@ impl Simulation {
     fn check_selected_replicas(
         &self,
         requires_idle: bool,
-        is_selected: impl Fn(PartitionId) -> bool,
+        is_selected: impl Fn(&PartitionStatus) -> bool,
     ) -> Result<(), String> {
         let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
         for (host, node) in self.nodes.iter().enumerate().filter(|(_, node)| !node.is_absent) {
@@ -132,11 +133,11 @@ impl Simulation {
                 return Err(format!("node {host} has not exited after a failed disk operation"));
             }
             let status = node.get_status().filter(|_| node.is_running(self.now));
-            for partition in status.ok_or(format!("node {host} is not running"))?.partitions {
+            let partitions = status.ok_or(format!("node {host} is not running"))?.partitions;
+            for partition in partitions.into_iter().filter(&is_selected) {
                 replicas.entry(partition.partition).or_default().push((host, partition));
             }
         }
-        replicas.retain(|&partition, _| is_selected(partition));
         for (partition, replicas) in replicas {
             let groups = || replicas.iter().map(|(_, status)| &status.replica);
             let is_healthy =
@@ -215,7 +216,10 @@ impl Simulation {
     pub fn check_surviving_history(&mut self) -> Verdict {
         self.set_trading(false);
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
-            let is_running = |partition| !simulation.is_awaiting_operator(partition);
+            // A replica that has left its group stays while the control group waits too.
+            let is_running = |status: &PartitionStatus| {
+                !status.replica.is_learner && !simulation.is_awaiting_operator(status.partition)
+            };
             simulation.check_selected_replicas(true, is_running)
         })?;
         let journals = self.read_journals().map_err(|error| vec![error.to_string()])?;
