@@ -7,7 +7,7 @@ use lotus_types::{
     Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestKind,
     RequestLabel, SessionId, Symbol, TargetState,
 };
-use recent_orders::{RecentOrders, Resolution};
+use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ pub(crate) struct LabelTable {
     #[serde(skip)]
     pub(crate) request: Option<PendingRequest>,
     /// Has each session that has sent a label in format 2.
-    pub(crate) recent_orders: BTreeMap<SessionId, RecentOrders>,
+    pub(crate) recent_orders: RecentOrderTable,
     pub(crate) has_format_2_rules: bool,
 }
 
@@ -80,21 +80,22 @@ impl LabelTable {
             is_format_1: !self.has_format_2_rules,
             ..Default::default()
         };
-        let recent_orders = match request {
+        let has_recent_orders = match request {
             Some(_) if self.has_format_2_rules => {
-                Some(self.recent_orders.entry(session).or_insert_with(|| RecentOrders::new(report)))
+                self.recent_orders.insert_session(session, report);
+                true
             }
-            _ => self.recent_orders.get_mut(&session),
+            _ => self.recent_orders.find_session(session).is_some(),
         };
-        match (recent_orders, pending, report.kind) {
-            (None, ..) => {}
-            (_, Some(request), ReportKind::Rejected { order_id, .. })
+        match (pending, report.kind) {
+            _ if !has_recent_orders => {}
+            (Some(request), ReportKind::Rejected { order_id, .. })
                 if !matches!(request.label.kind, RequestKind::New(_)) =>
             {
                 let order_ids = std::iter::once(order_id).chain(request.previous_order_ids);
                 (labels.order, labels.target) = self.find_target(session, report.symbol, order_ids);
             }
-            (Some(recent_orders), ..) => recent_orders.handle_report(report, order.as_ref()),
+            _ => self.recent_orders.handle_report(session, report, order.as_ref()),
         }
         (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels))
     }
@@ -106,7 +107,7 @@ impl LabelTable {
         symbol: Symbol,
         mut order_ids: impl Iterator<Item = OrderId>,
     ) -> (Option<OrderLabel>, TargetState) {
-        let recent_orders = &self.recent_orders[&session];
+        let recent_orders = self.recent_orders.find_session(session).expect("the caller found it");
         let find_label = |order_id| self.orders.get(&(session, order_id, symbol)).copied();
         let target = order_ids.by_ref().take(MAX_LOOKUP_COUNT).find_map(|order_id| {
             let live_id = find_label(order_id).map(|_| Resolution::Renamed(order_id));

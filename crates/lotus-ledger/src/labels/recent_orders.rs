@@ -1,14 +1,16 @@
-//! The final states of one session's recent orders, for a cancel or status request that is too late.
+//! The final states of each session's recent orders, for a cancel or status request that is too late.
 
 use lotus_types::{
     CancelReason, FinalStatus, FinishedOrder, OrderId, OrderLabel, Quantity, Report, ReportKind,
-    Symbol, TargetState,
+    SessionId, Symbol, TargetState,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Overflow drops the oldest entry. The value affects reports, so it is part of the log's rules.
 const CAPACITY: usize = 128;
+/// The entries of all of a partition's sessions. It is part of the log's rules too.
+const PARTITION_CAPACITY: usize = 1 << 18;
 
 /// What became of an order id.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -20,8 +22,60 @@ pub(super) enum Resolution {
 
 const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "7 KiB per session");
 
+/// Overflow drops the oldest entry of each session in turn, so idle sessions make room for busy
+/// ones, and a busy one cannot displace more than its share.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RecentOrderTable {
+    sessions: BTreeMap<SessionId, RecentOrders>,
+    /// The sessions that have entries, starting with the next to lose one.
+    eviction_queue: VecDeque<SessionId>,
+    entry_count: usize,
+}
+
+impl RecentOrderTable {
+    /// Starts following `session` before `report`, unless it is followed already.
+    pub(super) fn insert_session(&mut self, session: SessionId, report: &Report) {
+        let is_complete = report.number == 1;
+        self.sessions
+            .entry(session)
+            .or_insert(RecentOrders { entries: VecDeque::new(), is_complete });
+    }
+
+    pub(super) fn find_session(&self, session: SessionId) -> Option<&RecentOrders> {
+        self.sessions.get(&session)
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        session: SessionId,
+        report: &Report,
+        label: Option<&OrderLabel>,
+    ) {
+        let Some(orders) = self.sessions.get_mut(&session) else { return };
+        let old_count = orders.entries.len();
+        orders.handle_report(report, label);
+        self.entry_count += orders.entries.len() - old_count;
+        if old_count == 0 && !orders.entries.is_empty() {
+            self.eviction_queue.push_back(session);
+        }
+        while self.entry_count > PARTITION_CAPACITY
+            && let Some(session) = self.eviction_queue.pop_front()
+            && let Some(RecentOrders { entries, is_complete }) = self.sessions.get_mut(&session)
+        {
+            entries.pop_front();
+            (self.entry_count, *is_complete) = (self.entry_count - 1, false);
+            if entries.len() * 2 < entries.capacity() {
+                entries.shrink_to(entries.len() * 3 / 2);
+            }
+            if !entries.is_empty() {
+                self.eviction_queue.push_back(session);
+            }
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RecentOrders {
+pub(super) struct RecentOrders {
     /// Oldest first.
     entries: VecDeque<((OrderId, Symbol), Resolution)>,
     /// Whether every id without an entry or a live label has never been used.
@@ -29,11 +83,6 @@ pub(crate) struct RecentOrders {
 }
 
 impl RecentOrders {
-    /// Starts before `first_report`.
-    pub(super) fn new(first_report: &Report) -> Self {
-        Self { entries: VecDeque::new(), is_complete: first_report.number == 1 }
-    }
-
     fn add_entry(&mut self, key: (OrderId, Symbol), resolution: Resolution) {
         if self.entries.len() >= CAPACITY {
             self.entries.pop_front();
@@ -43,7 +92,7 @@ impl RecentOrders {
     }
 
     /// Records the id, if any, that `report` ends or creates without a `label`.
-    pub(super) fn handle_report(&mut self, report: &Report, label: Option<&OrderLabel>) {
+    fn handle_report(&mut self, report: &Report, label: Option<&OrderLabel>) {
         if let ReportKind::Replaced { order_id, new_order_id, .. } = report.kind {
             self.add_entry((order_id, report.symbol), Resolution::Renamed(new_order_id));
         }
@@ -107,4 +156,40 @@ fn find_final_state(kind: ReportKind, label: &OrderLabel) -> Option<(OrderId, Ta
     let order =
         FinishedOrder { status, entry_sequence, side, quantity, executed_quantity, average_price };
     Some((order_id, TargetState::Finished(order)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{OrderOptions, RequestId, Sequence, Side, TimeInForce, Timestamp};
+
+    #[test]
+    fn bounds_the_entries_of_a_partition_and_keeps_those_of_a_busy_session() {
+        let (mut table, symbol) = (RecentOrderTable::default(), "A".parse().unwrap());
+        let session_count = 2 * (PARTITION_CAPACITY / CAPACITY) as u32;
+        for session in (0..session_count).map(SessionId) {
+            for number in 1..=CAPACITY as u64 {
+                let kind = ReportKind::Accepted {
+                    request_id: RequestId(number),
+                    sequence: Sequence(number),
+                    order_id: OrderId(number),
+                    side: Side::Buy,
+                    price: None,
+                    quantity: Quantity(1),
+                    time_in_force: TimeInForce::Day,
+                    options: OrderOptions::NONE,
+                };
+                let report = Report { number, timestamp: Timestamp(0), symbol, kind };
+                table.insert_session(session, &report);
+                table.handle_report(session, &report, None);
+            }
+        }
+
+        let lengths: Vec<_> = table.sessions.values().map(|orders| orders.entries.len()).collect();
+        let capacities = table.sessions.values().map(|orders| orders.entries.capacity());
+        assert_eq!(lengths.iter().sum::<usize>(), PARTITION_CAPACITY);
+        assert!(capacities.sum::<usize>() <= 2 * PARTITION_CAPACITY);
+        assert!(lengths.last() >= Some(&(CAPACITY - 1)));
+        assert_eq!(table.sessions[&SessionId(0)].get_default_state(), TargetState::Unknown);
+    }
 }
