@@ -17,6 +17,8 @@ pub enum JobQueue {
     Compute,
     /// Reads on behalf of clients, at low CPU priority.
     Query,
+    /// Steps of long reads for clients and operators, at low CPU priority.
+    Scan,
     /// Reads on behalf of subscribers, at low CPU priority. A job that is dropped before its start
     /// is skipped, so a subscriber that reconnects in a loop leaves no backlog.
     Feed,
@@ -30,9 +32,21 @@ pub enum JobQueue {
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 10] = {
+    pub const ALL: [JobQueue; 11] = {
         use JobQueue::*;
-        [Write, Compute, Query, Bulk, Rebuild(0), Rebuild(1), Rebuild(2), Rebuild(3), Feed, Export]
+        [
+            Write,
+            Compute,
+            Query,
+            Bulk,
+            Rebuild(0),
+            Rebuild(1),
+            Rebuild(2),
+            Rebuild(3),
+            Feed,
+            Export,
+            Scan,
+        ]
     };
 
     /// Returns the queue's index in [`ALL`](Self::ALL).
@@ -45,6 +59,7 @@ impl JobQueue {
             Self::Rebuild(key) => 4 + usize::from(key % 4),
             Self::Feed => 8,
             Self::Export => 9,
+            Self::Scan => 10,
         }
     }
 }
