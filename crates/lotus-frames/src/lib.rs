@@ -196,6 +196,8 @@ pub enum DeclineReason {
     Refused(RefuseReason),
     /// It failed validation.
     Invalid(RejectReason),
+    /// Its firm has used up an allowance of the partition for this long.
+    Throttled(Duration),
 }
 
 /// Sends one frame. A frame that finds the link down is dropped: both ends close their streams

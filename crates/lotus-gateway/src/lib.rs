@@ -71,6 +71,7 @@ pub struct Gateway {
     attach_queue: RefCell<AttachQueue>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
+    login_throttle: throttle::LoginThrottle,
     /// The leases of the connections, for cancel on disconnect.
     pub announcements: Rc<Announcements>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
@@ -128,6 +129,7 @@ impl Gateway {
             attach_queue: RefCell::default(),
             firm_windows: RefCell::default(),
             firm_buckets: RefCell::default(),
+            login_throttle: Default::default(),
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
             fix_context: RefCell::default(),

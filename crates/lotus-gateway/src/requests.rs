@@ -281,6 +281,7 @@ impl Member {
                 self.renames.handle_outcome(request, true);
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
+            DeclineReason::Throttled(delay) => self.refuse(request, RefuseReason::Throttled, delay),
             DeclineReason::Refused(reason) => {
                 let deadline_count = if reason == RefuseReason::Unavailable { 4 } else { 1 };
                 self.refuse(request, reason, self.gateway.options.order_deadline * deadline_count);

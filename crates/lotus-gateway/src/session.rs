@@ -77,6 +77,7 @@ impl Session {
         if gateway.peers.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
+        gateway.login_throttle.admit_login(session, context.get_time())?;
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
         if let Some(previous) = gateway.find_session(session) {
             let mut previous_epoch = None;

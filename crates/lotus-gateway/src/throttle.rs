@@ -1,10 +1,13 @@
-//! Request rates of a session, and of a firm at one gateway.
+//! Request and login rates of a session, and of a firm at one gateway.
 //!
 //! A throttled request is refused, so it has no effect and the throttles need no journal.
 
+use lotus_access::Logout;
+use lotus_protocol::LogoutReason;
 use lotus_runtime::Time;
-use lotus_types::{Action, ProtectionAction, RateLimits};
-use std::cell::Cell;
+use lotus_types::{Action, ProtectionAction, RateLimits, SessionId};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +15,9 @@ use std::time::Duration;
 const BURST: Duration = Duration::from_secs(1);
 /// Mass cancels of every instrument that a session may send at once, whatever its rate.
 const MIN_MASS_CANCEL_BURST: u32 = 2;
+/// Logins of one session at one gateway, per second and at once.
+const LOGIN_RATE: u32 = 10;
+const LOGIN_BURST: u32 = 100;
 
 /// A token bucket, stored as the time at which it is full again.
 pub(super) type Bucket = Cell<Time>;
@@ -85,6 +91,23 @@ impl Throttle {
     }
 }
 
+/// Limits how often each session logs in, because the partitions journal every login.
+#[derive(Default)]
+pub(super) struct LoginThrottle(RefCell<BTreeMap<SessionId, Bucket>>);
+
+impl LoginThrottle {
+    /// Counts an authenticated login. Clients answer the refusal by trying again.
+    pub fn admit_login(&self, session: SessionId, now: Time) -> Result<(), Logout> {
+        let mut buckets = self.0.borrow_mut();
+        let bucket = buckets.entry(session).or_default();
+        let full_time = Rate::new(LOGIN_RATE, LOGIN_BURST).reserve(bucket, now);
+        full_time.map(|time| bucket.set(time)).map_err(|_| {
+            let text = format_args!("session {session} exceeds {LOGIN_RATE} logins per second");
+            Logout::with_text(LogoutReason::Move, text)
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -107,6 +130,16 @@ mod tests {
         assert_eq!(retry_after, Duration::from_millis(100));
         assert_eq!(count_admitted(&throttle, STATUS, Time(4) + retry_after), 0);
         assert_eq!(count_admitted(&throttle, STATUS, Time(5) + retry_after), 1);
+    }
+
+    #[test]
+    fn limits_the_logins_of_each_session_separately() {
+        let throttle = LoginThrottle::default();
+        let counts = [(1, 0), (2, 0), (1, 1)].map(|(session, seconds)| {
+            let now = Time::ZERO + Duration::from_secs(seconds);
+            (0..1000).filter(|_| throttle.admit_login(SessionId(session), now).is_ok()).count()
+        });
+        assert_eq!(counts, [100, 100, 10]);
     }
 
     #[test]

@@ -53,6 +53,8 @@ impl Session {
 
     fn start_logon_check(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         self.authorize_logon(&logon)?;
+        // The read of the checkpoint is journaled too.
+        self.gateway.login_throttle.admit_login(logon.session, context.get_time())?;
         self.connection.socket.set_authenticated(logon.session.0);
         let (gateway, token) = (self.gateway.clone(), self.gateway.system.generate_random());
         let reader = (logon.session, Login { epoch: logon.epoch, token });

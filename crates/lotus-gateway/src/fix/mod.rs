@@ -151,6 +151,9 @@ fn handle_event(
         MemberEvent::Declined { symbol, label, reason, retry_after_us } => {
             let decline = match reason {
                 DeclineReason::Refused(reason) => Decline::Refused(reason, retry_after_us),
+                DeclineReason::Throttled(_) => {
+                    Decline::Refused(lotus_types::RefuseReason::Throttled, retry_after_us)
+                }
                 DeclineReason::Invalid(reason) => Decline::Invalid(reason),
             };
             acceptor.handle_decline(shared, (symbol, &label), decline);
