@@ -3,7 +3,7 @@
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::simulation::Simulation;
 use lotus_journal::{StoreContents, read_identity, read_store};
-use lotus_partition::audit::ClusterJournals;
+use lotus_partition::audit::{AuditError, ClusterJournals};
 use lotus_partition::journal_copy::CopyName;
 use lotus_types::{JournalRecord, PartitionId};
 use std::error::Error;
@@ -48,12 +48,22 @@ impl Simulation {
         let stores = nodes.map(|node| Ok((node as u16, self.read_store(node)?)));
         let journals = ClusterJournals::new(stores.collect::<lotus_journal::Result<Vec<_>>>()?);
         let read_partition = |partition| {
-            journals.verify_partition(partition)?;
             let mut records =
                 self.read_removed_days(partition, journals.get_start_index(partition))?;
             if self.is_awaiting_operator(partition) {
-                journals.replay_committed_prefix(partition, |record| records.push(record))?;
+                let verification = journals.verify_partition(partition).map(drop);
+                let replay =
+                    journals.replay_committed_prefix(partition, |record| records.push(record));
+                // The history ends at a poisoned command whose skip record was lost or never written.
+                let is_expected = |error: &AuditError| {
+                    self.has_poisoned_commands && error.to_string().contains("the book failed on")
+                };
+                for result in [verification, replay] {
+                    result
+                        .or_else(|error| if is_expected(&error) { Ok(()) } else { Err(error) })?;
+                }
             } else {
+                journals.verify_partition(partition)?;
                 journals.replay_partition(partition, |record| records.push(record))?;
             }
             Ok(records)
