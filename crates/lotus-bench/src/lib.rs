@@ -16,6 +16,7 @@ mod options;
 mod plan;
 mod recording_file;
 mod report;
+mod resources;
 mod results;
 mod run;
 mod sample;

@@ -1,7 +1,12 @@
-//! Watches leadership, catch-up and memory through the admin API during a run.
+//! Watches leadership, catch-up, activations and resources during a run.
 
-use crate::status::{fetch_status, is_caught_up};
+use crate::{
+    map_concurrently,
+    resources::{CpuTimes, measure_data_bytes},
+    status::{FETCH_TIMEOUT, fetch_status, is_caught_up},
+};
 use lotus_admin::{ClusterStatus, LocalCluster};
+use lotus_runtime::{ACTIVATION_HISTORY, LongestActivations};
 use std::{
     collections::BTreeMap,
     sync::mpsc::{Receiver, RecvTimeoutError},
@@ -26,6 +31,24 @@ pub(crate) struct Observations {
     pub catch_up: Option<Duration>,
     /// Highest resident memory of any node in each second of the run.
     pub rss_bytes: BTreeMap<u64, u64>,
+    pub steal_share: Option<f64>,
+    /// The most that a node's data directory grew during the load.
+    pub disk_growth_bytes: u64,
+    /// `None` if no node answered.
+    pub longest_activations: Option<LongestActivations>,
+}
+
+impl Observations {
+    /// Adds the activations of the last `window`, on each node that answers.
+    fn fetch_activations(&mut self, cluster: &LocalCluster, window: Duration) {
+        let fetch_node = |node| {
+            let client = cluster.get_admin_client(node).with_timeout(FETCH_TIMEOUT);
+            client.post_json::<LongestActivations>("/activations", &(window.as_millis() as u64))
+        };
+        for longest in map_concurrently(cluster.get_node_ids(), fetch_node).into_iter().flatten() {
+            self.longest_activations.get_or_insert_default().merge(&longest);
+        }
+    }
 }
 
 /// Polls every node until `events` closes. `previous` is the status before the load.
@@ -41,6 +64,8 @@ pub(crate) fn monitor_cluster(
     let mut restart_times = BTreeMap::new();
     let mut longest_catch_up = Duration::ZERO;
     let (mut is_loaded, mut is_last_poll) = (true, false);
+    let (cpu_times, data_bytes) = (CpuTimes::read(), measure_data_bytes(cluster.get_config()));
+    let mut window_start = start;
     while !is_last_poll {
         let is_counting = is_loaded;
         match events.recv_timeout(if restart_times.is_empty() {
@@ -52,11 +77,25 @@ pub(crate) fn monitor_cluster(
                 restart_times.insert(node, time);
                 continue;
             }
-            Ok(MonitorEvent::LoadEnded) => is_loaded = false,
+            Ok(MonitorEvent::LoadEnded) => {
+                is_loaded = false;
+                observations.steal_share = CpuTimes::read()
+                    .zip(cpu_times)
+                    .map(|(later, earlier)| later.compute_steal_share(earlier));
+                let sizes = measure_data_bytes(cluster.get_config()).into_iter().zip(&data_bytes);
+                observations.disk_growth_bytes =
+                    sizes.map(|(later, earlier)| later.saturating_sub(*earlier)).max().unwrap_or(0);
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => is_last_poll = true,
         }
         let time = Instant::now();
+        let window = time.saturating_duration_since(window_start);
+        if is_counting && (!is_loaded || window > ACTIVATION_HISTORY / 2) {
+            observations.fetch_activations(cluster, window);
+            // The windows overlap, because a node may leave out the start of one.
+            window_start = time - NORMAL_INTERVAL;
+        }
         let status = fetch_status(cluster, |_| true);
         let rss_bytes = observations
             .rss_bytes

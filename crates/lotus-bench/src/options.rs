@@ -65,6 +65,12 @@ pub struct BenchOptions {
     /// Requests per second, instead of the scenario's own
     #[arg(long, value_name = "R", value_parser = parse_positive)]
     pub rate: Option<f64>,
+    /// Requests in the peak second of open or auction [default: five times the rate]
+    #[arg(long, value_name = "R", conflicts_with = "script", value_parser = parse_positive)]
+    pub peak_rate: Option<f64>,
+    /// Front-loads the peak second: it starts at this rate and falls to the normal one
+    #[arg(long, value_name = "R", conflicts_with = "script", value_parser = parse_positive)]
+    pub peak_start_rate: Option<f64>,
     /// Duration of the load [default: 20]; a script always runs to its last row
     #[arg(long, value_name = "S", value_parser = parse_seconds)]
     pub seconds: Option<Duration>,

@@ -1,8 +1,12 @@
 //! The result of a run. `docs/benchmarking.md` defines every key.
 
 use crate::statistics::{Counts, IntervalReport, RequestReport, Summary};
+use lotus_runtime::LongestActivations;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
+
+/// The summary of a longer run names only its worst second.
+const MAX_LISTED_SECOND_COUNT: usize = 30;
 
 /// Serializes as the JSON report, and displays as a short summary.
 #[derive(Clone, Debug, Serialize)]
@@ -14,6 +18,9 @@ pub struct BenchReport {
     pub(crate) leader_changes: u64,
     pub(crate) catch_up_seconds: Option<f64>,
     pub(crate) max_rss_mb: f64,
+    pub(crate) disk_growth_mb: f64,
+    pub(crate) steal_share: Option<f64>,
+    pub(crate) longest_activations: Option<LongestActivations>,
     pub(crate) faults: Vec<FaultReport>,
     pub(crate) counters: BTreeMap<String, u64>,
     pub(crate) journaled_requests: Option<u64>,
@@ -43,13 +50,48 @@ pub(crate) fn format_number(value: Option<f64>) -> String {
 }
 
 fn write_summary(formatter: &mut fmt::Formatter<'_>, name: &str, summary: &Summary) -> fmt::Result {
-    let Counts { offered, accepted, rejected, refused, unanswered } = summary.counts;
+    let Counts { offered, accepted, rejected, refused, unanswered, missed } = summary.counts;
     let [p50, p99, p999] = [summary.p50_ms, summary.p99_ms, summary.p999_ms].map(format_number);
     writeln!(
         formatter,
         "{name}: {offered} offered, {accepted} accepted, {rejected} rejected, {refused} refused, \
-         {unanswered} unanswered; p50 {p50}, p99 {p99}, p99.9 {p999} ms"
+         {unanswered} unanswered; {missed} missed ({:.3}%); p50 {p50}, p99 {p99}, p99.9 {p999} ms",
+        summary.counts.compute_missed_percent()
     )
+}
+
+/// Writes the set with the highest share of missed requests, or else the highest p99.
+fn write_worst<'a>(
+    formatter: &mut fmt::Formatter<'_>,
+    name: &str,
+    summaries: impl Iterator<Item = (impl fmt::Display, &'a Summary)>,
+) -> fmt::Result {
+    // Non-negative floats are ordered like their bits.
+    let worst = summaries.max_by_key(|(_, summary)| {
+        [summary.counts.compute_missed_percent(), summary.p99_ms.unwrap_or(0.0)].map(f64::to_bits)
+    });
+    worst.map_or(Ok(()), |(index, summary)| {
+        write_summary(formatter, &format!("Worst {name} ({index})"), summary)
+    })
+}
+
+impl BenchReport {
+    fn write_seconds(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = self.seconds.iter().map(|second| &second.requests);
+        write_worst(formatter, "second", seconds.clone().enumerate())?;
+        if self.seconds.len() > MAX_LISTED_SECOND_COUNT {
+            return Ok(());
+        }
+        let join =
+            |format: fn(&Summary) -> String| Vec::from_iter(seconds.clone().map(format)).join(" ");
+        writeln!(
+            formatter,
+            "p50 of each second: {}\np99 of each second: {}\nMissed in each second: {}",
+            join(|second| format_number(second.p50_ms)),
+            join(|second| format_number(second.p99_ms)),
+            join(|second| second.counts.missed.to_string()),
+        )
+    }
 }
 
 impl fmt::Display for BenchReport {
@@ -59,6 +101,8 @@ impl fmt::Display for BenchReport {
         for (subset, summary) in &requests.subsets {
             write_summary(formatter, &format!("  {subset:?}"), summary)?;
         }
+        self.write_seconds(formatter)?;
+        write_worst(formatter, "gateway", requests.gateways.iter())?;
         if !requests.refusals.is_empty() {
             writeln!(formatter, "Refusals: {:?}", requests.refusals)?;
         }
@@ -75,11 +119,25 @@ impl fmt::Display for BenchReport {
             formatter,
             "p99: cancels {cancel}, feed {feed}, accepted orders {accepted}, first response {response} ms\n\
              Generators behind schedule: p99 {lag}, maximum {max_lag} ms\n\
-             Cluster: {} leader changes, catch-up {} s, largest node {:.0} MB",
+             Cluster: {} leader changes, catch-up {} s, largest node {:.0} MB, disk growth {:.0} MB, \
+             steal share {}",
             self.leader_changes,
             format_number(self.catch_up_seconds),
             self.max_rss_mb,
+            self.disk_growth_mb,
+            format_number(self.steal_share),
         )?;
+        if let Some(LongestActivations { by_reductions, by_duration }) = &self.longest_activations {
+            writeln!(
+                formatter,
+                "Longest activations: {} reductions in {}; {} µs for {} reductions in {}",
+                by_reductions.reduction_count,
+                by_reductions.process,
+                by_duration.duration_us,
+                by_duration.reduction_count,
+                by_duration.process,
+            )?;
+        }
         if self.longest_probe_gap_ms > 0.0 {
             writeln!(formatter, "Longest probe gap: {:.3} ms", self.longest_probe_gap_ms)?;
         }

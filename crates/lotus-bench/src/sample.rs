@@ -48,6 +48,8 @@ pub(crate) struct Sample {
     /// Low 32 bits of the acknowledgement's instrument sequence number.
     pub sequence: u32,
     pub symbol_index: u32,
+    /// Index of the gateway at which the session last logged in.
+    pub gateway_index: u16,
     pub kind: RequestKind,
     pub outcome: Outcome,
 }

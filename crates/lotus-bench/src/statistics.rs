@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// The timeline divides the load into this many intervals, however long it is.
 const TIMELINE_LENGTH: usize = 200;
+/// A request that has no answer after this time is missed.
+const DEADLINE_US: u32 = 5_000;
 
 /// Latencies in microseconds, to three significant digits and rounded up.
 #[derive(Clone)]
@@ -54,7 +56,7 @@ struct Population {
     counts: Counts,
 }
 
-/// Numbers of requests. The last four add up to the first.
+/// Numbers of requests. The four outcomes add up to `offered`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub(crate) struct Counts {
     pub offered: u64,
@@ -62,6 +64,15 @@ pub(crate) struct Counts {
     pub rejected: u64,
     pub refused: u64,
     pub unanswered: u64,
+    /// Refused, unanswered, or answered after [`DEADLINE_US`].
+    pub missed: u64,
+}
+
+impl Counts {
+    /// Returns `missed` as a percentage of `offered`.
+    pub fn compute_missed_percent(&self) -> f64 {
+        100.0 * self.missed as f64 / self.offered.max(1) as f64
+    }
 }
 
 /// Counts and percentiles of one set of requests.
@@ -90,7 +101,9 @@ fn get_final_latency(sample: &Sample) -> Option<u32> {
 
 impl Population {
     fn record(&mut self, sample: &Sample) {
-        self.latencies.record(get_final_latency(sample));
+        let latency_us = get_final_latency(sample);
+        self.latencies.record(latency_us);
+        self.counts.missed += u64::from(latency_us.is_none_or(|latency| latency > DEADLINE_US));
         self.counts.offered += 1;
         match sample.outcome {
             Outcome::Accepted => self.counts.accepted += 1,
@@ -107,6 +120,7 @@ impl Population {
         self.counts.rejected += other.counts.rejected;
         self.counts.refused += other.counts.refused;
         self.counts.unanswered += other.counts.unanswered;
+        self.counts.missed += other.counts.missed;
     }
 
     fn summarize(&self) -> Summary {
@@ -166,6 +180,7 @@ pub(crate) struct Statistics {
     timeline: Vec<Population>,
     timeline_interval_ns: u64,
     subsets: BTreeMap<Subset, Population>,
+    gateways: BTreeMap<u16, Population>,
     refusal_counts: BTreeMap<Refusal, u64>,
     series: [Latencies; Series::Lag as usize + 1],
 }
@@ -185,6 +200,7 @@ pub(crate) struct RequestReport {
     pub generator_lag_max_ms: Option<f64>,
     pub refusals: BTreeMap<Refusal, u64>,
     pub subsets: BTreeMap<Subset, Summary>,
+    pub gateways: BTreeMap<u16, Summary>,
 }
 
 impl Statistics {
@@ -195,6 +211,7 @@ impl Statistics {
             timeline: vec![Population::default(); TIMELINE_LENGTH],
             timeline_interval_ns: duration_ns.div_ceil(TIMELINE_LENGTH as u64),
             subsets: BTreeMap::new(),
+            gateways: BTreeMap::new(),
             refusal_counts: BTreeMap::new(),
             series: Default::default(),
         }
@@ -203,6 +220,7 @@ impl Statistics {
     pub fn record(&mut self, sample: &Sample, is_flooder: bool, classification: &Classification) {
         self.seconds[(sample.time_ns / 1_000_000_000) as usize].record(sample);
         self.timeline[(sample.time_ns / self.timeline_interval_ns) as usize].record(sample);
+        self.gateways.entry(sample.gateway_index).or_default().record(sample);
         self.record_series(sample, classification.feed);
         let mut record_subset = |subset| self.subsets.entry(subset).or_default().record(sample);
         if is_flooder {
@@ -262,6 +280,9 @@ impl Statistics {
         for (subset, part) in &other.subsets {
             self.subsets.entry(*subset).or_default().merge(part);
         }
+        for (index, part) in &other.gateways {
+            self.gateways.entry(*index).or_default().merge(part);
+        }
         for (refusal, count) in &other.refusal_counts {
             *self.refusal_counts.entry(*refusal).or_default() += count;
         }
@@ -298,6 +319,7 @@ impl Statistics {
             generator_lag_max_ms: compute(Series::Lag, 1_000),
             refusals: self.refusal_counts.clone(),
             subsets: self.subsets.iter().map(|(key, value)| (*key, value.summarize())).collect(),
+            gateways: self.gateways.iter().map(|(key, value)| (*key, value.summarize())).collect(),
         }
     }
 }
@@ -353,9 +375,38 @@ mod tests {
     }
 
     #[test]
+    fn counts_late_refused_and_unanswered_requests_as_missed_at_their_gateway() {
+        let feed = &FeedArrivals::new(1);
+        let classification =
+            Classification { feed, has_flood: false, faulted_symbols: vec![], outages: vec![] };
+        let mut statistics = Statistics::new(Duration::from_secs(1));
+        for (gateway_index, outcome, outcome_us) in [
+            (0, Outcome::Accepted, 5_000),
+            (0, Outcome::Rejected, 5_000),
+            (9, Outcome::Accepted, 5_001),
+            (9, Outcome::Refused(Refusal::Overloaded), 1),
+            (9, Outcome::Unanswered, 0),
+        ] {
+            let sample = Sample { gateway_index, outcome, outcome_us, ..Sample::default() };
+            statistics.record(&sample, false, &classification);
+        }
+
+        let report = statistics.summarize();
+        let second = statistics.summarize_seconds().next().unwrap();
+        let summaries = [&report.all, &second, &report.gateways[&0], &report.gateways[&9]];
+        assert_eq!(summaries.map(|summary| summary.counts.missed), [3, 3, 0, 3]);
+    }
+
+    #[test]
     fn separates_the_flooder_from_other_firms() {
         let report = summarize_requests(400);
-        let expected = Counts { offered: 1_000, accepted: 600, refused: 400, ..Counts::default() };
+        let expected = Counts {
+            offered: 1_000,
+            accepted: 600,
+            refused: 400,
+            missed: 400,
+            ..Counts::default()
+        };
         assert_eq!(report.all.counts, expected);
         assert_eq!(report.subsets[&Subset::Flooder].counts.refused, 400);
         assert_eq!(report.subsets[&Subset::OtherFirms].counts.refused, 0);

@@ -5,7 +5,7 @@ use lotus_admin::{ClusterStatus, LocalCluster, PartitionSummary, ReplicaSummary}
 use std::time::{Duration, Instant};
 
 /// A paused node accepts the connection and never answers.
-const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RETURN_WAIT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -85,6 +85,7 @@
 //! [`System::spawn_job`]. These are only buffers and queues: a driver moves the bytes and runs the
 //! jobs. [`testing::Harness`] is such a driver, for several nodes in virtual time.
 
+mod activations;
 mod address;
 mod budget;
 mod cell;
@@ -104,6 +105,7 @@ mod time;
 mod timeline;
 mod waker;
 
+pub use activations::{ACTIVATION_HISTORY, Activation, LongestActivations};
 pub use address::{Address, CallError};
 pub use budget::{MAX_ACTIVATION_REDUCTIONS, SLICE_REDUCTIONS};
 pub use histogram::{Histogram, HistogramSnapshot};

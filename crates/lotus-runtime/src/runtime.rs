@@ -1,9 +1,11 @@
 //! The scheduler's turn, as a driver or simulator runs it.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use lotus_types::get_reduction_count;
 
+use crate::activations::{ActivationHistory, LongestActivations};
 use crate::budget::{SLICE_REDUCTIONS, TurnBudget};
 use crate::{Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
 
@@ -27,6 +29,7 @@ pub struct Runtime {
     root_supervisor: Supervisor,
     /// The process and the reductions of the activation that has used the most.
     longest_activation: (Rc<str>, u64),
+    activation_history: ActivationHistory,
 }
 
 impl Runtime {
@@ -34,7 +37,12 @@ impl Runtime {
     pub fn new(clock: impl Clock + 'static, options: RuntimeOptions) -> Runtime {
         let system = System::new(Box::new(clock), options.seed);
         let root_supervisor = Supervisor::start_root(&system, options.root_supervisor);
-        Runtime { system, root_supervisor, longest_activation: Default::default() }
+        Runtime {
+            system,
+            root_supervisor,
+            longest_activation: Default::default(),
+            activation_history: ActivationHistory::default(),
+        }
     }
 
     /// Returns the services of the node.
@@ -55,6 +63,7 @@ impl Runtime {
         let state = &*self.system.inner;
         state.is_in_turn.set(true);
         self.fire_alarms();
+        let interval = self.activation_history.open_interval(self.system.get_time());
         let mut budget = TurnBudget::new();
         while !self.system.is_stopped()
             && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
@@ -68,6 +77,8 @@ impl Runtime {
                 self.longest_activation = (task.get_header().name.clone(), reduction_count);
             }
             let duration = self.system.refresh_time() - start_time;
+            let get_name = || task.get_header().name.clone();
+            interval.record(get_name, reduction_count, duration.as_micros() as u64);
             budget.charge_activation(class, reduction_count, duration);
         }
         state.slice_end.set(u64::MAX);
@@ -78,6 +89,12 @@ impl Runtime {
     /// Returns the process name and the reductions of the activation that has used the most.
     pub fn get_longest_activation(&self) -> (&str, u64) {
         (&self.longest_activation.0, self.longest_activation.1)
+    }
+
+    /// Returns the longest activations of the last `window`, up to
+    /// [`ACTIVATION_HISTORY`](crate::ACTIVATION_HISTORY). Its first 250 ms may be left out.
+    pub fn find_longest_activations(&self, window: Duration) -> LongestActivations {
+        self.activation_history.find_longest(self.system.get_time(), window)
     }
 
     /// Returns whether a process is ready to run without waiting for I/O or a timer.

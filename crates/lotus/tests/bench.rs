@@ -86,6 +86,9 @@ fn steady_load_is_answered_and_leaves_no_files() {
     assert_eq!(report["journaled_requests"], accepted + rejected);
     assert_eq!(report["longest_outage_ms"], 0.0);
     assert!(report["max_rss_mb"].as_f64() > Some(0.0));
+    assert!((0.0..1.0).contains(&report["steal_share"].as_f64().unwrap()));
+    assert_eq!(report["gateways"].as_object().unwrap().len(), 3);
+    assert!(report["longest_activations"]["by_duration"]["duration_us"].as_u64() > Some(0));
     assert_eq!(workspace.list_files(), ["report.json"]);
 }
 

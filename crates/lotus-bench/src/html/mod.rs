@@ -49,11 +49,12 @@ impl BenchReport {
 
     fn render_requests(&self) -> Markup {
         let render_row = |name: &str, summary: &Summary| {
-            let Counts { offered, accepted, rejected, refused, unanswered } = summary.counts;
+            let Counts { offered, accepted, rejected, refused, unanswered, missed } =
+                summary.counts;
             html! {
                 tr {
                     td { (name) }
-                    @for count in [offered, accepted, rejected, refused, unanswered] {
+                    @for count in [offered, accepted, rejected, refused, unanswered, missed] {
                         td { (count) }
                     }
                     @for latency in [summary.p50_ms, summary.p99_ms, summary.p999_ms] {
@@ -68,7 +69,8 @@ impl BenchReport {
             table {
                 tr {
                     th {} th { "Offered" } th { "Accepted" } th { "Rejected" } th { "Refused" }
-                    th { "Unanswered" } th { "p50, ms" } th { "p99, ms" } th { "p99.9, ms" }
+                    th { "Unanswered" } th { "Missed" }
+                    th { "p50, ms" } th { "p99, ms" } th { "p99.9, ms" }
                 }
                 (render_row("All", &self.requests.all))
                 @for (subset, summary) in &self.requests.subsets {

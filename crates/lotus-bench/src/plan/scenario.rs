@@ -4,7 +4,7 @@ use super::{Load, count_cores, count_generators, roster::Roster};
 use crate::{
     BenchOptions, Scenario,
     worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
-    workload::{RatePlan, SymbolPlan, SyntheticPlan},
+    workload::{Peak, RatePlan, SymbolPlan, SyntheticPlan},
 };
 use anyhow::{Context, Result, ensure};
 use lotus_config::Login;
@@ -62,12 +62,10 @@ pub(super) fn plan_scenario(
         Scenario::Throughput => (1_000_000.0, BUSY_SESSION_COUNT),
     };
     let rate = options.rate.unwrap_or(default_rate) * options.scale;
-    let open_second = get_open_second(duration);
     let rates = RatePlan {
         duration_ns: duration.as_nanos() as u64,
         rate,
-        peak: matches!(scenario, Scenario::Open | Scenario::Auction)
-            .then_some((open_second, rate * OPEN_RATE_FACTOR)),
+        peak: plan_peak(scenario, options, rate, duration)?,
         burst_size: match options.burst_size {
             Some(size) => f64::from(size).min(rate / 2.0),
             None => BURST_SIZE * options.scale.min(rate / REQUIRED_RATE),
@@ -124,6 +122,34 @@ pub(super) fn plan_scenario(
     generators.extend(traffic.split(options));
     let symbols = instruments.iter().map(|instrument| instrument.symbol).collect();
     Ok(Load { duration, symbols, generators, peak_rate })
+}
+
+/// Returns the peak second of `scenario`, if it has one. `normal_rate` is already scaled.
+fn plan_peak(
+    scenario: Scenario,
+    options: &BenchOptions,
+    normal_rate: f64,
+    duration: Duration,
+) -> Result<Option<Peak>> {
+    if !matches!(scenario, Scenario::Open | Scenario::Auction) {
+        ensure!(
+            options.peak_rate.or(options.peak_start_rate).is_none(),
+            "--peak-rate and --peak-start-rate need the scenario open or auction"
+        );
+        return Ok(None);
+    }
+    let rate =
+        options.peak_rate.map_or(normal_rate * OPEN_RATE_FACTOR, |rate| rate * options.scale);
+    let start_rate = options.peak_start_rate.map_or(rate, |rate| rate * options.scale);
+    ensure!(
+        rate > normal_rate,
+        "--peak-rate gives {rate}/s, which is not above the normal {normal_rate}/s"
+    );
+    ensure!(
+        start_rate >= rate,
+        "--peak-start-rate gives {start_rate}/s, which is below the peak's {rate}/s"
+    );
+    Ok(Some(Peak { second: get_open_second(duration), rate, start_rate }))
 }
 
 /// Returns the index of the first instrument of each partition in `--hot-partitions`.
@@ -185,7 +211,7 @@ impl Traffic<'_> {
             now.as_micros() as u64 % (1 << 39)
         });
         let open = self.rates.peak.filter(|_| options.scenario == Some(Scenario::Auction));
-        let auction_end_ns = open.map_or(0, |(second, _)| second * 1_000_000_000);
+        let auction_end_ns = open.map_or(0, |peak| peak.second * 1_000_000_000);
         let plan_generator = |index: usize| {
             let logins: Vec<_> =
                 self.logins.iter().skip(index).step_by(self.generator_count).collect();

@@ -96,7 +96,13 @@ impl Generator {
                 Action::Cancel { .. } | Action::Protection(_) => RequestKind::Cancel,
                 Action::Replace { .. } => RequestKind::Replace,
             };
-            let sample = Sample { time_ns: step.time_ns, symbol_index, kind, ..Sample::default() };
+            let sample = Sample {
+                time_ns: step.time_ns,
+                symbol_index,
+                gateway_index: self.sessions.get_gateway_index(index),
+                kind,
+                ..Sample::default()
+            };
             self.samples
                 .push(Sample { lag_us: sample.compute_delay_us(now - start_time), ..sample })
         });

@@ -16,6 +16,8 @@ const LOGIN_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 struct Session<Tag> {
     id: SessionId,
     login_count: u32,
+    /// Where it last logged in, or where it will first try to.
+    gateway_index: u16,
     has_sent: bool,
     /// Requests in id order. A resolved one stays, with no tag, until it reaches the front.
     requests: VecDeque<(RequestId, Option<Tag>)>,
@@ -51,6 +53,7 @@ pub(super) struct Observation<'a, Tag> {
 pub(super) struct Sessions<Tag> {
     poller: Poller<OrderSession>,
     is_fix: bool,
+    gateways: Arc<[SocketAddr]>,
     sessions: Vec<Session<Tag>>,
     recorder: Recorder,
     partition_count: u16,
@@ -84,6 +87,7 @@ impl<Tag: Copy> Sessions<Tag> {
         for (index, plan) in plans.iter().enumerate() {
             let mut options = SessionOptions::new(gateways.clone(), plan.get_credentials());
             options.first_gateway_index = choose_gateway(index);
+            let gateway_index = (options.first_gateway_index % gateways.len()) as u16;
             // An open loop sends whatever is outstanding.
             options.max_outstanding_count = usize::MAX;
             poller.add(match fix_addresses {
@@ -99,11 +103,18 @@ impl<Tag: Copy> Sessions<Tag> {
                 }
             });
             let requests = VecDeque::with_capacity(4);
-            sessions.push(Session { id: plan.session, login_count: 0, has_sent: false, requests });
+            sessions.push(Session {
+                id: plan.session,
+                login_count: 0,
+                gateway_index,
+                has_sent: false,
+                requests,
+            });
         }
         Ok(Self {
             poller,
             is_fix: fix_addresses.is_some(),
+            gateways,
             sessions,
             recorder,
             partition_count: environment.partition_count,
@@ -128,6 +139,10 @@ impl<Tag: Copy> Sessions<Tag> {
 
     pub fn get_state(&self, index: usize) -> &OrderSession {
         self.poller.get(index)
+    }
+
+    pub fn get_gateway_index(&self, index: usize) -> u16 {
+        self.sessions[index].gateway_index
     }
 
     pub fn get_outstanding_count(&self) -> usize {
@@ -218,7 +233,10 @@ impl<Tag: Copy> Sessions<Tag> {
             }
             let mut tag = None;
             match &event {
-                SessionEvent::LoggedIn { .. } => {
+                SessionEvent::LoggedIn { gateway, .. } => {
+                    // Gateways that joined during the run share the index after the known ones.
+                    let position = self.gateways.iter().position(|known| known == gateway);
+                    session.gateway_index = position.unwrap_or(self.gateways.len()) as u16;
                     session.login_count += 1;
                     self.login_count += 1;
                 }

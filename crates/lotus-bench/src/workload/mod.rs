@@ -8,7 +8,7 @@ mod orders;
 mod shape;
 mod synthetic;
 
-pub(crate) use arrivals::RatePlan;
+pub(crate) use arrivals::{Peak, RatePlan};
 pub use shape::TrafficShape;
 pub(crate) use synthetic::{SymbolPlan, SyntheticPlan, SyntheticWorkload};
 

@@ -1,20 +1,21 @@
-//! `GET /metrics`, in the OpenMetrics text format.
+//! `GET /metrics`, in the OpenMetrics text format, and `POST /activations`.
 
 use super::status::read_rss_bytes;
-use super::{Api, ApiError, RunningNode};
-use axum::Router;
+use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use lotus_node::NodeStatus;
 use lotus_partition::{PartitionPhase, PartitionStatus};
-use lotus_runtime::MetricsSnapshot;
+use lotus_runtime::{ACTIVATION_HISTORY, LongestActivations, MetricsSnapshot};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use std::fmt;
+use std::time::Duration;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -69,7 +70,17 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 9] = [
 ];
 
 pub(super) fn create_routes() -> Router<Api> {
-    Router::new().route("/metrics", get(get_metrics))
+    Router::new().route("/metrics", get(get_metrics)).route("/activations", post(find_activations))
+}
+
+async fn find_activations(
+    State(api): State<Api>,
+    Json(window_ms): Json<u64>,
+) -> Answer<LongestActivations> {
+    let window = Duration::from_millis(window_ms);
+    api.execute(move |running| running.driver.get_runtime().find_longest_activations(window))
+        .await
+        .map(Json)
 }
 
 async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
@@ -77,6 +88,7 @@ async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiErr
     let copy_values = move |running: &mut RunningNode| Scrape {
         file_difference_count,
         metrics: running.get_system().get_metrics().take_snapshot(),
+        activations: running.driver.get_runtime().find_longest_activations(ACTIVATION_HISTORY),
         status: running.node.get_status(),
     };
     let (mut registry, mut body) = (Registry::with_prefix("lotus"), String::new());
@@ -89,6 +101,7 @@ async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiErr
 struct Scrape {
     file_difference_count: u64,
     metrics: MetricsSnapshot,
+    activations: LongestActivations,
     status: NodeStatus,
 }
 
@@ -96,6 +109,7 @@ impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_counters(&mut encoder)?;
         self.encode_gauges(&mut encoder)?;
+        self.encode_activations(&mut encoder)?;
         self.encode_stages(&mut encoder)
     }
 }
@@ -146,6 +160,26 @@ impl Scrape {
             let Some(round_trip_us) = link.round_trip_us else { continue };
             let seconds = round_trip_us as f64 / 1e6;
             metric.encode_family(&[("peer", link.node.0)])?.encode_gauge(&seconds)?;
+        }
+        Ok(())
+    }
+
+    fn encode_activations(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let LongestActivations { by_reductions, by_duration } = &self.activations;
+        for (name, activation, value) in [
+            ("longest_activation_reductions", by_reductions, by_reductions.reduction_count as f64),
+            ("longest_activation_seconds", by_duration, by_duration.duration_us as f64 / 1e6),
+        ] {
+            let help = "The longest run of a process in the last minute";
+            // The whole name would create a series for each partition and instrument.
+            let kind = activation
+                .process
+                .split(|c: char| !c.is_ascii_lowercase() && c != '-' && c != '_')
+                .next();
+            encoder
+                .encode_descriptor(name, help, None, MetricType::Gauge)?
+                .encode_family(&[("process", kind.unwrap_or_default().trim_end_matches('-'))])?
+                .encode_gauge(&value)?;
         }
         Ok(())
     }
