@@ -191,7 +191,8 @@ impl<P: Process> ProcessCell<P> {
                 break;
             }
             let now = system.get_time();
-            let mut lanes = self.lanes.iter().filter(|lane| lane.class == class);
+            // The urgent lane comes first even if its class has used its budget for this turn.
+            let mut lanes = self.lanes.iter().filter(|lane| lane.class <= class);
             let Some(envelope) = lanes.find_map(|lane| lane.pop_ready(now)) else { break };
             if envelope.deadline <= now {
                 process.handle_expired(envelope.message, context)?;

@@ -53,6 +53,21 @@ fn higher_class_preempts_between_messages() {
 }
 
 #[test]
+fn urgent_lane_stays_ahead_of_the_normal_lane_after_its_class_has_used_its_budget() {
+    let mut fixture = Fixture::new();
+    let (owner, clock) = (fixture.start_temporary("owner"), fixture.clock.clone());
+    let slow = fixture.start_with("slow", ProcessOptions::with_class(Class::Urgent));
+    send_action(&slow, move |_| {
+        clock.advance(Duration::from_millis(1));
+        Ok(())
+    });
+    send_text(&owner, Lane::Urgent, "cancel");
+    send_text(&owner, Lane::Normal, "order");
+
+    assert_eq!(fixture.run_until_idle(), ["owner cancel", "owner order"]);
+}
+
+#[test]
 fn wakeups_coalesce() {
     let mut fixture = Fixture::new();
     let waker = fixture.start_temporary("a").get_waker();
