@@ -138,6 +138,7 @@ impl Gateway {
             options,
             reference,
         });
+        gateway.peers.declare_gateway();
         gateway.peers.subscribe_leaders(gateway.router.get_waker());
         gateway.peers.subscribe_suspicion(gateway.router.get_waker());
         let shared = gateway.clone();

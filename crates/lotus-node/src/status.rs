@@ -38,6 +38,8 @@ impl NodeStatus {
             return Err("the node is draining");
         } else if self.membership.is_isolated {
             return Err("the node is isolated");
+        } else if self.membership.is_slow {
+            return Err("the node's round trips exceed half of order_deadline");
         }
         self.check_restoration()?;
         if !self.has_reference_data {

@@ -148,7 +148,6 @@ fn has_valid_counters(message: &Message) -> bool {
         Message::Readiness(_)
         | Message::Resync
         | Message::ReadinessRequest
-        | Message::SlowLinks { .. }
         | Message::Forced { .. }
         | Message::LossProven { .. }
         | Message::ReserveTerm { .. }

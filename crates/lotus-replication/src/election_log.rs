@@ -69,6 +69,8 @@ impl ElectionLog {
             format!("node {id} had lost its quorum")
         } else if self.peers.is_suspected(leader) {
             format!("lost node {id}: {}", self.peers.describe_suspicion(leader))
+        } else if self.peers.is_late(leader) {
+            format!("node {id} stalled for two order deadlines")
         } else {
             format!("node {id} stopped leading")
         }

@@ -78,7 +78,6 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::Readiness(Readiness::Stalled),
         Message::Resync,
         Message::ReadinessRequest,
-        Message::SlowLinks { is_sustained: true },
         Message::Forced { index: 8 },
         Message::ReserveTerm { term: 4 },
         Message::TermReserved { term: 4 },

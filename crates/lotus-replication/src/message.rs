@@ -19,11 +19,6 @@ pub(super) enum Message {
     },
     /// The sender's suitability as leader; sent on every change and on every new link.
     Readiness(Readiness),
-    /// The sender's round trips to all voters are too long: at this tick or, if `is_sustained`, for
-    /// an election timeout.
-    SlowLinks {
-        is_sustained: bool,
-    },
     /// The sender does not lead and may have dropped messages: repeat what it needs.
     Resync,
     /// The sender leads and may have dropped the receiver's readiness.

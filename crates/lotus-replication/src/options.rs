@@ -15,8 +15,6 @@ pub struct ReplicaOptions {
     pub leader_return_delay: Duration,
     /// How long each of the three phases of a hand-over may take beyond the target's measured lag.
     pub handover_timeout: Duration,
-    /// A leader hands over if its round trips to all voters exceed this for an election timeout.
-    pub max_round_trip: Duration,
     /// How long a new commit index waits for an append to carry it before it is sent alone. The
     /// first entry after a hand-over waits as long for a write that it can share.
     pub commit_notice_delay: Duration,
@@ -53,7 +51,6 @@ impl Default for ReplicaOptions {
             election_timeout: Duration::from_millis(500),
             leader_return_delay: Duration::from_secs(10),
             handover_timeout: Duration::from_millis(20),
-            max_round_trip: Duration::from_millis(5),
             commit_notice_delay: Duration::from_millis(1),
             max_message_bytes: 64 << 10,
             window_bytes: 1 << 20,

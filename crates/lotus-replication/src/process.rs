@@ -83,11 +83,14 @@ impl ReplicaProcess {
         if self.view_version.replace(version) == Some(version) && !has_new_peer {
             return;
         }
+        consensus.set_link_speed(peers.get_link_speed(peers.get_local_node()));
         for node in consensus.get_peer_nodes().iter() {
             let view = PeerView {
                 link: peers.get_link(node).map(|link| link.0),
                 is_suspected: peers.is_suspected(node),
                 claimed_term: peers.get_claimed_term(node, self.state.id),
+                is_late: peers.is_late(node),
+                link_speed: peers.get_link_speed(node),
                 is_congested: peers.is_congested(node),
             };
             self.view_version.take_if(|_| view.is_congested);
@@ -159,9 +162,6 @@ impl ReplicaProcess {
         let (now, state) = (context.get_time(), self.state.clone());
         let mut consensus = state.consensus.borrow_mut();
         self.update_peers(&mut consensus, now);
-        let Services { peers, options, .. } = &*self.services;
-        let is_slow = |node| peers.get_latest_round_trip(node) > Some(options.max_round_trip);
-        consensus.update_slow_links(now, is_slow);
         self.poll_journal(&mut consensus, now);
         self.archiver.poll_jobs(&mut consensus, now);
         let mut effects = std::mem::take(&mut self.effects);

@@ -133,6 +133,7 @@ impl Plan {
             detector: DetectorOptions {
                 heartbeat_interval: settings.peer_heartbeat_interval,
                 failure_timeout: settings.failure_timeout,
+                ..DetectorOptions::default()
             },
         };
         // A catch-up moves one chunk per round of jobs, and must be able to outrun the members.
@@ -228,7 +229,10 @@ impl Plan {
                 random_seed: std::array::from_fn(|_| random.generate_seed() as u8),
                 addresses: list_addresses(Service::Peer),
                 placement,
-                detector: self.detector,
+                detector: DetectorOptions {
+                    order_deadline: self.venue.order_deadline,
+                    ..self.detector
+                },
             },
             control: self.control,
             replica: self.replica,

@@ -81,6 +81,7 @@ impl Consensus {
         let lost_leader = self.election.history.last.map(|(leader, _)| leader);
         let is_ahead = |peer: &&super::Peer| {
             peer.view.is_reachable()
+                && !peer.view.is_late
                 && Some(peer.node) != lost_leader
                 && get_key(peer.node, peer.readiness) < own_key
         };
@@ -125,15 +126,20 @@ impl Consensus {
         self.election.silent_ticks = 0;
         let current = (leader, self.raft.term);
         let is_preferred = leader == self.get_preferred_leader();
+        // A stall that ends before a suspicion is not a failure.
+        let is_stall = (self.election.history.last.and_then(|(node, _)| self.find_peer(node)))
+            .is_some_and(|peer| peer.view.is_reachable() && !self.is_fast(peer));
         let history = &mut self.election.history;
-        history.return_backoff.record_leader(
-            self.now,
-            is_preferred,
-            self.options.leader_return_delay,
-        );
+        if is_preferred || !is_stall {
+            history.return_backoff.record_leader(
+                self.now,
+                is_preferred,
+                self.options.leader_return_delay,
+            );
+        }
         if let Some(previous) = history.last.replace(current).filter(|last| *last != current) {
             history.change_count += 1;
-            if previous.0 != leader && self.find_peer(previous.0).is_some() {
+            if previous.0 != leader && !is_stall && self.find_peer(previous.0).is_some() {
                 self.get_peer_mut(previous.0).record_failure();
             }
         }
@@ -144,6 +150,14 @@ impl Consensus {
             self.election.inherited_index = self.get_log().get_last_index() - 1;
             self.peers.iter_mut().for_each(|peer| peer.standby = Standby::default());
             self.assume_matching_logs();
+        }
+    }
+
+    /// Counts the loss of leadership by a stall that has since become a failure of `node`.
+    pub(super) fn record_former_leader_failure(&mut self, node: NodeId) {
+        if node == self.get_preferred_leader() {
+            let base_delay = self.options.leader_return_delay;
+            self.election.history.return_backoff.record_leader(self.now, false, base_delay);
         }
     }
 

@@ -208,8 +208,7 @@ impl Consensus {
         } else {
             Duration::ZERO
         };
-        let is_stable =
-            self.now - peer.standby.stable_since? >= delay && self.now >= peer.slow_until;
+        let is_stable = self.now - peer.standby.stable_since? >= delay && self.is_fast(peer);
         (is_stable && self.is_prompt(peer)).then_some(peer)
     }
 }

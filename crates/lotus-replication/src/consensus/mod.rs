@@ -31,6 +31,7 @@ mod transfer;
 
 use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
+use lotus_transport::LinkSpeed;
 use raft::{Raft, StateRole};
 
 use self::backfill::Backfill;
@@ -44,7 +45,6 @@ use self::persistence::Persistence;
 use self::recovery::Recovery;
 pub use self::recovery::{detect_data_loss, is_initial_state};
 use self::reservation::Reservation;
-use self::slow_links::SlowLinks;
 pub(super) use self::transfer::Priority;
 use self::transfer::Transfer;
 use super::chunk::{ArchiveQuery, ArchiveUpdate};
@@ -101,7 +101,7 @@ pub(super) struct Consensus {
     persistence: Persistence,
     election: Election,
     handover: Handover,
-    slow_links: SlowLinks,
+    link_speed: LinkSpeed,
     reservation: Option<Reservation>,
     recovery: Option<Recovery>,
     transfer: Option<Transfer>,
@@ -220,7 +220,7 @@ impl Consensus {
             persistence: Persistence::new(),
             election: Election::default(),
             handover: Handover::default(),
-            slow_links: SlowLinks::default(),
+            link_speed: LinkSpeed::Fast,
             reservation: None,
             recovery: None,
             transfer: None,
@@ -255,7 +255,6 @@ impl Consensus {
         match message {
             Message::Raft { term, body } => self.handle_raft_message(from, term, body),
             Message::Readiness(readiness) => self.handle_readiness(from, readiness),
-            Message::SlowLinks { is_sustained } => self.handle_slow_links(from, is_sustained),
             Message::Resync => self.handle_resync(from),
             Message::ReadinessRequest => {
                 self.send(from, Message::Readiness(self.announced_readiness));
@@ -291,7 +290,6 @@ impl Consensus {
             self.tick_recovery();
             self.tick_transfer();
             self.tick_peers();
-            self.tick_slow_links();
         }
         self.advance_transfer();
         self.advance_recovery();

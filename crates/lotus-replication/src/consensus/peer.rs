@@ -10,7 +10,7 @@ use crate::Readiness;
 use crate::message::{Message, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
 use crate::planted_bug::is_planted;
-use lotus_transport::NodeSet;
+use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
 
 /// The transport's and the failure detector's view of a peer.
@@ -19,6 +19,9 @@ pub(crate) struct PeerView {
     /// Identifies the connection between two process incarnations; `None` while there is none.
     pub link: Option<u64>,
     pub is_suspected: bool,
+    /// Whether the peer has stalled, though not for long enough to be suspected.
+    pub is_late: bool,
+    pub link_speed: LinkSpeed,
     /// The term in which the peer's heartbeats claim to lead this group.
     pub claimed_term: Option<u64>,
     /// Whether the link has so much unsent data that entries must wait.
@@ -220,15 +223,27 @@ impl Consensus {
         if has_failed {
             peer.record_failure();
         }
+        let slow_until = now + self.get_slow_penalty(old);
+        let peer = self.get_peer_mut(node);
+        peer.slow_until = peer.slow_until.max(slow_until);
+        if has_failed && self.get_leader().is_some_and(|leader| leader != node) {
+            self.record_former_leader_failure(node);
+        }
         if is_link_changed {
             self.handle_link_change(node);
         }
         let term = Some(self.raft.term);
         let is_claim_withdrawn = old.claimed_term == term && view.claimed_term != term;
-        if self.get_leader() == Some(node) && (has_failed || is_link_changed || is_claim_withdrawn)
+        if self.get_leader() == Some(node)
+            && (has_failed
+                || is_link_changed
+                || is_claim_withdrawn
+                || (view.is_late && !old.is_late))
         {
             self.abandon_leader();
-        } else if is_link_changed || old.is_suspected != view.is_suspected {
+        } else if is_link_changed
+            || (old.is_suspected, old.is_late) != (view.is_suspected, view.is_late)
+        {
             self.reconsider_election();
         }
     }

@@ -65,6 +65,7 @@ fn catches_a_planted_bug_in_a_run_that_ends_waiting_for_an_operator() {
             plan.venue.planted_bug = planted_bug;
         };
         run_script(0, adjust_plan, |simulation, roles| {
+            wait_for_quiet_links(simulation)?;
             // The order outlives its deadline in the socket of the paused leader.
             send_action(simulation, create_order(1, Side::Buy, 10))?;
             let pause = Fault::Pause { nodes: vec![roles.leader] };

@@ -21,7 +21,7 @@ const ORDER_COUNT: u64 = 600;
 const HANDOVER_ORDER: u64 = 200;
 
 /// Sets the default limits, a round trip of about 0.1 ms, and syncs of 0.25 to 1 ms.
-fn set_typical_timing(plan: &mut Plan) {
+pub(super) fn set_typical_timing(plan: &mut Plan) {
     (plan.venue, plan.replica) = (VenueOptions::default(), ReplicaOptions::default());
     (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
     (plan.max_sync_latency, plan.network.window_size) = (MILLISECOND, 256 << 10);

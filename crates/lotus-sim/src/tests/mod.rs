@@ -19,5 +19,6 @@ mod scale;
 mod scenarios;
 mod seeds;
 mod stale_feed;
+mod stalls;
 mod storage;
 mod trading_day;

@@ -127,6 +127,12 @@ pub(super) fn create_kill(nodes: &[HostIndex]) -> Fault {
     Fault::Stop { nodes: nodes.to_vec(), is_power_loss: false, damage: None }
 }
 
+/// Waits until the traffic of the start no longer keeps the links busy. On a busy link a silent
+/// leader is replaced within [`ROUND_TRIP`].
+pub(super) fn wait_for_quiet_links(simulation: &mut Simulation) -> Verdict {
+    simulation.run_for(200 * MILLISECOND)
+}
+
 /// Starts `fault` and ends it after `duration`.
 pub(super) fn run_fault(simulation: &mut Simulation, fault: &Fault, duration: u64) -> Verdict {
     simulation.start_fault(fault);
@@ -172,6 +178,7 @@ fn publishes_no_fill_that_only_a_restarted_follower_holds() {
 #[test]
 fn discards_the_different_entry_of_a_returning_leader() {
     run_scenario(|simulation, Roles { leader, successor, third }| {
+        wait_for_quiet_links(simulation)?;
         send_action(simulation, create_order(1, Side::Buy, 10))?;
         let cut = Fault::Cut { links: list_two_way_links(&[leader], &[successor, third]) };
         simulation.start_fault(&cut);
@@ -193,6 +200,7 @@ fn discards_the_different_entry_of_a_returning_leader() {
 #[test]
 fn applies_the_stored_entries_of_a_promoted_standby() {
     run_scenario(|simulation, Roles { leader, successor, third }| {
+        wait_for_quiet_links(simulation)?;
         let cut = Fault::Cut { links: list_links(&[successor, third], &[leader]) };
         simulation.start_fault(&cut);
         send_action(simulation, create_order(1, Side::Buy, 10))?;

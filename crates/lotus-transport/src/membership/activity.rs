@@ -11,6 +11,11 @@ use std::time::Duration;
 /// An idle end sends a heartbeat once in this many ticks.
 pub(super) const IDLE_TICK_COUNT: u32 = 16;
 
+/// A link with this many requests in one tick is busy for the next [`BUSY_TICK_COUNT`] ticks. The
+/// probes of a silent link stay below that.
+const BUSY_REQUEST_COUNT: u32 = 16;
+const BUSY_TICK_COUNT: u32 = 8;
+
 /// The requests and idle declarations of one link. The counts wrap.
 #[derive(Default)]
 pub(crate) struct LinkActivity {
@@ -19,6 +24,7 @@ pub(crate) struct LinkActivity {
     /// Both counts at the previous tick.
     tick_counts: (u32, u32),
     is_idle: bool,
+    busy_tick_count: u32,
     /// The peer's accepted idle declaration, and when it was last received.
     peer_declaration: Option<(u32, Time)>,
     /// When the first unanswered request was sent.
@@ -68,6 +74,14 @@ impl LinkActivity {
     /// Returns whether the peer expects a heartbeat at this tick.
     pub(super) fn handle_tick(&mut self, can_be_idle: bool) -> bool {
         let (was_idle, counts) = (self.is_idle, (self.sent_count, self.received_count));
+        let request_count = counts
+            .0
+            .wrapping_sub(self.tick_counts.0)
+            .saturating_add(counts.1.wrapping_sub(self.tick_counts.1));
+        self.busy_tick_count = match request_count {
+            BUSY_REQUEST_COUNT.. => BUSY_TICK_COUNT,
+            _ => self.busy_tick_count.saturating_sub(1),
+        };
         self.is_idle = std::mem::replace(&mut self.tick_counts, counts) == counts && can_be_idle;
         !(was_idle && self.is_idle)
     }
@@ -80,6 +94,10 @@ impl LinkActivity {
         }
         let idle_end = last_input + heartbeat_interval * (IDLE_TICK_COUNT - 1);
         self.request_time.map_or(idle_end, |time| time.min(idle_end))
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.busy_tick_count > 0
     }
 
     pub(super) fn has_unanswered_probe(&self) -> bool {

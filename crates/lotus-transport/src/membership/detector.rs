@@ -14,6 +14,15 @@ pub struct DetectorOptions {
     pub heartbeat_interval: Duration,
     /// The floor of the adaptive timeout. It should be at least four heartbeat intervals.
     pub failure_timeout: Duration,
+    /// The latency that leaders and gateways must keep. It scales the detection of late and slow nodes.
+    pub order_deadline: Duration,
+}
+
+impl DetectorOptions {
+    /// Returns how long a voter may be silent on a busy link, apart from the round trip.
+    pub(super) fn get_leader_timeout(&self) -> Duration {
+        self.order_deadline * 2
+    }
 }
 
 impl Default for DetectorOptions {
@@ -21,6 +30,7 @@ impl Default for DetectorOptions {
         Self {
             heartbeat_interval: Duration::from_millis(15),
             failure_timeout: Duration::from_millis(60),
+            order_deadline: Duration::from_millis(5),
         }
     }
 }
@@ -53,10 +63,15 @@ impl RoundTrip {
         self.mean
     }
 
+    /// Returns a round trip that is rarely exceeded.
+    pub fn get_upper_estimate(&self) -> Duration {
+        self.mean + self.deviation * 4
+    }
+
     /// Returns the silence after which a peer is overdue. Two intervals cover the longest gap
     /// between its frames.
     pub fn get_max_gap(&self, options: &DetectorOptions) -> Duration {
-        options.heartbeat_interval * 2 + self.mean + self.deviation * 4
+        options.heartbeat_interval * 2 + self.get_upper_estimate()
     }
 
     /// Returns how long a peer may be silent.

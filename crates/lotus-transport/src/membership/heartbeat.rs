@@ -2,6 +2,7 @@
 
 use super::RemoteClock;
 use super::activity::IDLE_TICK_COUNT;
+use super::speed::SpeedEstimator;
 use crate::transport::LinkError;
 use crate::wire::{Heartbeat, Probe};
 use crate::{NodeId, Peers};
@@ -56,6 +57,8 @@ impl Peers {
             is_receiver_silent,
             direct_peers: self.state.view.borrow().direct_peers,
             claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
+            link_speed: self.get_link_speed(self.get_local_node()),
+            is_gateway: self.get_peer(self.get_local_node()).borrow().is_gateway,
             idle_after: None,
             probe: None,
         }
@@ -87,7 +90,8 @@ impl Peers {
 
     pub(crate) fn handle_heartbeat(&self, node: NodeId, heartbeat: Heartbeat) {
         // A round trip that spans a pause or a cut would only delay the next detection.
-        let is_sample_valid = !self.is_suspected(node) && self.has_listened_to(node);
+        let is_sample_valid =
+            !self.is_suspected(node) && !self.is_late(node) && self.has_listened_to(node);
         let mut peer = self.get_peer(node).borrow_mut();
         let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
         if let Some(link) = &mut peer.link {
@@ -98,12 +102,15 @@ impl Peers {
             }
             if let Some(round_trip) = round_trip.filter(|_| is_sample_valid) {
                 link.round_trip.record_sample(round_trip);
+                link.sample_time = self.get_time();
             }
         }
         peer.direct_peers = heartbeat.direct_peers;
+        peer.is_gateway = heartbeat.is_gateway;
         let has_new_claims = peer.claims != heartbeat.claims;
         peer.claims = heartbeat.claims;
         drop(peer);
+        self.set_link_speed(node, heartbeat.link_speed);
         if has_new_claims {
             self.refresh_view();
         }
@@ -160,25 +167,28 @@ pub(crate) struct MembershipProcess {
     nodes: VecDeque<NodeId>,
     /// Counts modulo [`IDLE_TICK_COUNT`].
     tick_number: u32,
+    next_tick_time: Time,
+    next_check_time: Time,
+    /// The most that the timer has been late, in this tick and the two before it.
+    timer_lags: [Duration; 3],
+    speed: SpeedEstimator,
 }
 
 impl MembershipProcess {
     pub fn new(peers: Peers) -> Self {
-        Self { nodes: VecDeque::new(), tick_number: 0, peers }
+        Self {
+            nodes: VecDeque::new(),
+            tick_number: 0,
+            next_tick_time: peers.get_next_tick(),
+            next_check_time: Time::MAX,
+            timer_lags: Default::default(),
+            speed: SpeedEstimator::default(),
+            peers,
+        }
     }
-}
 
-impl Process for MembershipProcess {
-    type Message = Infallible;
-
-    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
-        context.set_timer(self.peers.get_next_tick());
-        Ok(())
-    }
-
-    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+    fn handle_tick(&mut self) {
         let peers = &self.peers;
-        peers.record_activity();
         for node in peers.iterate_remote_nodes() {
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
@@ -188,7 +198,33 @@ impl Process for MembershipProcess {
         self.nodes.extend(peers.iterate_remote_nodes().skip(self.nodes.len()));
         self.nodes.iter().for_each(|&node| peers.send_due_heartbeat(node, self.tick_number));
         self.nodes.rotate_left(self.nodes.len().min(1));
-        context.set_timer(peers.get_next_tick());
+        self.speed
+            .handle_tick(peers, self.timer_lags.into_iter().fold(Duration::ZERO, Duration::max));
+        self.timer_lags = [Duration::ZERO, self.timer_lags[0], self.timer_lags[1]];
+        self.next_tick_time = peers.get_next_tick();
+    }
+}
+
+impl Process for MembershipProcess {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        context.set_timer(self.next_tick_time);
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        self.peers.record_activity();
+        let lag = now - self.next_tick_time.min(self.next_check_time);
+        self.timer_lags[0] = self.timer_lags[0].max(lag);
+        if now >= self.next_tick_time {
+            self.handle_tick();
+        }
+        if now >= self.next_check_time || self.next_check_time == Time::MAX {
+            self.next_check_time = self.peers.check_lateness();
+        }
+        context.set_timer(self.next_tick_time.min(self.next_check_time));
         Ok(())
     }
 }

@@ -12,6 +12,8 @@ pub struct MembershipStatus {
     pub incarnation: u64,
     /// See [`Peers::is_isolated`].
     pub is_isolated: bool,
+    /// Whether its links are too slow for orders, while those of another gateway are not.
+    pub is_slow: bool,
     /// How many times a reachable peer became suspected.
     pub suspicion_count: u64,
     /// Why an inbound connection was last refused.
@@ -54,6 +56,7 @@ impl Peers {
         MembershipStatus {
             node: self.get_local_node(),
             incarnation: self.state.authenticator.borrow().get_identity().incarnation,
+            is_slow: self.has_faster_gateway(),
             is_isolated: self.is_isolated(),
             suspicion_count: view.suspicion_count,
             last_refusal: view.last_refusal.as_ref().map(ToString::to_string),

@@ -17,6 +17,7 @@ pub(crate) struct View {
     pub last_refusal: Option<HandshakeError>,
     /// The nodes whose links are never idle.
     pub(super) monitored_peers: NodeSet,
+    pub(super) late_peers: NodeSet,
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
     /// Indexed by group id.
@@ -33,6 +34,7 @@ impl View {
             direct_peers: NodeSet::default(),
             last_refusal: None,
             monitored_peers: NodeSet::default(),
+            late_peers: NodeSet::default(),
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,
             leaders: Vec::new(),
@@ -61,10 +63,11 @@ impl Peers {
         self.state.view.borrow().is_isolated
     }
 
-    /// Returns whether clients should leave, because this node is isolated, draining or stopping.
+    /// Returns whether clients should leave, because this node is isolated, slow, draining or stopping.
     pub fn should_move_clients(&self) -> bool {
         let state = self.get_placement().get_node_state(self.get_local_node());
         self.is_isolated()
+            || self.has_faster_gateway()
             || state != crate::NodeState::Active
             || self.state.view.borrow().is_stopping
     }
@@ -189,7 +192,6 @@ impl Peers {
 
     /// Recomputes what derives from the claims, suspicions and routes.
     pub(crate) fn refresh_view(&self) {
-        self.record_view_change();
         let placement = self.get_placement();
         let is_isolated = self.compute_isolation();
         let mut view = self.state.view.borrow_mut();
@@ -209,7 +211,13 @@ impl Peers {
                 }
             }
         }
-        view.leader_subscribers.iter().for_each(Waker::wake);
+        drop(view);
+        self.wake_leader_subscribers();
+    }
+
+    pub(super) fn wake_leader_subscribers(&self) {
+        self.record_view_change();
+        self.state.view.borrow().leader_subscribers.iter().for_each(Waker::wake);
     }
 
     /// The second condition matters when zones are uneven: a zone that holds half of the nodes can

@@ -4,7 +4,7 @@ use super::attempt::Attempt;
 use super::connection::{HANDSHAKE_TIMEOUT, read_frames};
 use super::handshake::{DialRequest, HandshakeError, Purpose};
 use super::wire::{FrameKind, Heartbeat, MAX_FRAME_LENGTH, WireError};
-use crate::membership::{LinkActivity, RoundTrip};
+use crate::membership::{LinkActivity, RoundTrip, Silence};
 use crate::{LinkDown, LinkId, NodeId, Peers, Service};
 use lotus_runtime::{Socket, Time, WriteError};
 use std::ops::ControlFlow;
@@ -66,6 +66,9 @@ pub(crate) struct Link {
     pub request: DialRequest,
     pub socket: Rc<Socket>,
     pub round_trip: RoundTrip,
+    /// When a heartbeat last completed a round trip.
+    pub sample_time: Time,
+    pub silence: Silence,
     /// Whether the peer's latest heartbeat says that it does not hear the local node.
     pub is_local_node_silent: bool,
     /// When a service last wrote to `socket`.
@@ -127,6 +130,8 @@ impl Peers {
             request: connection.request,
             socket: Rc::new(connection.socket),
             round_trip: RoundTrip::new(attempt.best_round_trip),
+            sample_time: Time::ZERO,
+            silence: Silence::default(),
             is_local_node_silent: false,
             last_send: Time::ZERO,
             is_heartbeat_deferred: false,

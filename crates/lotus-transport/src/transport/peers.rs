@@ -8,7 +8,7 @@ use super::handshake::Authenticator;
 use super::link::{CONGESTION_BYTES, Link, LinkError};
 use super::loopback::Loopback;
 use super::wire::{self, Claims, FrameKind};
-use crate::membership::{RemoteClock, View};
+use crate::membership::{LinkSpeed, RemoteClock, View};
 use crate::{ClusterOptions, DetectorOptions, MAX_NODE_COUNT, NodeId, NodeSet};
 use lotus_runtime::{Supervisor, System, Time, Waker};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,10 @@ pub(crate) struct Peer {
     pub claims: Claims,
     /// From the latest heartbeat.
     pub direct_peers: NodeSet,
+    /// From the latest heartbeat.
+    pub link_speed: LinkSpeed,
+    /// From the latest heartbeat.
+    pub is_gateway: bool,
     /// The number of links that were established.
     pub link_count: u64,
     /// Why the latest link or connection attempt failed.
@@ -122,6 +126,8 @@ impl Peers {
             suspected_since: (other != node).then_some(now),
             claims: Claims::new(),
             direct_peers: NodeSet::default(),
+            link_speed: LinkSpeed::Fast,
+            is_gateway: false,
             link_count: 0,
             last_error: None,
         };
@@ -247,11 +253,6 @@ impl Peers {
             return Some(Duration::ZERO);
         }
         self.read_link(node, |link| link.round_trip.get_mean())
-    }
-
-    /// Returns the last measured round trip to the remote `node`, if it has a link.
-    pub fn get_latest_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.read_link(node, |link| link.round_trip.latest_sample)
     }
 
     /// Returns the time of the runtime.

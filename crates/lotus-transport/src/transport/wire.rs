@@ -155,6 +155,10 @@ pub struct Heartbeat {
     pub direct_peers: NodeSet,
     /// The groups that the sender leads.
     pub claims: Claims,
+    /// How the sender judges its own links.
+    pub link_speed: crate::LinkSpeed,
+    /// Whether members can log in at the sender.
+    pub is_gateway: bool,
     /// If the sender is idle, the number of data frames and probes that it has received on this
     /// connection, modulo 2^32. It sends heartbeats at the lower rate until it receives another.
     pub idle_after: Option<u32>,

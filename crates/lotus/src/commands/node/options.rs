@@ -42,6 +42,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             detector: DetectorOptions {
                 heartbeat_interval: settings.peer_heartbeat_interval,
                 failure_timeout: settings.failure_timeout,
+                order_deadline: settings.order_deadline,
             },
         },
         control: ControlOptions {
@@ -52,7 +53,6 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         replica: ReplicaOptions {
             election_timeout: settings.election_timeout,
             leader_return_delay: settings.leader_return_delay,
-            max_round_trip: settings.order_deadline,
             ..ReplicaOptions::default()
         },
         venue: VenueOptions {

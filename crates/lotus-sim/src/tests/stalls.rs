@@ -1,0 +1,162 @@
+//! Leaders that stall, stutter or have slow links, as a member with a steady flow sees them.
+
+use super::handover::set_typical_timing;
+use super::scenarios::{
+    GATEWAY, PARTITION, Roles, create_order, find_violations, get_status, list_reports,
+};
+use crate::fault::{Fault, list_two_way_links};
+use crate::plan::Plan;
+use crate::random::{MICROSECOND, MILLISECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_types::{ReportKind, Side};
+
+const ORDER_INTERVAL: u64 = 500 * MICROSECOND;
+const DEADLINE: u64 = 5 * MILLISECOND;
+
+/// Sends orders at a constant rate.
+#[derive(Default)]
+struct Flow {
+    send_times: Vec<u64>,
+    report_count: usize,
+    last_timely_answer: Option<u64>,
+    /// The longest time without an answer within the deadline.
+    longest_gap: u64,
+}
+
+impl Flow {
+    fn run_for(&mut self, simulation: &mut Simulation, milliseconds: u64) -> Verdict {
+        let (symbol, index) = (simulation.plan.instruments[0].symbol, simulation.plan.member_count);
+        for _ in 0..milliseconds * MILLISECOND / ORDER_INTERVAL {
+            self.send_times.push(simulation.now);
+            let order = create_order(self.send_times.len() as u64, Side::Buy, 10);
+            simulation.access_member(index, |member, context| {
+                member.send_request(symbol, order, context)
+            });
+            simulation.run_for(ORDER_INTERVAL)?;
+            let (reports, now) = (&simulation.members[index].reports, simulation.now);
+            self.longest_gap = self.longest_gap.max(now - self.last_timely_answer.unwrap_or(now));
+            for report in &reports[std::mem::replace(&mut self.report_count, reports.len())..] {
+                if let ReportKind::Accepted { order_id, .. } = report.kind
+                    && report.symbol == symbol
+                    && now - self.send_times[order_id.0 as usize - 1] <= DEADLINE
+                {
+                    self.last_timely_answer = Some(now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn run_with_fault(
+        &mut self,
+        simulation: &mut Simulation,
+        fault: &Fault,
+        milliseconds: u64,
+    ) -> Verdict {
+        simulation.start_fault(fault);
+        self.run_for(simulation, milliseconds)?;
+        simulation.end_fault(fault);
+        Ok(())
+    }
+}
+
+/// Asserts that no gap between timely answers exceeds `max_gap_ms` during `script`.
+fn check_flow(
+    adjust_plan: fn(&mut Plan),
+    max_gap_ms: u64,
+    script: impl Fn(&mut Simulation, &mut Flow, Roles) -> Verdict,
+) {
+    for seed in 0..6 {
+        let violations = find_violations(seed, adjust_plan, |simulation, roles| {
+            let mut flow = Flow::default();
+            flow.run_for(simulation, 200 + seed * 3)?;
+            assert!(list_reports(simulation).len() > 300, "seed {seed}");
+            script(simulation, &mut flow, roles)?;
+            let gap = flow.longest_gap;
+            assert!(gap <= max_gap_ms * MILLISECOND, "seed {seed}: no timely answer for {gap} ns");
+            Ok(())
+        });
+        assert_eq!(violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn replaces_a_stalled_leader_within_25_ms_and_returns_without_a_flap_penalty() {
+    check_flow(set_typical_timing, 25, |simulation, flow, Roles { leader, successor, .. }| {
+        for _ in 0..2 {
+            flow.run_with_fault(simulation, &Fault::Pause { nodes: vec![leader] }, 40)?;
+            assert_eq!(simulation.find_leader(PARTITION), Some(successor));
+            flow.run_for(simulation, 1300)?;
+            assert_eq!(simulation.find_leader(PARTITION), Some(leader));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn replaces_a_stuttering_leader_once() {
+    check_flow(set_typical_timing, 25, |simulation, flow, Roles { leader, successor, .. }| {
+        let term = get_status(simulation, successor).term;
+        for _ in 0..40 {
+            flow.run_with_fault(simulation, &Fault::Pause { nodes: vec![leader] }, 50)?;
+            flow.run_for(simulation, 5)?;
+        }
+        assert_eq!(get_status(simulation, successor).term, term + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_its_leader_when_the_flow_ends_or_every_node_stalls() {
+    check_flow(set_typical_timing, 55, |simulation, flow, Roles { leader, .. }| {
+        let term = get_status(simulation, leader).term;
+        for _ in 0..5 {
+            flow.run_with_fault(simulation, &Fault::Pause { nodes: vec![0, 1, 2, GATEWAY] }, 40)?;
+            flow.run_for(simulation, 50)?;
+        }
+        simulation.run_for(500 * MILLISECOND)?;
+        assert_eq!(get_status(simulation, leader).term, term);
+        Ok(())
+    });
+}
+
+fn create_delay(node: usize, milliseconds: u64) -> Fault {
+    let others = Vec::from_iter((0..=GATEWAY).filter(|&other| other != node));
+    Fault::Delay { links: list_two_way_links(&[node], &others), delay: milliseconds * MILLISECOND }
+}
+
+#[test]
+fn moves_leadership_off_a_delayed_node() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_typical_timing(plan);
+        plan.replica.leader_return_delay /= 100;
+    };
+    // The hand-over itself takes two and a half of the slow round trips.
+    for (delay_ms, max_gap_ms) in [(3, 100), (10, 140)] {
+        check_flow(adjust_plan, max_gap_ms, |simulation, flow, Roles { leader, .. }| {
+            flow.run_with_fault(simulation, &create_delay(leader, delay_ms), 1000)
+        });
+    }
+}
+
+#[test]
+fn moves_sessions_off_a_delayed_gateway_only_if_another_is_faster() {
+    let add_gateways = |plan: &mut Plan| {
+        set_typical_timing(plan);
+        plan.nodes.iter_mut().for_each(|node| node.is_gateway = true);
+    };
+    for (adjust_plan, is_move_expected) in
+        [(add_gateways as fn(&mut Plan), true), (set_typical_timing, false)]
+    {
+        let violations = find_violations(0, adjust_plan, |simulation, _| {
+            simulation.start_fault(&create_delay(GATEWAY, 10));
+            simulation.run_for(100 * MILLISECOND)?;
+            let status = simulation.nodes[GATEWAY].get_status().unwrap();
+            assert_eq!(status.gateway.unwrap().session_count == 0, is_move_expected);
+            assert_eq!(status.check_readiness().is_err(), is_move_expected);
+            simulation.end_fault(&create_delay(GATEWAY, 10));
+            Ok(())
+        });
+        assert_eq!(violations, [""; 0]);
+    }
+}

@@ -1,0 +1,115 @@
+//! Notices that the local node answers in time to avoid suspicion, but too late for orders.
+//!
+//! A node judges itself by its fastest link to a matching node of another zone, of which there must
+//! be two, and states the result in its heartbeats. Leaderships and sessions leave a degraded node
+//! only for a fast one, so a network that is slow everywhere moves nothing.
+
+use crate::{NodeId, NodeState, Peers};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Round trips that the node's own load does not explain degrade it after this many ticks and samples.
+const DELAYED_TICK_COUNT: u32 = 2;
+const DELAYED_SAMPLE_COUNT: u32 = 6;
+/// Round trips above the order deadline degrade it after this many ticks, whatever their cause.
+const OVERLOADED_TICK_COUNT: u32 = 34;
+/// A degraded node stays so for this many ticks after the cause has ended.
+const HOLD_TICK_COUNT: u32 = 8;
+
+/// How a node's round trips compare with the order deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LinkSpeed {
+    /// At least one link takes less than half of it.
+    #[default]
+    Fast,
+    /// Every link has just taken longer.
+    Slow,
+    /// That has lasted.
+    Degraded,
+}
+
+/// Counts the consecutive slow ticks.
+#[derive(Default)]
+pub(super) struct SpeedEstimator {
+    delayed_count: u32,
+    overloaded_count: u32,
+    hold_count: u32,
+}
+
+impl SpeedEstimator {
+    /// `timer_lag` is how late the node's timers have recently fired, which measures its own load.
+    pub fn handle_tick(&mut self, peers: &Peers, timer_lag: Duration) {
+        let deadline = peers.state.detector.order_deadline;
+        let (round_trip, link_count) = peers.find_best_round_trip().unwrap_or_default();
+        let count_tick =
+            |count: u32, limit| if round_trip > limit { count.saturating_add(1) } else { 0 };
+        self.delayed_count = count_tick(self.delayed_count, deadline / 2 + timer_lag * 3);
+        self.overloaded_count = count_tick(self.overloaded_count, deadline);
+        let is_degraded = self.overloaded_count >= OVERLOADED_TICK_COUNT
+            || (self.delayed_count >= DELAYED_TICK_COUNT
+                && self.delayed_count.saturating_mul(link_count) >= DELAYED_SAMPLE_COUNT);
+        self.hold_count =
+            if is_degraded { HOLD_TICK_COUNT } else { self.hold_count.saturating_sub(1) };
+        let speed = match self.hold_count {
+            1.. => LinkSpeed::Degraded,
+            0 if round_trip > deadline / 2 => LinkSpeed::Slow,
+            0 => LinkSpeed::Fast,
+        };
+        if peers.set_link_speed(peers.get_local_node(), speed) {
+            peers.iterate_remote_nodes().for_each(|node| peers.send_heartbeat(node));
+        }
+    }
+}
+
+impl Peers {
+    /// Returns how `node` last judged its own links. A change wakes the subscribers of
+    /// [`subscribe_leaders`](Self::subscribe_leaders).
+    pub fn get_link_speed(&self, node: NodeId) -> LinkSpeed {
+        self.get_peer(node).borrow().link_speed
+    }
+
+    /// Declares that members can log in at the local node.
+    pub fn declare_gateway(&self) {
+        self.get_peer(self.get_local_node()).borrow_mut().is_gateway = true;
+    }
+
+    /// Returns whether the local node is degraded while another gateway is fast.
+    pub(super) fn has_faster_gateway(&self) -> bool {
+        let is_faster = |node| {
+            self.get_peer(node).borrow().is_gateway
+                && self.get_link_speed(node) == LinkSpeed::Fast
+                && !self.is_suspected(node)
+                && self.get_placement().get_node_state(node) == NodeState::Active
+        };
+        self.get_link_speed(self.get_local_node()) == LinkSpeed::Degraded
+            && self.iterate_remote_nodes().any(is_faster)
+    }
+
+    /// Returns whether the speed has changed.
+    pub(super) fn set_link_speed(&self, node: NodeId, speed: LinkSpeed) -> bool {
+        let has_changed =
+            std::mem::replace(&mut self.get_peer(node).borrow_mut().link_speed, speed) != speed;
+        if has_changed {
+            self.wake_leader_subscribers();
+        }
+        has_changed
+    }
+
+    /// Returns the shortest recent round trip and the number of links that have one, if two do.
+    fn find_best_round_trip(&self) -> Option<(Duration, u32)> {
+        let placement = self.get_placement();
+        let zone = placement.get_node(self.get_local_node()).zone;
+        let earliest_time = self.get_time() - self.state.detector.heartbeat_interval * 5 / 2;
+        let (mut best, mut link_count) = (Duration::MAX, 0);
+        for node in self.state.view.borrow().monitored_peers.iter() {
+            if placement.get_node(node).is_matching
+                && placement.get_node(node).zone != zone
+                && let Some(link) = &self.get_peer(node).borrow().link
+                && link.sample_time > earliest_time
+            {
+                (best, link_count) = (best.min(link.round_trip.latest_sample), link_count + 1);
+            }
+        }
+        (link_count >= 2).then_some((best, link_count))
+    }
+}

@@ -1,0 +1,38 @@
+# Replacing a stalled or slow leader early
+
+## Problem
+
+A paused leader cost 70 to 85 ms. One that stopped for 50 ms and ran for 5 was never silent for the 60 ms timeout, and was often
+never replaced. A leader with delayed links handed over after about 700 ms, and its gateway never moved its sessions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `failure_timeout` of 8 ms with 2 ms heartbeats | Outages of 15 to 20 ms ([partition-count.md](partition-count.md)). Rejected: 5 ms heartbeats already cost an idle node 9% of a core, and links would reset after 32 ms. |
+| A second timeout on busy links between voters, with a probe after 3 ms of silence | Chosen. It costs an idle node nothing, and a busy one a timer per millisecond. |
+| Gateways report the latency that they see | Not built. A leader's own round trips show a delay as early, without a new message. |
+
+Silence is counted in checks and not in time. A stall of the host therefore adds one check, however long it lasts, and needs no
+pause detector.
+
+Each replica used to judge its own links every 100 ms and tell its group. The node now does so once, at every heartbeat, and the
+gateway uses the same judgement. The limit fell from the whole deadline to half of it, because an order loses a round trip to the
+transit and the clock bound together. A busy node's round trips include one or two of its own iterations, so three times its
+timer's lateness is added to the limit.
+
+Sessions leave only if another *gateway* is fast. Without that condition, gateways that are all far from the matching nodes would
+refuse every login, and members could not even cancel.
+
+## Results
+
+In the simulator, with 2,000 orders/s and syncs of up to 1 ms, the tests in `stalls.rs` bound the longest time without a timely answer:
+
+| Fault | Bound, ms |
+|---|---|
+| A 40 ms stall, or 50 ms stalls with 5 ms between them | 25, with one election |
+| 3 ms of delay each way | 100 |
+| 10 ms each way | 140: the hand-over itself takes 50 |
+
+Three older scripts relied on a leader surviving 20 ms of silence shortly after the start, when the links are still busy. They now
+wait until the links are quiet; their assertions are unchanged.
