@@ -1,6 +1,6 @@
 //! What the order port and the feed port share: accepting, framing, logins and logouts.
 
-use crate::Logins;
+use crate::{LoginTable, Logins};
 use lotus_protocol::{
     ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
     ServerMessage,
@@ -93,10 +93,25 @@ pub fn authenticate(
     session: SessionId,
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
+    authenticate_with_table(
+        logins.get_current_table().as_deref(),
+        protocol_version,
+        session,
+        secret,
+    )
+}
+
+/// Like [`authenticate`], with the result of [`Logins::get_current_table`].
+pub fn authenticate_with_table(
+    table: Option<&LoginTable>,
+    protocol_version: u16,
+    session: SessionId,
+    secret: &Secret,
+) -> Result<FirmId, Logout> {
     if !(MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION).contains(&protocol_version) {
         return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
     }
-    check_credentials(logins, session, secret)
+    check_secret(table, session, secret)
 }
 
 /// Returns the session's firm if `secret` is its secret.
@@ -105,10 +120,16 @@ pub fn check_credentials(
     session: SessionId,
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
-    if !logins.has_caught_up() {
-        return Err(LogoutReason::Move.into());
-    }
-    logins.authenticate(session, secret).ok_or_else(|| LogoutReason::BadCredentials.into())
+    check_secret(logins.get_current_table().as_deref(), session, secret)
+}
+
+fn check_secret(
+    table: Option<&LoginTable>,
+    session: SessionId,
+    secret: &Secret,
+) -> Result<FirmId, Logout> {
+    let table = table.ok_or(LogoutReason::Move)?;
+    table.authenticate(session, secret).ok_or_else(|| LogoutReason::BadCredentials.into())
 }
 
 /// A member's connection.

@@ -5,8 +5,10 @@ mod connection;
 mod logins;
 mod reference;
 
-pub use connection::{Acceptor, Connection, Logout, authenticate, check_credentials};
-pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, Logins, SecretHashes};
+pub use connection::{
+    Acceptor, Connection, Logout, authenticate, authenticate_with_table, check_credentials,
+};
+pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
     AffectedLogins, FirmLimits, FirmRecord, Importer, ListingRecord, PreparedChange, RecordKey,
     Reference, ReferenceChange, ReferenceError, ReferenceRecord, StoredRecords,

@@ -9,6 +9,7 @@ use lotus_types::{FirmId, Secret, SessionId, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// The number of pages. It and the page of each session are part of the stored format.
 pub const LOGIN_PAGE_COUNT: u16 = 2048;
@@ -99,12 +100,54 @@ impl LoginPage {
     }
 }
 
+/// One version of the credentials, which other threads can read. Versions share unchanged pages.
+#[derive(Clone)]
+pub struct LoginTable {
+    pages: Box<[Arc<LoginPage>]>,
+    revoked_firms: BTreeSet<FirmId>,
+}
+
+impl LoginTable {
+    /// Returns the session's firm if `secret` is its secret.
+    pub(crate) fn authenticate(&self, session: SessionId, secret: &Secret) -> Option<FirmId> {
+        let hash = hash_secret(&secret.0);
+        let record = self.find_valid_record(session)?;
+        (record.hashes?.secret == hash).then_some(record.firm)
+    }
+
+    /// Returns the session's firm if `password` is its SoupBinTCP password.
+    pub fn authenticate_soup(&self, session: SessionId, password: &Password) -> Option<FirmId> {
+        let hash = hash_secret(password.expose_bytes());
+        let record = self.find_valid_record(session)?;
+        (record.hashes?.soup_password == hash).then_some(record.firm)
+    }
+
+    /// Returns the grant of a connection that has just authenticated.
+    pub fn create_grant(&self, session: SessionId) -> Grant {
+        Grant { session, record: self.find_valid_record(session) }
+    }
+
+    /// Returns whether the credentials are neither revoked nor replaced.
+    #[inline]
+    pub fn is_current(&self, grant: &Grant) -> bool {
+        self.find_valid_record(grant.session) == grant.record
+    }
+
+    fn find_record(&self, session: SessionId) -> Option<LoginRecord> {
+        self.pages[usize::from(get_page_index(session))].find_record(session)
+    }
+
+    fn find_valid_record(&self, session: SessionId) -> Option<LoginRecord> {
+        let record = self.find_record(session)?;
+        (record.hashes.is_some() && !self.revoked_firms.contains(&record.firm)).then_some(record)
+    }
+}
+
 /// The credentials of all sessions.
 pub struct Logins {
-    pages: Box<[RefCell<LoginPage>]>,
+    table: RefCell<Arc<LoginTable>>,
     /// The page and session of each login without hashes.
     revoked_sessions: RefCell<BTreeSet<(u16, SessionId)>>,
-    pub(crate) revoked_firms: RefCell<BTreeSet<FirmId>>,
     /// The version up to which the control group's records are applied.
     pub(crate) version: Cell<u64>,
     /// Whether those include the last record of the initial import.
@@ -115,10 +158,10 @@ pub struct Logins {
 
 impl Logins {
     pub(crate) fn new(control: Control) -> Self {
+        let pages = vec![Arc::default(); LOGIN_PAGE_COUNT.into()].into();
         Self {
-            pages: vec![RefCell::default(); LOGIN_PAGE_COUNT.into()].into(),
+            table: RefCell::new(Arc::new(LoginTable { pages, revoked_firms: BTreeSet::new() })),
             revoked_sessions: RefCell::default(),
-            revoked_firms: RefCell::default(),
             version: Cell::new(0),
             is_imported: Cell::new(false),
             awaited_control: RefCell::new(Some(control)),
@@ -137,44 +180,36 @@ impl Logins {
         control.is_none()
     }
 
-    /// Returns the session's firm if `secret` is its secret.
-    pub(crate) fn authenticate(&self, session: SessionId, secret: &Secret) -> Option<FirmId> {
-        let hash = hash_secret(&secret.0);
-        let record = self.find_valid_record(session)?;
-        (record.hashes?.secret == hash).then_some(record.firm)
+    /// Returns the credentials, once the node [has caught up](Self::has_caught_up).
+    pub fn get_current_table(&self) -> Option<Arc<LoginTable>> {
+        self.has_caught_up().then(|| self.table.borrow().clone())
     }
 
-    /// Returns a grant if `password` is the session's SoupBinTCP password.
-    pub fn authenticate_soup(&self, session: SessionId, password: &Password) -> Option<Grant> {
-        let (hash, grant) = (hash_secret(password.expose_bytes()), self.create_grant(session));
-        (grant.record?.hashes?.soup_password == hash).then_some(grant)
-    }
-
-    /// Returns the grant of a connection that has just authenticated.
+    /// See [`LoginTable::create_grant`].
     pub fn create_grant(&self, session: SessionId) -> Grant {
-        Grant { session, record: self.find_valid_record(session) }
+        self.table.borrow().create_grant(session)
     }
 
-    /// Returns whether the credentials are neither revoked nor replaced.
+    /// See [`LoginTable::is_current`].
     #[inline]
     pub fn is_current(&self, grant: &Grant) -> bool {
-        self.find_valid_record(grant.session) == grant.record
+        self.table.borrow().is_current(grant)
     }
 
     /// A session that this node does not know is not revoked: it may have just been added.
     pub fn is_revoked(&self, session: SessionId, firm: FirmId) -> bool {
-        self.revoked_firms.borrow().contains(&firm)
+        self.table.borrow().revoked_firms.contains(&firm)
             || self.revoked_sessions.borrow().contains(&(get_page_index(session), session))
     }
 
     /// Returns the login of `session`, even if it is revoked.
     pub fn find_record(&self, session: SessionId) -> Option<LoginRecord> {
-        self.pages[usize::from(get_page_index(session))].borrow().find_record(session)
+        self.table.borrow().find_record(session)
     }
 
     /// Passes each session of one page to `visit`, with its firm.
     pub fn visit_page(&self, page_index: u16, mut visit: impl FnMut(SessionId, FirmId)) {
-        let page = self.pages[usize::from(page_index)].borrow();
+        let page = self.table.borrow().pages[usize::from(page_index)].clone();
         charge_reductions(1 + page.0.len() / 4);
         page.0.iter().for_each(|(session, record)| visit(*session, record.firm));
     }
@@ -185,12 +220,13 @@ impl Logins {
     }
 
     pub(crate) fn copy_page(&self, page_index: u16) -> LoginPage {
-        self.pages[usize::from(page_index)].borrow().clone()
+        LoginPage::clone(&self.table.borrow().pages[usize::from(page_index)])
     }
 
     /// Returns the existing sessions that `page` changes. A page never loses a session.
     pub(crate) fn replace_page(&self, page_index: u16, page: LoginPage) -> Vec<SessionId> {
-        let mut current_page = self.pages[usize::from(page_index)].borrow_mut();
+        let mut table = self.table.borrow_mut();
+        let current_page = &mut Arc::make_mut(&mut table).pages[usize::from(page_index)];
         let (mut revoked_sessions, mut changed) = (self.revoked_sessions.borrow_mut(), Vec::new());
         charge_reductions(2 * page.0.len());
         for &(session, record) in &page.0 {
@@ -202,14 +238,15 @@ impl Logins {
                 revoked_sessions.insert((page_index, session));
             }
         }
-        *current_page = page;
+        *current_page = Arc::new(page);
         changed
     }
 
-    fn find_valid_record(&self, session: SessionId) -> Option<LoginRecord> {
-        let record = self.find_record(session)?;
-        (record.hashes.is_some() && !self.revoked_firms.borrow().contains(&record.firm))
-            .then_some(record)
+    pub(crate) fn set_firm_revoked(&self, firm: FirmId, is_revoked: bool) {
+        let mut table = self.table.borrow_mut();
+        let revoked_firms = &mut Arc::make_mut(&mut table).revoked_firms;
+        revoked_firms.remove(&firm);
+        revoked_firms.extend(is_revoked.then_some(firm));
     }
 }
 

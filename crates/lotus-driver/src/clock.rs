@@ -13,7 +13,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_TOLERANCE: Duration = Duration::from_micros(10);
 const MAX_SAMPLE_ATTEMPTS: usize = 8;
 
-/// Monotonic time, with wall time derived from it so that the two always agree.
+/// Monotonic time, with wall time derived from it so that the two always agree. Clones read alike.
+#[derive(Clone)]
 pub(crate) struct OsClock {
     start: Instant,
     /// Unix time minus monotonic time, in wrapping nanoseconds.

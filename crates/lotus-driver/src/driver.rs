@@ -15,7 +15,7 @@ use crate::PeerFaults;
 use crate::clock::OsClock;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
-use crate::network::{Handshakes, NodeTls, OsNetwork};
+use crate::network::{ConnectionBudget, Handshakes, NodeTls, OsNetwork};
 use crate::sleep::Sleeper;
 use crate::spin::SpinPolicy;
 
@@ -39,9 +39,46 @@ pub struct DriverOptions {
     pub tls: Option<NodeTls>,
 }
 
+struct PollWaker(Arc<mio::Waker>);
+
+impl std::task::Wake for PollWaker {
+    fn wake(self: Arc<Self>) {
+        // Without the wakeup, the driver continues at its next timer.
+        let _ = self.0.wake();
+    }
+}
+
+/// What a [`Driver`] is built from, on the thread that will run it.
+struct DriverParts {
+    options: DriverOptions,
+    poll: Poll,
+    waker: Arc<mio::Waker>,
+    clock: OsClock,
+    budget: ConnectionBudget,
+}
+
+/// A second driver of the process, before it has moved to its thread. It shares the first one's
+/// clock, certificates and connection limit. It never spins, and sleeps until it has work.
+pub struct SecondaryDriver(DriverParts);
+
+impl SecondaryDriver {
+    /// Returns a waker that makes [`Driver::run_iteration`] return, from any thread.
+    pub fn get_waker(&self) -> std::task::Waker {
+        Arc::new(PollWaker(self.0.waker.clone())).into()
+    }
+
+    /// Creates the runtime on the calling thread.
+    pub fn start(self) -> io::Result<Driver> {
+        Ok(Driver { is_secondary: true, ..Driver::from_parts(self.0)? })
+    }
+}
+
 /// Owns a runtime and serves its ports on the calling thread.
 pub struct Driver {
     runtime: Runtime,
+    clock: OsClock,
+    tls: Option<NodeTls>,
+    is_secondary: bool,
     poll: Poll,
     events: Events,
     /// All input that had arrived by this time has been reported by `poll`.
@@ -61,18 +98,44 @@ impl Driver {
     pub fn new(options: DriverOptions) -> io::Result<Driver> {
         let poll = Poll::new()?;
         let descriptor_budget = prepare_descriptor_table(poll.registry().as_fd());
-        let runtime = Runtime::new(OsClock::new(), options.runtime);
+        let budget = ConnectionBudget::new(options.max_connections.unwrap_or(descriptor_budget));
         let waker = Arc::new(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?);
+        let mut driver =
+            Self::from_parts(DriverParts { options, poll, waker, clock: OsClock::new(), budget })?;
+        driver.jobs.spawn_all()?;
+        Ok(driver)
+    }
+
+    /// Prepares the process's second driver.
+    pub fn create_secondary(&mut self) -> io::Result<SecondaryDriver> {
+        let (poll, seed) = (Poll::new()?, self.runtime.get_system().generate_random());
+        let runtime = RuntimeOptions { seed, ..RuntimeOptions::default() };
+        Ok(SecondaryDriver(DriverParts {
+            options: DriverOptions { runtime, tls: self.tls.clone(), ..DriverOptions::default() },
+            waker: Arc::new(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?),
+            poll,
+            clock: self.clock.clone(),
+            budget: self.network.budget.create_secondary(),
+        }))
+    }
+
+    fn from_parts(
+        DriverParts { options, poll, waker, clock, budget }: DriverParts,
+    ) -> io::Result<Driver> {
+        let runtime = Runtime::new(clock.clone(), options.runtime);
         let network = OsNetwork::new(
             runtime.get_system().clone(),
             poll.registry().try_clone()?,
-            options.max_connections.unwrap_or(descriptor_budget),
+            budget,
             options.peer_address,
-            Handshakes::spawn(options.tls, &waker)?,
+            Handshakes::spawn(options.tls.clone(), &waker)?,
         );
         Ok(Driver {
+            clock,
+            tls: options.tls,
+            is_secondary: false,
             last_poll_time: runtime.get_system().get_time(),
-            jobs: JobThreads::spawn(&waker)?,
+            jobs: JobThreads::new(waker),
             sleeper: Sleeper::new(runtime.get_system().clone()),
             iteration_latency: runtime.get_system().get_metrics().register_stage("iteration"),
             runtime,
@@ -110,7 +173,7 @@ impl Driver {
     /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
     /// within about 3 ms when idle, so the caller can poll its own flags and queues in the loop.
     pub fn run_iteration(&mut self) -> io::Result<()> {
-        self.poll_events()?;
+        let was_woken = self.poll_events()?;
         let now = self.last_poll_time;
         let mut activity_count = self.network.read_input(now);
         self.jobs.complete_jobs();
@@ -127,9 +190,14 @@ impl Driver {
         if self.runtime.get_exit_reason().is_some() {
             return Ok(());
         }
-        self.submit_background_work();
+        self.submit_background_work()?;
         if is_idle && !self.runtime.has_work() {
-            return self.wait_for_event(deadline);
+            return match self.is_secondary {
+                false => self.wait_for_event(deadline),
+                // The poll has consumed a wakeup, whose cause the caller must check first.
+                true if was_woken => Ok(()),
+                true => self.sleeper.sleep_undated(self.poll.registry(), deadline),
+            };
         }
         self.network.write_output();
         self.iteration_latency.record_interval(now, self.runtime.get_system().get_time());
@@ -143,8 +211,9 @@ impl Driver {
         while self.network.write_output() {}
     }
 
-    /// Collects all readiness events without blocking.
-    fn poll_events(&mut self) -> io::Result<()> {
+    /// Collects all readiness events without blocking, and returns whether the waker has fired.
+    fn poll_events(&mut self) -> io::Result<bool> {
+        let mut was_woken = false;
         // The clock is read first: a pause before the poll then makes input older, never newer.
         let poll_time = self.runtime.get_system().get_time();
         loop {
@@ -152,23 +221,27 @@ impl Driver {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            for event in self.events.iter().filter(|event| event.token() != WAKEUP_TOKEN) {
-                self.network.handle_event(event, self.last_poll_time);
+            for event in &self.events {
+                match event.token() {
+                    WAKEUP_TOKEN => was_woken = true,
+                    _ => self.network.handle_event(event, self.last_poll_time),
+                }
             }
             if self.events.iter().count() < EVENT_CAPACITY {
                 self.last_poll_time = poll_time;
-                return Ok(());
+                return Ok(was_woken);
             }
         }
     }
 
-    fn submit_background_work(&mut self) {
+    fn submit_background_work(&mut self) -> io::Result<()> {
         if let Some(backend) = &mut self.log_backend {
             backend.submit_writes();
         }
         while let Some(request) = self.runtime.pop_job() {
-            self.jobs.submit_job(request);
+            self.jobs.submit_job(request)?;
         }
+        Ok(())
     }
 
     fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {

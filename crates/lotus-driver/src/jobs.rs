@@ -49,24 +49,42 @@ fn lower_thread_priority() {
     }
 }
 
-/// Indexed by `JobQueue`.
-pub(crate) struct JobThreads(Vec<Worker>);
+pub(crate) struct JobThreads {
+    /// Indexed by `JobQueue`.
+    workers: [Option<Worker>; JobQueue::ALL.len()],
+    waker: Arc<mio::Waker>,
+}
 
 impl JobThreads {
-    /// `waker` interrupts the scheduler's sleep when a job has finished.
-    pub fn spawn(waker: &Arc<mio::Waker>) -> io::Result<JobThreads> {
-        let workers = JobQueue::ALL.into_iter().map(|queue| Worker::spawn(queue, waker.clone()));
-        workers.collect::<io::Result<_>>().map(JobThreads)
+    /// `waker` interrupts the driver's sleep when a job has finished. A queue's thread starts with
+    /// its first job.
+    pub fn new(waker: Arc<mio::Waker>) -> JobThreads {
+        JobThreads { workers: Default::default(), waker }
     }
 
-    pub fn submit_job(&mut self, request: JobRequest) {
-        let worker = &mut self.0[request.queue.get_index()];
+    /// Starts every thread now, for a caller that must not wait later or will be pinned to a CPU.
+    pub fn spawn_all(&mut self) -> io::Result<()> {
+        JobQueue::ALL.into_iter().try_for_each(|queue| self.get_or_spawn_worker(queue).map(drop))
+    }
+
+    fn get_or_spawn_worker(&mut self, queue: JobQueue) -> io::Result<&mut Worker> {
+        Ok(match &mut self.workers[queue.get_index()] {
+            Some(worker) => worker,
+            slot => slot.insert(Worker::spawn(queue, self.waker.clone())?),
+        })
+    }
+
+    pub fn submit_job(&mut self, request: JobRequest) -> io::Result<()> {
+        let worker = self.get_or_spawn_worker(request.queue)?;
         worker.tasks.send(request.task).expect("a job thread catches panics, so it is running");
         worker.completions.push_back(request.completion);
+        Ok(())
     }
 
     pub fn complete_jobs(&mut self) {
-        for worker in self.0.iter_mut().filter(|worker| !worker.completions.is_empty()) {
+        for worker in
+            self.workers.iter_mut().flatten().filter(|worker| !worker.completions.is_empty())
+        {
             let finished_count = worker.finished_count.swap(0, Ordering::Acquire);
             worker.completions.drain(..finished_count).for_each(JobCompletion::complete);
         }

@@ -24,6 +24,7 @@ use rustix::io::Errno;
 /// The kernel adds up to 50 µs of timer slack.
 const SHORT_SLEEP: Duration = Duration::from_micros(450);
 const LONG_SLEEP: Duration = Duration::from_millis(3);
+const UNDATED_SLEEP: Duration = Duration::from_millis(500);
 /// Covers the part of a wakeup that the statistics omit, such as leaving an idle state.
 const WAKEUP_MARGIN: Duration = Duration::from_micros(400);
 
@@ -63,9 +64,7 @@ impl Sleeper {
         let before = if is_long { self.read_statistics() } else { None };
         let timeout =
             (deadline - start).min(if before.is_some() { LONG_SLEEP } else { SHORT_SLEEP });
-        // `epoll_wait` rounds its timeout up to milliseconds; `ppoll` on its descriptor does not.
-        let timespec = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
-        match rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&timespec)) {
+        match wait_until_readable(descriptor, timeout) {
             Ok(0) => return Ok(start + timeout),
             Ok(_) => {}
             Err(Errno::INTR) => return Ok(poll_time),
@@ -79,6 +78,17 @@ impl Sleeper {
         Ok(bound
             .filter(|time| (poll_time..=poll_time + timeout).contains(time))
             .unwrap_or(poll_time))
+    }
+
+    /// Like [`sleep`](Self::sleep), for a thread that neither dates its input nor polls flags.
+    pub fn sleep_undated(&self, descriptor: impl AsFd, deadline: Time) -> io::Result<()> {
+        match wait_until_readable(
+            descriptor,
+            (deadline - self.system.get_time()).min(UNDATED_SLEEP),
+        ) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the total time that the thread has waited for a core, or zero if that is unknown.
@@ -95,6 +105,12 @@ impl Sleeper {
         // A kernel that does not collect the statistics reports zeros.
         (run_count > 0).then_some(Statistics { run_delay, run_count })
     }
+}
+
+/// `epoll_wait` rounds its timeout up to milliseconds; `ppoll` on its descriptor does not.
+fn wait_until_readable(descriptor: impl AsFd, timeout: Duration) -> Result<usize, Errno> {
+    let timespec = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
+    rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&timespec))
 }
 
 /// Returns a time before the event that ended a sleep at `end`, unless the thread was also stopped

@@ -1,55 +1,198 @@
-//! One subscription on the feed port.
+//! The feed thread's copy of what one replica has published.
 
-use super::cursor::{Cursor, Wait};
-use lotus_access::Connection;
-use lotus_protocol::{ServerMessage, SubscribeRejectReason};
-use lotus_runtime::{ExitReason, Waker};
+use crate::cursor::Encoding;
+use crate::link::ReplicaReport;
+use crate::message_log::{MessageLog, encode_drop_copy};
+use lotus_ledger::ItchSessions;
+use lotus_partition::{FeedItem, Numbering};
+use lotus_protocol::ServerMessage;
+use lotus_runtime::{System, Time, Waker};
+use lotus_types::{FeedEvent, Fork, PartitionId, Price, Quantity, Symbol};
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
 
-pub(super) struct Channel {
-    pub cursor: Cursor,
-    /// The number after the last one requested.
-    pub end_number: u64,
-    /// Whether a message was sent since the last heartbeat tick.
-    pub has_sent: bool,
-    /// Whether the client can decode `GenerationStarted` and `HistoryLost`.
-    pub knows_generations: bool,
+/// A replica counts as current for this long after the scheduler last said so.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The part of a stream that is in memory, up to its live position.
+pub(crate) struct LiveMessages {
+    pub log: MessageLog,
+    pub day_start_number: u64,
+    pub forks: Vec<Fork>,
+    /// `None` unless this is the ITCH stream of a channel that has one.
+    pub sessions: Option<ItchSessions>,
+}
+
+/// One encoding of a channel.
+#[derive(Default)]
+pub(crate) struct Stream {
+    /// `None` while the scheduler does not publish it.
+    live: RefCell<Option<LiveMessages>>,
+    readers: RefCell<Vec<Weak<Waker>>>,
+    has_changed: Cell<bool>,
+}
+
+impl Stream {
+    pub fn get_live(&self) -> Option<Ref<'_, LiveMessages>> {
+        Ref::filter_map(self.live.borrow(), Option::as_ref).ok()
+    }
+
+    /// Fires `waker` after each change, until it is dropped.
+    pub fn add_reader(&self, waker: &Rc<Waker>) {
+        let mut readers = self.readers.borrow_mut();
+        if readers.len() == readers.capacity() {
+            readers.retain(|reader| reader.strong_count() > 0);
+        }
+        readers.push(Rc::downgrade(waker));
+    }
+
+    /// Returns the number of readers.
+    pub fn wake_readers(&self) -> usize {
+        self.has_changed.set(false);
+        let mut readers = self.readers.borrow_mut();
+        readers.retain(|reader| reader.upgrade().inspect(|waker| waker.wake()).is_some());
+        // Sends leave in this order, so no subscriber may always be the first.
+        if !readers.is_empty() {
+            readers.rotate_left(1);
+        }
+        readers.len()
+    }
+
+    #[inline]
+    fn append_message(&self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let mut live = self.live.borrow_mut();
+        live.as_mut().expect("a stream starts with its numbering").log.append_message(encode);
+    }
+
+    fn set_numbering(&self, numbering: Numbering, sessions: Option<ItchSessions>, capacity: usize) {
+        let Numbering { next_number, day_start_number, forks } = numbering;
+        let log = (self.live.take().map(|live| live.log))
+            .filter(|log| log.get_positions().end == next_number)
+            .unwrap_or_else(|| MessageLog::new(next_number, capacity));
+        self.live.replace(Some(LiveMessages { log, day_start_number, forks, sessions }));
+    }
+}
+
+/// A trade, or all trades of an auction.
+#[derive(Clone, Copy, Debug)]
+pub struct RecentTrade {
+    /// The number of its feed message.
+    pub feed_number: u64,
+    /// Unix time in milliseconds.
+    pub time_ms: u64,
+    /// Its price.
+    pub price: Price,
+    /// Its quantity.
+    pub quantity: Quantity,
+}
+
+pub(crate) struct Channel {
+    pub id: PartitionId,
+    system: System,
+    capacity: usize,
+    /// The scheduler's last report and its time, or `None` if the node has no replica.
+    pub report: Cell<Option<(ReplicaReport, Time)>>,
+    /// Counts the resets, across which no computed state may be reused.
+    pub reset_count: Cell<u64>,
+    streams: RefCell<BTreeMap<Encoding, Rc<Stream>>>,
 }
 
 impl Channel {
-    /// Sends the next messages. `serial` and `waker` belong to the subscriber's process.
-    pub fn send_messages(
-        &mut self,
-        connection: &Connection,
-        serial: u64,
-        waker: &Waker,
-    ) -> Result<Wait, ExitReason> {
-        let wait = self.cursor.read_messages(self.end_number, |message| {
-            self.has_sent = true;
-            connection.socket.write_with(|output| message.encode(output)).is_ok()
-        })?;
-        let partition = self.cursor.partition.id;
-        let reason = match wait {
-            Wait::Nothing | Wait::History => return Ok(wait),
-            Wait::Wakeup => {
-                self.cursor.wake_on_change(serial, waker);
-                return Ok(wait);
+    pub fn new(id: PartitionId, system: System, capacity: usize) -> Self {
+        let (report, reset_count, streams) = Default::default();
+        Self { id, system, capacity, report, reset_count, streams }
+    }
+
+    /// Returns whether this replica publishes what a live leader has recently committed. A stalled
+    /// scheduler stops reporting, and so stops being current.
+    pub fn is_current(&self) -> bool {
+        self.report.get().is_some_and(|(report, time)| {
+            report.is_current && self.system.get_time() < time + REPORT_TIMEOUT
+        })
+    }
+
+    pub fn get_stream(&self, encoding: Encoding) -> Rc<Stream> {
+        self.streams.borrow_mut().entry(encoding).or_default().clone()
+    }
+
+    /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`.
+    #[inline]
+    pub fn apply_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
+        let mut change_stream = |encoding| {
+            let stream = self.get_stream(encoding);
+            if !stream.has_changed.replace(true) {
+                changed_streams.push(stream.clone());
             }
-            Wait::Unavailable if self.cursor.is_expired => SubscribeRejectReason::Expired,
-            Wait::Unavailable => SubscribeRejectReason::Unavailable,
-            Wait::Forked(_) if !self.knows_generations => SubscribeRejectReason::Expired,
-            Wait::Forked(fork) if self.cursor.position - 1 > fork.last_number => {
-                SubscribeRejectReason::HistoryLost
-            }
-            Wait::Forked(fork) => {
-                connection.send(&ServerMessage::GenerationStarted { partition, fork });
-                self.cursor.position = fork.generation + 1;
-                self.end_number =
-                    self.end_number.saturating_add(fork.generation - fork.last_number);
-                return Ok(Wait::Nothing);
-            }
+            stream
         };
-        connection.send(&ServerMessage::SubscribeRejected { partition, reason });
-        self.end_number = self.cursor.position;
-        Ok(wait)
+        match item {
+            FeedItem::Message(message) => change_stream(Encoding::Native)
+                .append_message(|output| ServerMessage::Feed(message).encode(output)),
+            FeedItem::ItchMessage(message) => {
+                change_stream(Encoding::Itch).append_message(|output| message.encode(output));
+            }
+            FeedItem::DropCopy(firm, copy) => change_stream(Encoding::DropCopy(firm))
+                .append_message(|output| encode_drop_copy(copy, output)),
+            FeedItem::Numbering(numbering) => {
+                change_stream(Encoding::Native).set_numbering(numbering, None, self.capacity);
+            }
+            FeedItem::ItchNumbering(numbering) => {
+                let (sessions, position) = numbering.unzip();
+                let numbering =
+                    Numbering { next_number: position.unwrap_or(1), ..Numbering::default() };
+                change_stream(Encoding::Itch).set_numbering(numbering, sessions, self.capacity);
+            }
+            FeedItem::CopyNumbering(firm, numbering) => change_stream(Encoding::DropCopy(firm))
+                .set_numbering(numbering, None, self.capacity),
+            FeedItem::ItchStopped => drop(change_stream(Encoding::Itch).live.take()),
+            FeedItem::CopiesStopped(firm) => {
+                drop(change_stream(Encoding::DropCopy(firm)).live.take());
+            }
+            FeedItem::Reset(ring) => {
+                self.reset_count.update(|count| count + 1);
+                self.streams.borrow().values().for_each(|stream| drop(stream.live.take()));
+                let messages =
+                    Vec::from_iter(ring.iter().flat_map(|ring| ring.iterate_newest_first()));
+                let Some(oldest) = messages.last() else { return };
+                let numbering = Numbering { next_number: oldest.number, ..Numbering::default() };
+                self.apply_item(FeedItem::Numbering(numbering), changed_streams);
+                for &message in messages.into_iter().rev() {
+                    self.apply_item(FeedItem::Message(message), changed_streams);
+                }
+            }
+        }
+    }
+
+    /// Returns the last `max_count` trades in `symbol` among the messages in memory that have one
+    /// of `numbers`, newest first.
+    pub fn list_trades(
+        &self,
+        symbol: Symbol,
+        numbers: RangeInclusive<u64>,
+        max_count: usize,
+    ) -> Vec<RecentTrade> {
+        let stream = self.get_stream(Encoding::Native);
+        let Some(live) = stream.get_live() else { return Vec::new() };
+        let positions = live.log.get_positions().rev().filter(|number| numbers.contains(number));
+        let trades = positions.filter_map(|feed_number| {
+            let (message, _) = ServerMessage::decode(live.log.get_message(feed_number)?).ok()??;
+            let ServerMessage::Feed(message) = message else { return None };
+            let (FeedEvent::Executed { price, quantity, .. }
+            | FeedEvent::Uncrossed { price, quantity, .. }) = message.event
+            else {
+                return None;
+            };
+            let time_ms = message.timestamp.0 / 1_000_000;
+            (message.symbol == symbol).then_some(RecentTrade {
+                feed_number,
+                time_ms,
+                price,
+                quantity,
+            })
+        });
+        trades.take(max_count).collect()
     }
 }

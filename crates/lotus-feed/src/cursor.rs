@@ -1,19 +1,21 @@
 //! One reader's position in one encoding of a channel. Every transport reads through it.
 //!
-//! Recent messages come from memory. Older ones are recomputed from the log by a job, which the
-//! reader starts, so that it can limit how many it runs.
+//! Recent messages come from memory. Older ones are recomputed from the log by a task, which the
+//! reader requests, so that it can limit how many it awaits.
 
+use crate::FeedServer;
+use crate::channel::{Channel, Stream};
+use crate::history::{Account, Failure, MessageQuery, Output, Query, Ticket};
+use crate::message_log::MessageLog;
+use crate::receiver::{Lease, Topic};
 use lotus_itch::{Content, SessionName};
-use lotus_ledger::{ItchLease, NumberedStream};
-use lotus_partition::{HistoryError, Partition, ReadResult};
-use lotus_protocol::ServerMessage;
-use lotus_runtime::{ExitReason, Job, JobQueue, Waker};
-use lotus_types::{DropCopy, FeedMessage, FirmId, Fork};
+use lotus_runtime::Waker;
+use lotus_types::{FirmId, Fork};
 use std::ops::Range;
 use std::rc::Rc;
 
 /// The most messages in one read, which bounds an activation.
-const MAX_READ_COUNT: u64 = 2048;
+const MAX_READ_COUNT: u64 = 512;
 
 /// The forms of a channel's events.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,27 +29,6 @@ pub(super) enum Encoding {
 impl From<Content> for Encoding {
     fn from(content: Content) -> Self {
         if content == Content::Native { Self::Native } else { Self::Itch }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum ChannelMessage {
-    Native(FeedMessage),
-    Itch(lotus_itch::Message),
-    DropCopy(DropCopy),
-}
-
-impl ChannelMessage {
-    #[inline]
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        match self {
-            Self::Native(message) => ServerMessage::Feed(*message).encode(output),
-            Self::Itch(message) => message.encode(output),
-            &Self::DropCopy(DropCopy { number, session, report }) => {
-                ServerMessage::DropCopy { number, session }.encode(output);
-                ServerMessage::Report(report).encode(output);
-            }
-        }
     }
 }
 
@@ -77,123 +58,88 @@ impl Session {
 pub(super) enum Wait {
     /// The reader stopped, and more messages may be ready.
     Nothing,
-    /// The next message is not published yet, or a job is running.
+    /// The next message is not published yet, or a task is recomputing it.
     Wakeup,
-    /// The next message is not in memory, and no job is running.
+    /// The next message is not in memory, and no task was requested.
     History,
-    /// The job found that this replica lacks the log for the next message.
+    /// This replica lacks the log for the next message.
     Unavailable,
+    /// No replica retains the next message.
+    Expired,
     /// The position follows this fork's `last_number`, so it has no message.
     Forked(Fork),
 }
 
-#[derive(Default)]
-struct Recomputed {
-    first_position: u64,
-    messages: Vec<ChannelMessage>,
-}
-
-impl Recomputed {
-    fn get_message(&self, position: u64) -> Option<ChannelMessage> {
-        self.messages
-            .get(usize::try_from(position.checked_sub(self.first_position)?).ok()?)
-            .copied()
-    }
-}
-
 pub(super) struct Cursor {
-    pub partition: Rc<Partition>,
+    pub channel: Rc<Channel>,
+    pub stream: Rc<Stream>,
     /// The next message to read, from 1. In the native encoding it is the message's number.
     pub position: u64,
-    /// Whether the last [`Wait::Unavailable`] was because no replica retains the message.
-    pub is_expired: bool,
+    server: Rc<FeedServer>,
     encoding: Encoding,
-    job: Option<Job<Result<Recomputed, HistoryError>>>,
-    recomputed: Recomputed,
-    lease: Option<ItchLease>,
-    /// What the firm's next report wakes, in a drop copy.
-    copy_waker: Option<Rc<Waker>>,
+    waker: Rc<Waker>,
+    ticket: Option<Ticket>,
+    /// Whether the last task ended without the next message, so that the next must start there.
+    needs_exact_task: bool,
+    _lease: Option<Lease>,
 }
 
 impl Cursor {
-    pub fn new(partition: Rc<Partition>, encoding: Encoding) -> Self {
-        let recomputed = Recomputed::default();
-        Self {
-            partition,
-            position: 1,
-            is_expired: false,
-            encoding,
-            job: None,
-            recomputed,
-            lease: None,
-            copy_waker: None,
-        }
-    }
-
-    /// Returns a cursor in the drop copy of `firm`, whose new reports fire `waker`.
-    pub fn for_drop_copy(partition: Rc<Partition>, firm: FirmId, waker: Waker) -> Self {
-        Self { copy_waker: Some(Rc::new(waker)), ..Self::new(partition, Encoding::DropCopy(firm)) }
-    }
-
-    pub fn has_job(&self) -> bool {
-        self.job.is_some()
-    }
-
-    /// Returns whether the next message has been recomputed.
-    pub fn has_recomputed_messages(&self) -> bool {
-        self.recomputed.get_message(self.position).is_some()
-    }
-
-    /// Takes the result of a finished job. Returns the wait for a message that is not in memory.
-    pub fn poll_job(&mut self) -> Result<Wait, ExitReason> {
-        let Some(job) = &self.job else { return Ok(Wait::History) };
-        let Some(result) = job.try_take() else { return Ok(Wait::Wakeup) };
-        self.job = None;
-        self.is_expired = matches!(result, Ok(Err(HistoryError::Expired(_))));
-        if self.is_expired {
-            return Ok(Wait::Unavailable);
-        }
-        let Some(recomputed) = self.partition.unwrap_history_result(result)? else {
-            return Ok(Wait::Unavailable);
+    /// `waker` fires whenever the channel changes in `encoding`, and when a task has finished.
+    pub fn new(
+        server: &Rc<FeedServer>,
+        channel: &Rc<Channel>,
+        encoding: Encoding,
+        waker: Waker,
+    ) -> Self {
+        let (stream, waker) = (channel.get_stream(encoding), Rc::new(waker));
+        stream.add_reader(&waker);
+        let topic = match encoding {
+            Encoding::Native => None,
+            Encoding::Itch => Some(Topic::Itch(channel.id)),
+            Encoding::DropCopy(firm) => Some(Topic::DropCopy(firm)),
         };
-        self.recomputed = recomputed;
-        Ok(Wait::History)
+        Self {
+            channel: channel.clone(),
+            stream,
+            position: 1,
+            server: server.clone(),
+            encoding,
+            waker,
+            ticket: None,
+            needs_exact_task: false,
+            _lease: topic.map(|topic| server.acquire_lease(topic)),
+        }
     }
 
-    /// Returns the session of `day`, or for 0 the current one, unless the replica is rebuilding,
-    /// has not reached it or has no ITCH feed. From now on it keeps this encoding's new messages.
-    pub fn open_session(&mut self, day: u32) -> Option<Session> {
-        let Self { partition, encoding, lease, .. } = self;
-        let (content, day, positions, next_position, is_truncated) =
-            partition.access_ledger(|ledger| {
-                if *encoding == Encoding::Native {
-                    return (day <= 1).then_some((
-                        Content::Native,
-                        1,
-                        1..u64::MAX,
-                        ledger.feed_number + 1,
-                        false,
-                    ));
-                } else if ledger.trading_day.rules.has_extended_range {
-                    return None;
-                }
-                let (itch, capacity) = (&mut ledger.itch, partition.options.ring_capacity);
-                let (channel, next_position) =
-                    (partition.get_itch_channel(), itch.get_next_position());
-                *lease = Some(itch.record_messages(channel, next_position..u64::MAX, capacity));
-                let day = if day == 0 { itch.sessions.get_day() } else { day };
-                Some((
-                    Content::Itch,
-                    day,
-                    itch.sessions.find_positions(day)?,
-                    next_position,
-                    itch.sessions.is_truncated(day),
-                ))
-            })??;
-        let name = SessionName { content, partition: partition.id, day };
+    /// Returns whether a current replica has yet to start publishing this encoding.
+    pub fn is_starting(&self) -> bool {
+        self.stream.get_live().is_none() && self.channel.is_current()
+    }
+
+    pub fn is_awaiting_task(&self) -> bool {
+        self.ticket.as_ref().is_some_and(|ticket| matches!(ticket.get_output(), Ok(None)))
+    }
+
+    /// Returns whether it awaits or holds recomputed messages.
+    pub fn has_task(&self) -> bool {
+        self.ticket.is_some()
+    }
+
+    /// Returns the session of `day`, or for 0 the current one, unless the replica has not reached
+    /// it or does not publish this encoding.
+    pub fn find_session(&self, day: u32) -> Option<Session> {
+        let live = self.stream.get_live()?;
+        let (content, day, positions, is_truncated) = if self.encoding == Encoding::Native {
+            (day <= 1).then_some((Content::Native, 1, 1..u64::MAX, false))?
+        } else {
+            let sessions = live.sessions.as_ref()?;
+            let day = if day == 0 { sessions.get_day() } else { day };
+            (Content::Itch, day, sessions.find_positions(day)?, sessions.is_truncated(day))
+        };
         Some(Session {
-            name,
-            live_position: next_position.min(positions.end),
+            name: SessionName { content, partition: self.channel.id, day },
+            live_position: live.log.get_positions().end.min(positions.end),
             positions,
             is_truncated,
         })
@@ -202,12 +148,7 @@ impl Cursor {
     /// Returns the fork that ends the generation of the message before `position`. ITCH has none,
     /// because each generation has its own sessions.
     fn find_fork(&self, position: u64) -> Option<Fork> {
-        let stream = match self.encoding {
-            Encoding::Native => NumberedStream::Feed,
-            Encoding::DropCopy(firm) => NumberedStream::DropCopy(firm),
-            Encoding::Itch => return None,
-        };
-        self.partition.access_ledger(|ledger| ledger.generations.find_fork(stream, position - 1))?
+        self.stream.get_live()?.forks.iter().copied().find(|fork| fork.generation >= position)
     }
 
     /// Returns whether a fork has discarded the message `sequence`, from 1, of the session of `day`.
@@ -215,129 +156,75 @@ impl Cursor {
         if self.encoding != Encoding::Itch {
             return self.find_fork(sequence).is_some_and(|fork| sequence > fork.last_number);
         }
-        let is_discarded = self.partition.access_ledger(|ledger| {
-            let sessions = &ledger.itch.sessions;
+        self.stream.get_live().iter().flat_map(|live| &live.sessions).any(|sessions| {
             let positions = sessions.find_positions(day).unwrap_or_default();
             day > 0 && sessions.is_truncated(day) && sequence > positions.end - positions.start
-        });
-        is_discarded == Some(true)
+        })
     }
 
     /// Passes the next messages before `end_position` to `consume`, until it declines one.
     pub fn read_messages(
         &mut self,
         end_position: u64,
-        mut consume: impl FnMut(ChannelMessage) -> bool,
-    ) -> Result<Wait, ExitReason> {
-        let history_wait = self.poll_job()?;
+        mut consume: impl FnMut(&[u8]) -> bool,
+    ) -> Wait {
         let end_position = match self.find_fork(self.position) {
-            Some(fork) if self.position > fork.last_number => return Ok(Wait::Forked(fork)),
+            Some(fork) if self.position > fork.last_number => return Wait::Forked(fork),
             fork => limit_to_fork(end_position, fork),
         };
-        let Self { partition, position, encoding, recomputed, .. } = self;
-        let end_position = end_position.min(position.saturating_add(MAX_READ_COUNT));
-        let mut reader = Reader { position, end_position, consume: &mut consume };
-        if reader.read_source(|position| recomputed.get_message(position)) {
-            return Ok(Wait::Nothing);
-        }
-        if *reader.position == recomputed.first_position + recomputed.messages.len() as u64 {
-            *recomputed = Recomputed::default();
-        }
-        let result = match encoding {
-            Encoding::Native => (partition.publisher)
-                .call(|publisher, _| {
-                    let ring = publisher.get_ring()?;
-                    let get = |position| ring.get(position).copied().map(ChannelMessage::Native);
-                    Some((reader.read_source(get), ring.get_next_number()))
-                })
-                .unwrap_or_default(),
-            Encoding::Itch => partition.access_ledger(|ledger| {
-                let itch = &ledger.itch;
-                let get = |position| itch.get_message(position).copied().map(ChannelMessage::Itch);
-                (reader.read_source(get), itch.get_next_position())
-            }),
-            &mut Encoding::DropCopy(firm) => {
-                let numbers = *position..end_position;
-                let result = self.copy_waker.as_ref().and_then(|waker| {
-                    partition.read_drop_copies(firm, waker, numbers, |copy| {
-                        if copy.number == *position && consume(ChannelMessage::DropCopy(copy)) {
-                            *position += 1;
-                        }
-                    })
-                });
-                return Ok(match result {
-                    Some(ReadResult::Incomplete) => Wait::Nothing,
-                    Some(ReadResult::Evicted) => history_wait,
-                    Some(ReadResult::CaughtUp) | None => Wait::Wakeup,
-                });
+        let (first_position, position) = (self.position, &mut self.position);
+        let end_position = end_position.min(first_position.saturating_add(MAX_READ_COUNT));
+        // Returns true if the reader stopped, and false if `log` lacks the next message.
+        let mut read_log = |log: &MessageLog| {
+            while *position < end_position {
+                let Some(message) = log.get_message(*position) else { return false };
+                if !consume(message) {
+                    break;
+                }
+                *position += 1;
             }
+            true
         };
-        Ok(match result {
-            Some((true, _)) => Wait::Nothing,
-            Some((false, live_position)) if *position < live_position => history_wait,
-            // While the partition restarts, the reader's timer polls it.
-            _ => Wait::Wakeup,
-        })
-    }
-
-    /// Fires `waker` once when the channel changes. `serial` identifies the reader's process.
-    pub fn wake_on_change(&self, serial: u64, waker: &Waker) {
-        if self.copy_waker.is_some() {
-            return;
+        let Some(live) = self.stream.get_live() else { return Wait::Wakeup };
+        let task_result = self.ticket.as_ref().map(|ticket| {
+            let output = ticket.get_output()?;
+            Ok(output.map(|output| matches!(&*output, Output::Messages(log) if read_log(log))))
+        });
+        if task_result == Some(Ok(Some(true))) {
+            return Wait::Nothing;
         }
-        let publisher = &self.partition.publisher;
-        let _ = publisher.call(|publisher, _| publisher.wake_on_change(serial, waker.clone()));
+        let has_stopped = read_log(&live.log);
+        if has_stopped || self.position >= live.log.get_positions().end {
+            self.ticket = None;
+            return if has_stopped { Wait::Nothing } else { Wait::Wakeup };
+        } else if task_result == Some(Ok(None)) {
+            return Wait::Wakeup;
+        }
+        let Some(ticket) = self.ticket.take() else { return Wait::History };
+        self.needs_exact_task = self.position == first_position;
+        // The failure of a task that started earlier says nothing about this position.
+        let is_own_task =
+            matches!(ticket.get_query(), Query::Messages(query) if query.position == self.position);
+        match task_result {
+            Some(Err(Failure::Unavailable)) if is_own_task => Wait::Unavailable,
+            Some(Err(Failure::Expired)) if is_own_task => Wait::Expired,
+            _ => Wait::History,
+        }
     }
 
-    /// Starts recomputing a prefix of the messages before `end_position` from the log.
-    pub fn start_job(&mut self, end_position: u64, waker: Waker) {
-        let Some(history) = self.partition.capture_history() else { return };
-        let end_position = limit_to_fork(end_position, self.find_fork(self.position));
-        let (first_position, encoding) = (self.position, self.encoding);
-        let (positions, channel) =
-            (first_position..end_position, self.partition.get_itch_channel());
-        let find = move || {
-            let messages = match encoding {
-                Encoding::Native => {
-                    let messages = history.find_feed_messages(positions)?;
-                    messages.into_iter().map(ChannelMessage::Native).collect()
-                }
-                Encoding::Itch => {
-                    let messages = history.find_itch_messages(channel, positions)?;
-                    messages.map(ChannelMessage::Itch).collect()
-                }
-                Encoding::DropCopy(firm) => {
-                    let copies = history.find_drop_copies(firm, positions)?;
-                    copies.into_iter().map(ChannelMessage::DropCopy).collect()
-                }
-            };
-            Ok(Recomputed { first_position, messages })
-        };
-        self.job = Some(self.partition.system.spawn_job(JobQueue::Feed, waker, find));
+    /// Requests the recomputation of the next messages, on behalf of `account`.
+    pub fn request_history(&mut self, account: Account) {
+        let Some(live) = self.stream.get_live() else { return };
+        let positions = self.position..limit_to_fork(u64::MAX, self.find_fork(self.position));
+        let memory_position = live.log.get_positions().start;
+        let query =
+            MessageQuery::new(self.encoding, positions, memory_position, self.needs_exact_task);
+        let (query, waker) = (Query::Messages(query), (*self.waker).clone());
+        self.ticket =
+            Some(self.server.history.request_result(self.channel.id, query, account, waker));
     }
 }
 
 fn limit_to_fork(end_position: u64, fork: Option<Fork>) -> u64 {
     fork.map_or(end_position, |fork| end_position.min(fork.last_number + 1))
-}
-
-struct Reader<'a, F> {
-    position: &'a mut u64,
-    end_position: u64,
-    consume: F,
-}
-
-impl<F: FnMut(ChannelMessage) -> bool> Reader<'_, F> {
-    /// Returns true if the reader stopped, and false if the source lacks the next message.
-    #[inline]
-    fn read_source(&mut self, get_message: impl Fn(u64) -> Option<ChannelMessage>) -> bool {
-        while *self.position < self.end_position {
-            let Some(message) = get_message(*self.position) else { return false };
-            if !(self.consume)(message) {
-                break;
-            }
-            *self.position += 1;
-        }
-        true
-    }
 }

@@ -1,6 +1,7 @@
 //! Tells a subscriber which nodes serve each channel, at its login and after each change.
 
 use super::FeedServer;
+use crate::link::NodeReport;
 use lotus_access::Connection;
 use lotus_placement::Layout;
 use lotus_protocol::ServerMessage;
@@ -17,18 +18,18 @@ impl FeedServer {
         connection: &Connection,
         sent_layout: &mut Option<Arc<Layout>>,
     ) {
-        let layout = self.control.get_layout();
+        let Some(NodeReport { layout, leaders, .. }) = &*self.report.borrow() else { return };
         if sent_layout.as_ref().is_some_and(|sent| sent.version == layout.version) {
             return;
         }
-        let get_address = |node: NodeId| match self.addresses.get(node.get_index()) {
+        let get_address = |node: NodeId| match self.options.addresses.get(node.get_index()) {
             Some(&address) => address,
             None => layout.joined_nodes[&node].client_address,
         };
         for group in layout.placement.iterate_groups() {
             let mut hosts = Vec::from_iter(layout.iterate_hosts(group));
             if sent_layout.as_ref().is_none_or(|sent| sent.iterate_hosts(group).ne(hosts.clone())) {
-                let leader = self.peers.get_leader(group).map(|(leader, _)| leader);
+                let leader = leaders[usize::from(group.0)];
                 hosts.sort_by_key(|&host| Some(host) != leader);
                 let addresses =
                     hosts.into_iter().take(MAX_ADDRESS_COUNT).map(get_address).collect();
@@ -38,6 +39,6 @@ impl FeedServer {
                 });
             }
         }
-        *sent_layout = Some(layout);
+        *sent_layout = Some(layout.clone());
     }
 }

@@ -1,72 +1,129 @@
-//! Market data. Every replica serves its partition's channel: live messages, retransmissions and
-//! snapshots are all a function of the committed log, so all replicas send the same.
+//! Market data and drop copies. Every replica serves its partition's channel: live messages,
+//! retransmissions and snapshots are all a function of the committed log, so all replicas send the same.
 //!
-//! A `cursor` reads a channel in either encoding. The transports only frame what it yields:
-//! `subscriber` on the feed port, `soup` for SoupBinTCP and `mold` for MoldUDP64.
+//! A [`FeedServer`] has a runtime and a thread of its own, and shares only the queues of `link` with
+//! the scheduler. The `receiver` encodes each published message once, into its `channel`. `history`
+//! recomputes older messages and snapshots. A `cursor` reads both, and the transports only frame what
+//! it yields: `subscriber` on the feed port, `soup` for SoupBinTCP and `mold` for MoldUDP64.
 
 mod backpressure;
 mod channel;
 mod cursor;
 mod directory;
+mod history;
+mod link;
+mod message_log;
 mod mold;
-mod snapshot;
+mod receiver;
 mod soup;
 mod subscriber;
+mod subscription;
 
+pub use channel::RecentTrade;
+pub use link::{FeedLink, FeedOptions, FeedPublisher};
 pub use mold::MoldOptions;
 
-use lotus_access::{Acceptor, Logins};
-use lotus_options::VenueOptions;
-use lotus_partition::{Partition, Partitions};
-use lotus_placement::Control;
+use channel::Channel;
+use history::{HistoryProcess, HistoryService};
+use link::NodeReport;
+use lotus_access::{Acceptor, Grant, LoginTable};
+use lotus_partition::FeedSignal;
 use lotus_runtime::{
-    Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, Time,
+    Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, System, Time,
+    Waker,
 };
-use lotus_transport::Peers;
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Symbol};
 use mold::MoldServer;
+use receiver::{Inbox, Receiver};
 use soup::SoupConnection;
+use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::sync::Arc;
 use subscriber::Subscriber;
 
-/// What the subscriber processes of a node share.
+/// What the processes of a node's feed thread share.
 pub struct FeedServer {
-    /// The links to the other nodes.
-    pub peers: Peers,
-    /// The control state, which lists the nodes and their replicas.
-    pub control: Control,
-    /// Deadlines and limits of trading.
-    pub options: VenueOptions,
-    /// The members' credentials.
-    pub logins: Rc<Logins>,
-    /// Those of the configured nodes, indexed by node id.
-    pub addresses: Vec<SocketAddr>,
-    /// The node's replicas, whose channels it serves.
-    pub partitions: Partitions,
+    options: FeedOptions,
+    system: System,
+    signal: Arc<FeedSignal>,
+    receiver: Waker,
+    inbox: RefCell<Inbox>,
+    /// The scheduler's latest.
+    report: RefCell<Option<NodeReport>>,
+    /// Indexed by partition, whether this node hosts it or not.
+    channels: Vec<Rc<Channel>>,
+    history: HistoryService,
 }
 
 impl FeedServer {
-    /// Starts the feed port, and the ITCH servers if there is an `itch_address`, under `parent`.
-    pub fn start(self, parent: &Supervisor, itch_address: Option<SocketAddr>, mold: MoldOptions) {
+    /// Starts the feed port, and the ITCH servers if they have an address, under `parent`.
+    pub fn start(parent: &Supervisor, link: FeedLink) -> Rc<Self> {
+        let FeedLink { options, signal, items, reports, interests, requests, sources } = link;
         let supervisor = parent.start_supervisor("feed", SupervisorOptions::default());
-        let address = self.addresses[self.peers.get_local_node().get_index()];
-        let server = Rc::new(self);
+        let (system, with_class) = (parent.get_system(), ProcessOptions::with_class);
+        let receiver = system.create_address("feed-receiver", with_class(Class::Control));
+        let history = system.create_address("feed-history", with_class(Class::Normal));
+        let create_channel = |id| {
+            Rc::new(Channel::new(PartitionId(id), system.clone(), options.venue.ring_capacity))
+        };
+        let server = Rc::new(Self {
+            system: system.clone(),
+            signal,
+            receiver: receiver.get_waker(),
+            inbox: Inbox::new(items, reports, interests).into(),
+            report: RefCell::new(None),
+            channels: (0..options.partition_count).map(create_channel).collect(),
+            history: HistoryService::new(history.get_waker(), requests, sources),
+            options,
+        });
+        let shared = server.clone();
+        supervisor
+            .start_child(&receiver, Restart::Permanent, move || Receiver::new(shared.clone()));
+        let shared = server.clone();
+        supervisor
+            .start_child(&history, Restart::Permanent, move || HistoryProcess::new(shared.clone()));
+        let address = server.options.addresses[server.options.node.get_index()];
         server.start_listener(
             &supervisor,
             ["feed-listener", "subscriber"],
             address,
             Subscriber::new,
         );
-        let Some(address) = itch_address else { return };
+        let Some(address) = server.options.itch_address else { return server };
         server.start_listener(&supervisor, ["soup-listener", "soup"], address, SoupConnection::new);
-        if mold.is_enabled() {
-            let options = ProcessOptions::with_class(Class::Flush);
-            let process = parent.get_system().create_address("mold", options);
+        if server.options.mold.is_enabled() {
+            // One packet serves every receiver, so the lines go ahead of the connections.
+            let process = system.create_address("mold", with_class(Class::Urgent));
+            let shared = server.clone();
             supervisor.start_child(&process, Restart::Permanent, move || {
-                MoldServer::new(server.clone(), address, mold.clone())
+                MoldServer::new(shared.clone(), address)
             });
         }
+        server
+    }
+
+    /// Schedules the receiver if the scheduler has woken this thread. Call it before each turn.
+    pub fn poll_signal(&self) -> bool {
+        let is_raised = self.signal.take_raised();
+        if is_raised {
+            self.receiver.wake();
+        }
+        is_raised
+    }
+
+    /// Returns the last `max_count` trades in `symbol` whose feed messages are in memory and have
+    /// one of `numbers`, newest first.
+    pub fn list_trades(
+        &self,
+        symbol: Symbol,
+        numbers: RangeInclusive<u64>,
+        max_count: usize,
+    ) -> Vec<RecentTrade> {
+        self.receive_output();
+        let channel = self.find_channel(symbol.get_partition(self.options.partition_count));
+        channel.map_or(Vec::new(), |channel| channel.list_trades(symbol, numbers, max_count))
     }
 
     /// Starts a process from `create_process` for each connection to `address`.
@@ -92,7 +149,19 @@ impl FeedServer {
         });
     }
 
-    fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
-        self.partitions.find_partition(id)
+    /// Returns the channel of partition `id`, if this node hosts it.
+    fn find_channel(&self, PartitionId(index): PartitionId) -> Option<&Rc<Channel>> {
+        self.channels.get(usize::from(index)).filter(|channel| channel.report.get().is_some())
+    }
+
+    /// Returns `None` until the node may decide logins.
+    fn get_logins(&self) -> Option<Arc<LoginTable>> {
+        self.report.borrow().as_ref()?.logins.clone()
+    }
+
+    /// Returns whether the credentials of a connection were revoked or replaced.
+    fn is_revoked(&self, grant: &Grant) -> bool {
+        let report = self.report.borrow();
+        report.iter().flat_map(|report| &report.logins).any(|logins| !logins.is_current(grant))
     }
 }

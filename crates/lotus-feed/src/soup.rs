@@ -3,13 +3,12 @@
 use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::cursor::{Cursor, Wait};
-use super::snapshot::{Chunks, encode_glimpse};
+use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use lotus_access::Grant;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
 use lotus_itch::{Content, HISTORY_CHANGED_TEXT, SessionName};
-use lotus_partition::HistoryError;
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time};
-use lotus_types::PartitionId;
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
+use lotus_types::{FirmId, PartitionId};
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::rc::Rc;
@@ -25,11 +24,15 @@ const STALE_TIMEOUT: Duration = Duration::from_millis(500);
 const PACKETS_PER_ACTIVATION: usize = 64;
 
 enum Phase {
+    /// The login is answered once the scheduler publishes the stream.
+    Starting {
+        name: SessionName,
+        sequence: u64,
+    },
     Streaming {
         day: u32,
     },
-    ComputingSnapshot(Job<Result<Option<Chunks>, HistoryError>>),
-    SendingSnapshot(Chunks),
+    SendingSnapshot(SnapshotReader),
     /// The end of the session was sent. Closing first could reset the connection and discard it.
     Ended,
 }
@@ -40,6 +43,7 @@ pub(super) struct SoupConnection {
     /// `None` before the login.
     subscription: Option<(Cursor, Phase)>,
     grant: Option<Grant>,
+    firm: FirmId,
     backpressure: Backpressure,
     input_deadline: Time,
     next_heartbeat_time: Time,
@@ -56,6 +60,11 @@ fn close_connection(socket: &Socket, cause: impl Display) -> ExitReason {
     ExitReason::Normal
 }
 
+fn reject_login(socket: &Socket, reason: RejectReason) -> ExitReason {
+    send_packet(socket, ServerPacket::LoginRejected(reason));
+    ExitReason::Normal
+}
+
 impl SoupConnection {
     pub fn new(server: Rc<FeedServer>, socket: Socket, now: Time) -> Self {
         Self {
@@ -63,6 +72,7 @@ impl SoupConnection {
             socket,
             subscription: None,
             grant: None,
+            firm: FirmId(0),
             backpressure: Backpressure::default(),
             input_deadline: now + LOGIN_TIMEOUT,
             next_heartbeat_time: now + HEARTBEAT_INTERVAL,
@@ -73,6 +83,17 @@ impl SoupConnection {
     /// Returns whether more packets may be waiting.
     fn read_packets(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
         for _ in 0..PACKETS_PER_ACTIVATION {
+            if let Some((cursor, Phase::Starting { name, sequence })) =
+                self.subscription.take_if(|(cursor, phase)| {
+                    matches!(phase, Phase::Starting { .. }) && !cursor.is_starting()
+                })
+            {
+                let subscription = self.start_subscription(cursor, name, sequence, context);
+                let reject = || reject_login(&self.socket, RejectReason::SessionUnavailable);
+                self.subscription = Some(subscription.ok_or_else(reject)?);
+            } else if matches!(self.subscription, Some((_, Phase::Starting { .. }))) {
+                return Ok(false);
+            }
             let mut result = Ok(None);
             self.socket.read_with(|bytes| {
                 let mut remaining = bytes;
@@ -91,12 +112,9 @@ impl SoupConnection {
                 Some(ClientPacket::Login(_)) if self.subscription.is_some() => {
                     return Err(close_connection(&self.socket, "already logged in"));
                 }
-                Some(ClientPacket::Login(login)) => {
-                    self.log_in(&login, context).map_err(|reason| {
-                        send_packet(&self.socket, ServerPacket::LoginRejected(reason));
-                        ExitReason::Normal
-                    })?
-                }
+                Some(ClientPacket::Login(login)) => self
+                    .log_in(&login, context)
+                    .map_err(|reason| reject_login(&self.socket, reason))?,
                 Some(_) => {}
             }
             if !matches!(self.subscription, None | Some((_, Phase::Ended))) {
@@ -107,51 +125,57 @@ impl SoupConnection {
     }
 
     fn log_in(&mut self, login: &Login, context: &Context<Self>) -> Result<(), RejectReason> {
-        if !self.server.logins.has_caught_up() {
-            return Err(RejectReason::SessionUnavailable);
-        }
+        self.server.receive_output();
+        let logins = self.server.get_logins().ok_or(RejectReason::SessionUnavailable)?;
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
-        let grant = self.server.logins.authenticate_soup(session, &login.password);
-        self.grant = Some(grant.ok_or(RejectReason::NotAuthorized)?);
+        let firm = logins.authenticate_soup(session, &login.password);
+        self.firm = firm.ok_or(RejectReason::NotAuthorized)?;
+        self.grant = Some(logins.create_grant(session));
         self.socket.set_authenticated(session.0);
-        let subscription = self.start_subscription(login, context);
-        self.subscription = Some(subscription.ok_or(RejectReason::SessionUnavailable)?);
+        // Of several channels none is the default, because it would pass for the whole market.
+        let has_one_channel = self.server.options.partition_count == 1;
+        let name = match has_one_channel && login.session.trim_ascii().is_empty() {
+            true => SessionName::for_current_day(Content::Itch, PartitionId(0)),
+            false => SessionName::parse(&login.session).ok_or(RejectReason::SessionUnavailable)?,
+        };
+        let channel =
+            self.server.find_channel(name.partition).ok_or(RejectReason::SessionUnavailable)?;
+        let cursor = Cursor::new(&self.server, channel, name.content.into(), context.get_waker());
+        self.subscription = Some((cursor, Phase::Starting { name, sequence: login.sequence }));
         Ok(())
     }
 
     /// Accepts the login, unless this node cannot serve its session.
     fn start_subscription(
         &self,
-        login: &Login,
+        mut cursor: Cursor,
+        name: SessionName,
+        sequence: u64,
         context: &Context<Self>,
     ) -> Option<(Cursor, Phase)> {
-        // Of several channels none is the default, because it would pass for the whole market.
-        let has_one_channel = self.server.peers.get_placement().get_group_count() == 1;
-        let name = match has_one_channel && login.session.trim_ascii().is_empty() {
-            true => SessionName::for_current_day(Content::Itch, PartitionId(0)),
-            false => SessionName::parse(&login.session)?,
-        };
-        let partition = self.server.find_partition(name.partition)?;
-        let mut cursor = Cursor::new(partition.clone(), name.content.into());
-        if partition.is_current()
-            && cursor.is_discarded(name.day, login.sequence.max(1))
-            && (login.sequence > 0 || name.content != Content::Native)
+        if !cursor.channel.is_current() {
+            return None;
+        } else if cursor.is_discarded(name.day, sequence.max(1))
+            && (sequence > 0 || name.content != Content::Native)
         {
             send_packet(&self.socket, ServerPacket::Debug(HISTORY_CHANGED_TEXT.as_bytes()));
             return None;
         }
-        let session = cursor.open_session(name.day).filter(|_| partition.is_current())?;
+        let session = cursor.find_session(name.day)?;
         let day = session.name.day;
         let (sequence, phase) = if name.content == Content::Glimpse {
             // Every snapshot is different, so none can be resumed.
-            let is_valid = login.sequence <= 1 && session.positions.end == u64::MAX;
-            let history = is_valid.then(|| partition.capture_history())??;
-            let channel = partition.get_itch_channel();
-            let encode = move || encode_glimpse(&history, channel, day);
-            let job = context.get_system().spawn_job(JobQueue::Feed, context.get_waker(), encode);
-            (1, Phase::ComputingSnapshot(job))
+            (sequence <= 1 && session.positions.end == u64::MAX).then_some(())?;
+            let request = SnapshotRequest {
+                partition: name.partition,
+                format: SnapshotFormat::Glimpse(day),
+                symbol: None,
+                time: context.get_time(),
+            };
+            let reader = SnapshotReader::new(&self.server, request, self.firm, context.get_waker());
+            (1, Phase::SendingSnapshot(reader))
         } else {
-            cursor.position = match login.sequence {
+            cursor.position = match sequence {
                 0 => session.positions.start.max(session.live_position - 1),
                 sequence => session.convert_to_position(sequence),
             };
@@ -167,46 +191,40 @@ impl SoupConnection {
     }
 
     /// Sends what is ready, and returns whether more is.
-    fn send_messages(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
+    fn send_messages(&mut self) -> Result<bool, ExitReason> {
         let Self { socket, subscription: Some((cursor, phase)), .. } = self else {
             return Ok(false);
         };
         let refuse = || close_connection(socket, "this replica lacks the requested messages");
         let is_complete = match phase {
             Phase::Streaming { day } => {
-                let Some(session) = cursor.open_session(*day) else { return Ok(false) };
+                let Some(session) = cursor.find_session(*day) else { return Ok(false) };
                 let end_position = session.positions.end;
                 let wait = cursor.read_messages(end_position, |message| {
-                    let encode = |output: &mut Vec<u8>| message.encode(output);
+                    let encode = |output: &mut Vec<u8>| output.extend_from_slice(message);
                     socket.write_with(|output| append_sequenced(output, encode)).is_ok()
-                })?;
-                let (serial, waker) = (context.get_address().get_id().serial, context.get_waker());
+                });
                 match wait {
                     Wait::Nothing if !session.is_truncated || cursor.position < end_position => {}
                     Wait::Nothing | Wait::Forked(_) => {
                         return Err(close_connection(socket, HISTORY_CHANGED_TEXT));
                     }
-                    Wait::Wakeup => cursor.wake_on_change(serial, &waker),
-                    Wait::History => cursor.start_job(end_position, waker),
-                    Wait::Unavailable => return Err(refuse()),
+                    Wait::Wakeup => {}
+                    Wait::History => cursor.request_history(Some(self.firm)),
+                    Wait::Unavailable | Wait::Expired => return Err(refuse()),
                 }
                 if wait != Wait::Nothing {
                     return Ok(false);
                 }
                 cursor.position >= end_position
             }
-            Phase::ComputingSnapshot(job) => {
-                let Some(result) = job.try_take() else { return Ok(false) };
-                let chunks = cursor.partition.unwrap_history_result(result)?.flatten();
-                *phase = Phase::SendingSnapshot(chunks.ok_or_else(refuse)?);
-                false
+            Phase::SendingSnapshot(reader) => {
+                match reader.send_chunk(socket).map_err(|_| refuse())? {
+                    SnapshotProgress::Waiting => return Ok(false),
+                    progress => progress == SnapshotProgress::Complete,
+                }
             }
-            Phase::SendingSnapshot(Chunks(chunks)) => {
-                let _ = socket
-                    .write_with(|output| output.extend(chunks.pop_front().unwrap_or_default()));
-                chunks.is_empty()
-            }
-            Phase::Ended => return Ok(false),
+            Phase::Starting { .. } | Phase::Ended => return Ok(false),
         };
         if is_complete {
             send_packet(socket, ServerPacket::EndOfSession);
@@ -219,14 +237,15 @@ impl SoupConnection {
     fn poll_heartbeat(&mut self, now: Time) -> Result<Time, ExitReason> {
         let cursor = match &self.subscription {
             None | Some((_, Phase::Ended)) => return Ok(Time::MAX),
+            Some((_, Phase::Starting { .. })) => return Ok(now + HEARTBEAT_INTERVAL),
             Some((cursor, _)) => cursor,
         };
         if now >= self.next_heartbeat_time {
             self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
-            if self.grant.is_some_and(|grant| !self.server.logins.is_current(&grant)) {
+            if self.grant.is_some_and(|grant| self.server.is_revoked(&grant)) {
                 return Err(close_connection(&self.socket, "the credentials were revoked"));
             }
-            if cursor.partition.is_current() {
+            if cursor.channel.is_current() {
                 self.stale_since = None;
                 // A heartbeat claims that nothing is missing.
                 send_packet(&self.socket, ServerPacket::Heartbeat);
@@ -248,9 +267,12 @@ impl Process for SoupConnection {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
+        if now >= self.next_heartbeat_time {
+            self.server.receive_report();
+        }
         let mut has_more = self.read_packets(context)?;
         if self.backpressure.poll_capacity(&self.socket, now) {
-            has_more |= self.send_messages(context)?;
+            has_more |= self.send_messages()?;
         }
         let deadline = self.input_deadline.min(self.backpressure.get_deadline());
         if self.socket.is_closed() || now >= deadline {
@@ -264,13 +286,5 @@ impl Process for SoupConnection {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         self.handle_wakeup(context)
-    }
-
-    fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
-        if let Some((cursor, _)) = &self.subscription {
-            let serial = context.get_address().get_id().serial;
-            let publisher = &cursor.partition.publisher;
-            let _ = publisher.call(|publisher, _| publisher.remove_subscriber(serial));
-        }
     }
 }

@@ -1,21 +1,21 @@
 //! The process behind one connection to the feed port.
 //!
-//! It pulls from the publishers only while its socket has capacity, and runs at most one background job
-//! of each kind, so a slow or greedy subscriber costs the venue a bounded amount.
+//! It reads its channels only while its socket has capacity, and awaits at most one task of each
+//! kind, so a slow or greedy subscriber costs the feed thread a bounded amount.
 
 use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
-use super::snapshot::{Chunks, encode_snapshot};
-use lotus_access::{Connection, Grant, Logout, authenticate};
-use lotus_partition::{HistoryError, Partition};
+use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
+use super::subscription::Subscription;
+use lotus_access::{Connection, Grant, Logout, authenticate_with_table};
 use lotus_placement::Layout;
 use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
 };
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Socket, Time, Waker};
-use lotus_types::{FirmId, PartitionId, Secret, SessionId, Symbol};
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time, Waker};
+use lotus_types::{FirmId, PartitionId, Secret, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -28,22 +28,27 @@ const MESSAGES_PER_ACTIVATION: usize = 64;
 /// Further snapshot requests are rejected.
 const MAX_QUEUED_SNAPSHOTS: usize = 4096;
 
-type SnapshotJob = Job<Result<Chunks, HistoryError>>;
+/// A `Subscribe` that waits for the scheduler to publish its stream. Later input stays unread.
+struct PendingSubscription {
+    cursor: Cursor,
+    from_number: u64,
+    count: u64,
+}
 
 pub(super) struct Subscriber {
     server: Rc<FeedServer>,
     connection: Rc<Connection>,
     /// `None` before the login.
     grant: Option<Grant>,
-    /// The firm whose reports the channels carry instead of market data.
-    drop_copy_firm: Option<FirmId>,
+    firm: FirmId,
+    encoding: Encoding,
     /// `None` before the login.
     sent_layout: Option<Arc<Layout>>,
     protocol_version: u16,
-    channels: BTreeMap<PartitionId, Channel>,
-    snapshot_requests: VecDeque<(Rc<Partition>, Option<Symbol>)>,
-    snapshot_job: Option<(Rc<Partition>, SnapshotJob)>,
-    snapshot_chunks: Chunks,
+    subscriptions: BTreeMap<PartitionId, Subscription>,
+    pending_subscription: Option<PendingSubscription>,
+    snapshot_requests: VecDeque<SnapshotRequest>,
+    snapshot: Option<SnapshotReader>,
     backpressure: Backpressure,
     next_heartbeat_time: Time,
 }
@@ -54,20 +59,40 @@ impl Subscriber {
             connection: Rc::new(Connection::new(
                 socket,
                 now,
-                server.options.session_heartbeat_interval,
+                server.options.venue.session_heartbeat_interval,
             )),
             server,
             grant: None,
-            drop_copy_firm: None,
+            firm: FirmId(0),
+            encoding: Encoding::Native,
             protocol_version: 0,
             sent_layout: None,
-            channels: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
+            pending_subscription: None,
             snapshot_requests: VecDeque::new(),
-            snapshot_job: None,
-            snapshot_chunks: Chunks::default(),
+            snapshot: None,
             backpressure: Backpressure::default(),
             next_heartbeat_time: now,
         }
+    }
+
+    /// Returns whether more input may be waiting.
+    fn read_input(&mut self, context: &Context<Self>) -> Result<bool, Logout> {
+        let connection = self.connection.clone();
+        for _ in 0..MESSAGES_PER_ACTIVATION {
+            let pending = &mut self.pending_subscription;
+            if let Some(pending) = pending.take_if(|pending| !pending.cursor.is_starting()) {
+                self.start_subscription(pending);
+            }
+            if self.pending_subscription.is_some()
+                || !connection.read_messages(context.get_time(), 1, |message, _| {
+                    self.handle_client_message(message, context)
+                })?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn handle_client_message(
@@ -76,12 +101,16 @@ impl Subscriber {
         context: &Context<Self>,
     ) -> Result<(), Logout> {
         let now = context.get_time();
+        if !matches!(message, ClientMessage::Heartbeat { .. }) {
+            self.server.receive_output();
+        }
         match (self.grant.is_some(), message) {
             (false, ClientMessage::FeedLogin { protocol_version, session, secret }) => {
                 self.log_in(protocol_version, session, &secret)?;
             }
             (false, ClientMessage::DropCopyLogin { protocol_version, session, secret }) => {
-                self.drop_copy_firm = Some(self.log_in(protocol_version, session, &secret)?);
+                self.log_in(protocol_version, session, &secret)?;
+                self.encoding = Encoding::DropCopy(self.firm);
             }
             (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
             (false, _) => return Err(Logout::for_unexpected_message("FeedLogin")),
@@ -90,23 +119,20 @@ impl Subscriber {
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
             (true, ClientMessage::Subscribe { partition, from_number, count }) => {
-                if let Err(reason) =
-                    self.subscribe(partition, from_number, count, context.get_waker())
-                {
-                    self.channels.remove(&partition);
-                    self.connection.send(&ServerMessage::SubscribeRejected { partition, reason });
-                }
+                self.subscriptions.remove(&partition);
+                self.pending_subscription = self.find_current_channel(partition).map(|channel| {
+                    let cursor =
+                        Cursor::new(&self.server, channel, self.encoding, context.get_waker());
+                    PendingSubscription { cursor, from_number, count }
+                });
             }
             (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
-                let has_capacity = self.snapshot_requests.len() < MAX_QUEUED_SNAPSHOTS;
-                let hosted = self.find_current_partition(partition);
-                match hosted.and_then(|hosted| {
-                    has_capacity.then_some(hosted).ok_or(SubscribeRejectReason::Unavailable)
-                }) {
-                    Ok(hosted) => self.snapshot_requests.push_back((hosted, symbol)),
-                    Err(reason) => self
-                        .connection
-                        .send(&ServerMessage::SubscribeRejected { partition, reason }),
+                if self.snapshot_requests.len() >= MAX_QUEUED_SNAPSHOTS {
+                    self.reject_request(partition, SubscribeRejectReason::Unavailable);
+                } else if self.find_current_channel(partition).is_some() {
+                    let format = SnapshotFormat::Native;
+                    let request = SnapshotRequest { partition, format, symbol, time: now };
+                    self.snapshot_requests.push_back(request);
                 }
             }
             (true, _) => {
@@ -123,119 +149,92 @@ impl Subscriber {
         protocol_version: u16,
         session: SessionId,
         secret: &Secret,
-    ) -> Result<FirmId, Logout> {
-        let firm = authenticate(&self.server.logins, protocol_version, session, secret)?;
+    ) -> Result<(), Logout> {
+        let logins = self.server.get_logins();
+        self.firm = authenticate_with_table(logins.as_deref(), protocol_version, session, secret)?;
         self.connection.socket.set_authenticated(session.0);
-        self.grant = Some(self.server.logins.create_grant(session));
+        self.grant = logins.map(|logins| logins.create_grant(session));
         self.protocol_version = protocol_version;
         self.accept_login();
-        Ok(firm)
+        Ok(())
     }
 
     fn accept_login(&mut self) {
-        let FeedServer { peers, options, .. } = &*self.server;
+        let options = &self.server.options;
         self.connection.send(&ServerMessage::FeedLoginAccepted {
-            partition_count: peers.get_placement().get_group_count() as u16,
-            heartbeat_interval_ms: options.session_heartbeat_interval.as_millis() as u32,
+            partition_count: options.partition_count,
+            heartbeat_interval_ms: options.venue.session_heartbeat_interval.as_millis() as u32,
         });
         self.server.send_directory(&self.connection, &mut self.sent_layout);
     }
 
-    fn find_current_partition(
-        &self,
-        id: PartitionId,
-    ) -> Result<Rc<Partition>, SubscribeRejectReason> {
-        let partition = self.server.find_partition(id).ok_or(SubscribeRejectReason::NotHosted)?;
-        partition.is_current().then(|| partition.clone()).ok_or(SubscribeRejectReason::Unavailable)
+    fn reject_request(&self, partition: PartitionId, reason: SubscribeRejectReason) {
+        self.connection.send(&ServerMessage::SubscribeRejected { partition, reason });
     }
 
-    fn subscribe(
-        &mut self,
-        id: PartitionId,
-        from_number: u64,
-        count: u64,
-        waker: Waker,
-    ) -> Result<(), SubscribeRejectReason> {
-        let partition = self.find_current_partition(id)?;
-        let next_number =
-            partition.access_ledger(|ledger| match (from_number, self.drop_copy_firm) {
-                (0, None) => ledger.feed_number + 1,
-                (0, Some(firm)) => ledger.sessions.count_firm_reports(firm) + 1,
-                (DAY_START_NUMBER, None) => {
-                    ledger.trading_day.get_last_boundary().map_or(0, |last| last.feed_number) + 1
-                }
-                (DAY_START_NUMBER, Some(firm)) => {
-                    ledger.sessions.count_earlier_firm_reports(firm) + 1
-                }
-                _ => from_number,
-            });
-        let next_number = next_number.ok_or(SubscribeRejectReason::Unavailable)?;
+    /// Rejects the request unless this node has a current replica of partition `id`.
+    fn find_current_channel(&self, id: PartitionId) -> Option<&Rc<Channel>> {
+        let reason = match self.server.find_channel(id) {
+            Some(channel) if channel.is_current() => return Some(channel),
+            Some(_) => SubscribeRejectReason::Unavailable,
+            None => SubscribeRejectReason::NotHosted,
+        };
+        self.reject_request(id, reason);
+        None
+    }
+
+    fn start_subscription(&mut self, pending: PendingSubscription) {
+        let PendingSubscription { mut cursor, from_number, count } = pending;
+        let partition = cursor.channel.id;
+        let next_number = cursor.stream.get_live().map(|live| match from_number {
+            0 => live.log.get_positions().end,
+            DAY_START_NUMBER => live.day_start_number,
+            _ => from_number,
+        });
+        let Some(next_number) = next_number else {
+            return self.reject_request(partition, SubscribeRejectReason::Unavailable);
+        };
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
-        self.connection.send(&ServerMessage::Subscribed { partition: id, next_number });
-        // A running job is kept, so that a subscriber cannot start more by subscribing again.
-        let previous = self.channels.remove(&id).map(|channel| channel.cursor);
-        let mut cursor = (previous.filter(|cursor| Rc::ptr_eq(&cursor.partition, &partition)))
-            .unwrap_or_else(|| match self.drop_copy_firm {
-                Some(firm) => Cursor::for_drop_copy(partition, firm, waker),
-                None => Cursor::new(partition, Encoding::Native),
-            });
+        self.connection.send(&ServerMessage::Subscribed { partition, next_number });
         cursor.position = next_number;
-        self.channels.insert(
-            id,
-            Channel {
-                cursor,
-                end_number,
-                has_sent: false,
-                knows_generations: self.protocol_version >= 2,
-            },
-        );
-        Ok(())
+        let knows_generations = self.protocol_version >= 2;
+        let subscription = Subscription { cursor, end_number, has_sent: false, knows_generations };
+        self.subscriptions.insert(partition, subscription);
     }
 
-    /// Sends what is ready, and returns whether more is.
-    fn send_output(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
-        let (serial, waker) = (context.get_address().get_id().serial, context.get_waker());
-        let (mut has_more, mut needs_history) = (false, None);
-        for (&id, channel) in &mut self.channels {
-            match channel.send_messages(&self.connection, serial, &waker)? {
-                Wait::Nothing => has_more = true,
-                Wait::Wakeup | Wait::Unavailable | Wait::Forked(_) => {}
-                Wait::History => needs_history = needs_history.or(Some(id)),
+    /// Sends the messages that are ready, and returns whether more are.
+    fn send_messages(&mut self) -> bool {
+        let mut has_more = false;
+        let mut is_awaiting_task =
+            self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
+        self.subscriptions.retain(|_, subscription| {
+            let wait = subscription.send_messages(&self.connection);
+            has_more |= wait == Wait::Nothing;
+            if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
+                subscription.cursor.request_history(Some(self.firm));
             }
-        }
-        let has_job = self.channels.values().any(|channel| channel.cursor.has_job());
-        if let Some(id) = needs_history.filter(|_| !has_job) {
-            self.channels
-                .entry(id)
-                .and_modify(|channel| channel.cursor.start_job(channel.end_number, waker));
-        }
-        self.channels.retain(|_, channel| channel.cursor.position < channel.end_number);
-        Ok(self.send_snapshot(context)? || has_more)
+            subscription.cursor.position < subscription.end_number
+        });
+        has_more
     }
 
-    fn send_snapshot(&mut self, context: &Context<Self>) -> Result<bool, ExitReason> {
-        if let Some((partition, job)) = &self.snapshot_job {
-            let Some(result) = job.try_take() else { return Ok(false) };
-            self.snapshot_chunks = partition.unwrap_job_result(result)?;
-            self.snapshot_job = None;
+    /// Sends a part of a snapshot, and returns whether more is ready.
+    fn send_snapshot(&mut self, waker: Waker) -> Result<bool, Logout> {
+        if self.snapshot.is_none() {
+            let request = self.snapshot_requests.pop_front();
+            self.snapshot =
+                request.map(|request| SnapshotReader::new(&self.server, request, self.firm, waker));
         }
-        if let Some(chunk) = self.snapshot_chunks.0.pop_front() {
-            let _ = self.connection.socket.write_with(|output| output.extend_from_slice(&chunk));
-            return Ok(true);
+        let Some(snapshot) = &mut self.snapshot else { return Ok(false) };
+        let partition = snapshot.partition;
+        match snapshot.send_chunk(&self.connection.socket) {
+            Ok(SnapshotProgress::Complete) => {}
+            Ok(progress) => return Ok(progress == SnapshotProgress::Incomplete),
+            Err(_) if snapshot.has_started() => return Err(LogoutReason::SlowConsumer.into()),
+            Err(_) => self.reject_request(partition, SubscribeRejectReason::Unavailable),
         }
-        let Some((partition, symbol)) = self.snapshot_requests.pop_front() else {
-            return Ok(false);
-        };
-        let id = partition.id;
-        let Some(history) = partition.capture_history() else {
-            let reason = SubscribeRejectReason::Unavailable;
-            self.connection.send(&ServerMessage::SubscribeRejected { partition: id, reason });
-            return Ok(true);
-        };
-        let encode = move || encode_snapshot(&history, id, symbol);
-        let job = context.get_system().spawn_job(JobQueue::Feed, context.get_waker(), encode);
-        self.snapshot_job = Some((partition, job));
-        Ok(false)
+        self.snapshot = None;
+        Ok(true)
     }
 
     fn send_heartbeats(&mut self, now: Time) {
@@ -245,10 +244,9 @@ impl Subscriber {
             return;
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
-        for (&partition, channel) in &mut self.channels {
-            if !std::mem::take(&mut channel.has_sent) {
-                let (next_number, is_current) =
-                    (channel.cursor.position, channel.cursor.partition.is_current());
+        for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
+            if !std::mem::take(has_sent) {
+                let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,
                     next_number,
@@ -279,43 +277,40 @@ impl Process for Subscriber {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (connection, now) = (self.connection.clone(), context.get_time());
-        if self.grant.as_ref().is_some_and(|grant| !self.server.logins.is_current(grant)) {
+        if self.grant.as_ref().is_some_and(|grant| self.server.is_revoked(grant)) {
             return Err(connection.log_out(LogoutReason::Revoked.into()));
         }
         if self.sent_layout.is_some() {
             self.server.send_directory(&connection, &mut self.sent_layout);
         }
-        let mut has_more = connection
-            .read_messages(now, MESSAGES_PER_ACTIVATION, |message, _| {
-                self.handle_client_message(message, context)
-            })
-            .map_err(|logout| connection.log_out(logout))?;
+        let mut has_more = self.read_input(context).map_err(|logout| connection.log_out(logout))?;
         if connection.socket.is_closed() {
             return Err(ExitReason::Normal);
         }
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            has_more |= self.send_output(context)?;
+            has_more |= self.send_messages();
+            has_more |= self
+                .send_snapshot(context.get_waker())
+                .map_err(|logout| connection.log_out(logout))?;
         }
         context.set_timer(self.check_timeouts(now).map_err(|logout| connection.log_out(logout))?);
         if has_more {
             // A timer in the past fires in the next turn, after the sockets were served.
             context.set_timer(now);
-        } else if !self.channels.is_empty() {
+        } else if !self.subscriptions.is_empty() || self.pending_subscription.is_some() {
             context.set_timer(self.next_heartbeat_time.max(now + CHANNEL_HEARTBEAT_INTERVAL / 4));
         }
         Ok(())
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        if context.get_time() >= self.next_heartbeat_time
+            && self.subscriptions.values().any(|subscription| !subscription.has_sent)
+        {
+            self.server.receive_report();
+        }
         self.handle_wakeup(context)?;
         self.send_heartbeats(context.get_time());
         Ok(())
-    }
-
-    fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
-        let serial = context.get_address().get_id().serial;
-        for partition in self.server.partitions.list_partitions() {
-            let _ = partition.publisher.call(|publisher, _| publisher.remove_subscriber(serial));
-        }
     }
 }

@@ -7,7 +7,7 @@ use lotus_access::{FirmRecord, LoginRecord, ReferenceRecord, SecretHashes};
 use lotus_journal::{
     Identity, MemoryFileSystem, SimulatedLogBackend, StoreOptions, create_store, open_store,
 };
-use lotus_node::{Node, NodeOptions};
+use lotus_node::{FeedServer, Node, NodeOptions};
 use lotus_options::{RulesParser, VenueOptions};
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_replication::ReplicaOptions;
@@ -73,7 +73,11 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         load_initial_records: std::rc::Rc::new(|| Ok(Some(create_records()))),
     };
-    Node::start(&harness.get_supervisor(index), options, &mut store)
+    let root = harness.get_supervisor(index);
+    let (node, link) = Node::start(&root, options, &mut store, std::task::Waker::noop().clone());
+    let feed = FeedServer::start(&root, link);
+    harness.add_poller(index, move || feed.poll_signal());
+    node
 }
 
 fn create_records() -> Vec<ReferenceRecord> {

@@ -25,7 +25,7 @@ impl Firm {
 pub struct FirmSessions(pub(crate) BTreeMap<FirmId, Firm>);
 
 impl FirmSessions {
-    pub(crate) fn get_sessions(&self, firm: FirmId) -> &[SessionId] {
+    pub fn get_sessions(&self, firm: FirmId) -> &[SessionId] {
         self.0.get(&firm).map_or(&[], |firm| &firm.sessions)
     }
 

@@ -36,7 +36,7 @@ pub use command::{
     Attach, Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
 };
 pub use generation::{GenerationStart, NumberedStream};
-pub use itch::{ItchChannel, ItchLease};
+pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};

@@ -191,15 +191,16 @@ fn restates_the_resting_orders_in_slices_and_in_priority_order() {
         apply_commands(&mut replay, [Command::Market(MarketCommand::Advance(0))]);
     }
     let positions = replay.ledger.itch.get_next_position()..u64::MAX;
-    let _lease = replay.ledger.itch.record_messages(CHANNEL, positions, 1 << 16);
+    replay.ledger.itch.start_recording(CHANNEL, positions);
 
     apply_in_slices(&mut replay, &[Command::Market(MarketCommand::FinishDay)]);
 
     assert_eq!(replay.ledger.trading_day.get_day_number(), 2);
-    let actual = replay.ledger.itch.into_messages().filter_map(|message| match message.body {
-        Body::Added { reference, price, .. } => Some((reference, Price(price.into()))),
-        _ => None,
-    });
+    let actual =
+        replay.ledger.itch.get_messages().iter().filter_map(|message| match message.body {
+            Body::Added { reference, price, .. } => Some((reference, Price(price.into()))),
+            _ => None,
+        });
     // The first order has sequence number 2.
     let orders = replay.books.books[0].iterate_orders();
     assert!(actual.eq(orders.map(|order| ((order.reference.0 - 2) * 1024 + 1, order.price))));

@@ -1,7 +1,7 @@
 //! An operator's view of an instrument, from this node's replica of its partition.
 
 use crate::Node;
-use lotus_partition::{Depth, RecentTrade};
+use lotus_partition::Depth;
 use lotus_types::{PartitionId, Symbol};
 
 impl Node {
@@ -13,18 +13,5 @@ impl Node {
     /// Returns `None` unless this node has the book of `symbol`, which is in partition `id`.
     pub fn read_depth(&self, id: PartitionId, symbol: Symbol) -> Option<Depth> {
         self.find_partition(id)?.read_depth(symbol)
-    }
-
-    /// Runs [`lotus_partition::Partition::scan_trades`]. Without a replica, it finds no trades.
-    pub fn scan_trades(
-        &self,
-        id: PartitionId,
-        symbol: Symbol,
-        after_number: u64,
-        last_number: u64,
-    ) -> (Vec<RecentTrade>, Option<u64>) {
-        self.find_partition(id)
-            .map(|partition| partition.scan_trades(symbol, after_number, last_number))
-            .unwrap_or_default()
     }
 }

@@ -18,6 +18,7 @@ mod presence;
 mod reference;
 mod status;
 
+pub use lotus_feed::{FeedLink, FeedServer};
 pub use node::Node;
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};

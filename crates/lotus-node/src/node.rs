@@ -6,7 +6,7 @@ use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
-use lotus_feed::FeedServer;
+use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::Gateway;
 use lotus_journal::{Journal, Store};
 use lotus_partition::journal_copy::Backup;
@@ -28,6 +28,7 @@ pub struct Node {
     journal: Journal,
     replicas: Replicas,
     control: Control,
+    feed_publisher: Rc<FeedPublisher>,
     dispatcher: Rc<Dispatcher>,
     pub(crate) reference: Rc<Reference>,
     pub(crate) follower: Address<Follower>,
@@ -35,8 +36,14 @@ pub struct Node {
 
 impl Node {
     /// Starts every process of the node under `root`. The caller completes the writes of the
-    /// store's log device, and then drops `store`.
-    pub fn start(root: &Supervisor, options: NodeOptions, store: &mut Store) -> Self {
+    /// store's log device, and then drops `store`. It also starts a
+    /// [`FeedServer`](crate::FeedServer) on the link, in a thread whose sleep `feed_waker` interrupts.
+    pub fn start(
+        root: &Supervisor,
+        options: NodeOptions,
+        store: &mut Store,
+        feed_waker: std::task::Waker,
+    ) -> (Self, FeedLink) {
         let NodeOptions {
             cluster,
             control,
@@ -72,29 +79,32 @@ impl Node {
             system.stop_node(ExitReason::Error(cause));
             None
         });
-        let options =
-            PartitionOptions { peers: peers.clone(), venue, rules_parser, retention, cluster_id };
-        let (partitions, shared_replicas) = (Partitions::default(), replicas.clone());
+        let (partitions, logins) = (Partitions::default(), reference.logins.clone());
+        let (node, addresses) = (peers.get_local_node(), feed_addresses);
+        let (feed_publisher, feed_link) = FeedPublisher::start(
+            root,
+            FeedOptions { node, partition_count, venue, addresses, itch_address, mold },
+            feed_waker,
+            (peers.clone(), control.clone(), logins.clone(), partitions.clone()),
+        );
+        let options = PartitionOptions {
+            peers: peers.clone(),
+            venue,
+            rules_parser,
+            retention,
+            cluster_id,
+            feed_queue: feed_publisher.queue.clone(),
+        };
+        let shared_replicas = replicas.clone();
         let start_partition = move |supervisor: &Supervisor, id| {
             Partition::start(supervisor, &shared_replicas, id, options.clone())
         };
         let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
         control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
-        let logins = reference.logins.clone();
         let gateway = order_address.map(|address| {
             Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())
         });
-        let addresses = feed_addresses;
-        FeedServer {
-            peers: peers.clone(),
-            control: control.clone(),
-            options: venue,
-            logins: logins.clone(),
-            addresses,
-            partitions: partitions.clone(),
-        }
-        .start(root, itch_address, mold);
         let presence = Presence::start(
             root,
             PresenceOptions {
@@ -109,16 +119,23 @@ impl Node {
         let follower =
             Follower::start(root, reference.clone(), dispatcher.clone(), partition_count, importer);
         peers.register(Service::Application, dispatcher.clone());
-        Self {
+        let node = Self {
             root: root.clone(),
             peers,
             journal,
             replicas,
             control,
+            feed_publisher,
             dispatcher,
             reference,
             follower,
-        }
+        };
+        (node, feed_link)
+    }
+
+    /// Tells the feed thread the node's state now, and not only at the next interval.
+    pub fn update_feed(&self) {
+        self.feed_publisher.send_report();
     }
 
     /// Tells the sessions to move and then hands over every leadership. Call it after each turn
@@ -207,11 +224,7 @@ impl Node {
     /// Fault injection: ends the process registered as `name` as a panic would. The owner of an
     /// instrument is named `instrument-<symbol>`. Returns whether such a process was running.
     pub fn crash_process(&self, name: &str) -> bool {
-        let process =
-            self.root.get_system().find_process(name).filter(|process| process.is_running());
-        process
-            .map(|process| process.exit(ExitReason::Panic("fault injection".to_owned())))
-            .is_some()
+        self.root.get_system().crash_process(name)
     }
 
     /// Fault injection: sequences a command that panics in the instrument's owner on every

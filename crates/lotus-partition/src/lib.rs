@@ -5,7 +5,6 @@
 //! ├─ replica       the replicated log
 //! └─ state         one_for_all: everything that is a function of the log
 //!    ├─ sequencer      admits requests and proposes batches (leader only)
-//!    ├─ publisher      holds the recent feed messages
 //!    ├─ applier        applies committed entries and delivers reports
 //!    ├─ retention      archives and removes closed days
 //!    └─ instrument × n owns one book and the mailbox in which its requests queue
@@ -21,7 +20,6 @@ mod admission;
 mod applier;
 pub mod audit;
 mod barriers;
-mod drop_copy;
 mod history;
 mod hosted;
 mod inspection;
@@ -29,7 +27,7 @@ mod instrument;
 pub mod journal_copy;
 mod market;
 mod market_control;
-mod publisher;
+mod publication;
 mod replays;
 mod retention;
 mod sequencer;
@@ -40,12 +38,13 @@ mod status;
 mod streams;
 
 pub use applier::Applier;
-pub use drop_copy::ReadResult;
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
-pub use inspection::{Depth, RecentTrade};
+pub use inspection::Depth;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
-pub use publisher::Publisher;
+pub use publication::{
+    CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
+};
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 
 use instrument::Owners;
@@ -76,6 +75,8 @@ pub struct PartitionOptions {
     pub retention: RetentionOptions,
     /// The id of the cluster that writes the log.
     pub cluster_id: [u8; 16],
+    /// Where market data and drop copies leave the scheduler thread.
+    pub feed_queue: Rc<FeedQueue>,
 }
 
 /// What the processes of one replica share, and what survives their restarts.
@@ -86,8 +87,7 @@ pub struct Partition {
     pub group: Group,
     /// Applies the log and receives the gateways' frames.
     pub applier: Address<Applier>,
-    /// Holds the recent feed messages.
-    pub publisher: Address<Publisher>,
+    feed_queue: Rc<FeedQueue>,
     owners: Owners,
     sequencer: Address<Sequencer>,
     supervisor: ProcessHandle,
@@ -136,7 +136,7 @@ impl Partition {
             id,
             group,
             applier: system.create_address(format!("applier-{id}"), applier_options),
-            publisher: system.create_address(format!("publisher-{id}"), flush_options),
+            feed_queue: options.feed_queue,
             sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
             supervisor: supervisor_handle,
             owners: Owners::new(supervisor.clone()),
@@ -158,7 +158,6 @@ impl Partition {
         supervisor.start_child(&partition.sequencer, Restart::Permanent, move || {
             Sequencer::new(shared.clone())
         });
-        supervisor.start_child(&partition.publisher, Restart::Permanent, Publisher::default);
         let shared = partition.clone();
         supervisor.start_child(&partition.applier, Restart::Permanent, move || {
             Applier::new(shared.clone())
@@ -221,10 +220,9 @@ impl Partition {
         result
     }
 
-    /// Gives the feed access to the ledger, unless the replica is rebuilding. `access` must not
-    /// change replicated state.
-    pub fn access_ledger<R>(&self, access: impl FnOnce(&mut Ledger) -> R) -> Option<R> {
-        self.applier.call(|applier, _| applier.get_ledger_mut().map(access)).ok()?
+    /// Reads the ledger, unless the replica is rebuilding.
+    pub fn access_ledger<R>(&self, access: impl FnOnce(&Ledger) -> R) -> Option<R> {
+        self.applier.call(|applier, _| applier.get_ledger().map(access)).ok()?
     }
 
     /// Captures the applied log for a background query, unless the replica is rebuilding.

@@ -1,8 +1,8 @@
 //! A replica's live state, and the step that applies committed entries to it.
 
 use super::Partition;
-use super::drop_copy::DropCopyIndex;
 use super::instrument::OwnedBooks;
+use super::publication::Publisher;
 use super::snapshots::Snapshotter;
 use super::streams::Streams;
 use crate::history::{History, LogView, Rebuilt, Ring};
@@ -22,7 +22,7 @@ const MASS_CANCEL_SLICE_COST: u32 = 256;
 pub(super) struct PartitionState {
     pub ledger: Ledger,
     pub reports: Ring<RoutedReport>,
-    pub drop_copies: DropCopyIndex,
+    pub publisher: Publisher,
     pub snapshotter: Snapshotter,
     /// The feed messages of the current slice.
     feed_messages: Vec<FeedMessage>,
@@ -43,13 +43,12 @@ impl PartitionState {
         let Rebuilt { replay, reports, feed, schedule } = rebuilt;
         let mut books = OwnedBooks { partition, book_count: 0 };
         replay.books.books.into_iter().for_each(|book| books.install_book(book));
-        let _ = partition.publisher.call(|publisher, _| publisher.set_ring(Some(feed)));
         let snapshotter = Snapshotter::Idle(schedule);
         Self {
             ledger: replay.ledger,
             reports,
             snapshotter,
-            drop_copies: DropCopyIndex::default(),
+            publisher: Publisher::new(feed),
             feed_messages: Vec::new(),
         }
     }
@@ -72,7 +71,6 @@ impl PartitionState {
         let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
         let mut sink = LiveSink { partition, streams, reports, feed_messages };
         let (commit_index, mut command_count) = (partition.group.get_commit_index(), 0);
-        let itch_position = ledger.itch.get_next_position();
         let progress = loop {
             if ledger.applied_index >= commit_index {
                 break Progress::CaughtUp;
@@ -96,11 +94,8 @@ impl PartitionState {
             }
         };
         streams.flush();
-        self.drop_copies.index_reports(reports, ledger);
-        if !feed_messages.is_empty() || ledger.itch.get_next_position() > itch_position {
-            let _ = partition.publisher.call(|publisher, _| publisher.publish(feed_messages));
-            feed_messages.clear();
-        }
+        self.publisher.publish(partition, ledger, reports, feed_messages);
+        feed_messages.clear();
         partition.group.set_applied_index(ledger.applied_index);
         Ok(progress)
     }

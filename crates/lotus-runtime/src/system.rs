@@ -118,6 +118,13 @@ impl System {
         matches.find_map(|(_, task)| task.upgrade()).map(ProcessHandle)
     }
 
+    /// Fault injection: ends the newest process named `name` as a panic would. Returns whether it
+    /// was running.
+    pub fn crash_process(&self, name: &str) -> bool {
+        let process = self.find_process(name).filter(ProcessHandle::is_running);
+        process.map(|process| process.exit(ExitReason::Panic("fault injection".into()))).is_some()
+    }
+
     /// Returns every process registered under `name`, oldest first.
     pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
         let name = Rc::<str>::from(name);

@@ -192,9 +192,7 @@ impl Reference {
                 count.update(|count| count + usize::from(is_new));
             }
             ReferenceRecord::Firm(firm, FirmRecord { is_revoked, .. }) => {
-                let mut revoked_firms = self.logins.revoked_firms.borrow_mut();
-                revoked_firms.remove(&firm);
-                revoked_firms.extend(is_revoked.then_some(firm));
+                self.logins.set_firm_revoked(firm, is_revoked);
                 affected.firms.extend((!is_new).then_some(firm));
             }
             ReferenceRecord::Login(session, login) => {

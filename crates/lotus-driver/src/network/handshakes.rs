@@ -171,7 +171,9 @@ impl OsNetwork {
 
     fn start_handshake_steps(&mut self, lane_index: usize) {
         let lane = &mut self.handshakes.lanes[lane_index];
-        while lane.running_count < MAX_RUNNING_STEPS
+        // An evicted connection keeps its descriptor until its running step ends.
+        let max_running_count = (self.budget.get_limit() / 32).clamp(1, MAX_RUNNING_STEPS);
+        while lane.running_count < max_running_count
             && let Some((key, socket_id)) = lane.waiting_connections.pop_front()
         {
             if let Some(connection) = self.connections.get_mut(key)

@@ -1,6 +1,8 @@
 //! Keeps unauthenticated connections, and those of any one account, from filling the node.
 
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::OsNetwork;
 use crate::{ConnectionGroups, count_reserved_descriptors, get_source_host};
@@ -9,6 +11,44 @@ use crate::{ConnectionGroups, count_reserved_descriptors, get_source_host};
 const MAX_UNAUTHENTICATED_CLIENTS: usize = 4096;
 /// For one account on one client listener.
 const MAX_ACCOUNT_CONNECTIONS: usize = 64;
+
+/// One driver's part of the process's connections. The secondary driver gets at most half of them,
+/// and always a sixteenth.
+pub(crate) struct ConnectionBudget {
+    total_count: usize,
+    is_secondary: bool,
+    /// The open connections of the primary and of the secondary driver, if there are two.
+    open_counts: Option<Arc<[AtomicUsize; 2]>>,
+}
+
+impl ConnectionBudget {
+    pub fn new(total_count: usize) -> Self {
+        Self { total_count, is_secondary: false, open_counts: None }
+    }
+
+    pub fn create_secondary(&mut self) -> Self {
+        let open_counts = Some(self.open_counts.get_or_insert_default().clone());
+        Self { total_count: self.total_count, is_secondary: true, open_counts }
+    }
+
+    pub(super) fn set_count(&self, count: usize) {
+        if let Some(counts) = &self.open_counts {
+            counts[usize::from(self.is_secondary)].store(count, Ordering::Relaxed);
+        }
+    }
+
+    pub(super) fn get_limit(&self) -> usize {
+        let &Self { total_count, is_secondary, .. } = self;
+        let Some(counts) = &self.open_counts else { return total_count };
+        let other_count = counts[usize::from(!is_secondary)].load(Ordering::Relaxed);
+        let (half_count, reserved_count) = (total_count / 2, total_count / 16);
+        let free_count = total_count.saturating_sub(other_count);
+        match is_secondary {
+            true => free_count.clamp(reserved_count, half_count),
+            false => free_count.clamp(half_count, total_count - reserved_count),
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct AcceptedConnection {
@@ -59,7 +99,7 @@ impl OsNetwork {
             return true;
         }
         while self.connections.len() - self.accepted.unauthenticated_peers.count_connections()
-            >= self.max_connections
+            >= self.budget.get_limit()
             || self.accepted.unauthenticated_clients.count_connections()
                 >= MAX_UNAUTHENTICATED_CLIENTS
         {
@@ -108,5 +148,23 @@ impl OsNetwork {
         {
             self.remove_connection(oldest_key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn divides_the_connections_between_two_drivers_by_demand() {
+        let mut primary = ConnectionBudget::new(1600);
+        let secondary = primary.create_secondary();
+        let limits = [(0, 0), (1700, 0), (0, 800), (1000, 300)].map(|(first, second)| {
+            primary.set_count(first);
+            secondary.set_count(second);
+            (primary.get_limit(), secondary.get_limit())
+        });
+
+        assert_eq!(limits, [(1500, 800), (1500, 100), (800, 800), (1300, 600)]);
     }
 }

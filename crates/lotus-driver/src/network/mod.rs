@@ -28,6 +28,7 @@ use connection::{Connection, ReadResult, WriteResult};
 use datagram::{DATAGRAM_TOKEN, DatagramSockets};
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
+pub(crate) use limits::ConnectionBudget;
 use listener::Listener;
 
 /// The most bytes read from one socket in an iteration.
@@ -47,7 +48,7 @@ const LISTENER_TOKEN_OFFSET: usize = 1 << 30;
 pub(crate) struct OsNetwork {
     system: System,
     registry: Registry,
-    max_connections: usize,
+    pub budget: ConnectionBudget,
     peer_address: Option<SocketAddr>,
     listeners: Slab<Listener>,
     connections: Slab<Connection>,
@@ -70,14 +71,14 @@ impl OsNetwork {
     pub fn new(
         system: System,
         registry: Registry,
-        max_connections: usize,
+        budget: ConnectionBudget,
         peer_address: Option<SocketAddr>,
         handshakes: Handshakes,
     ) -> OsNetwork {
         OsNetwork {
             system,
             registry,
-            max_connections,
+            budget,
             peer_address,
             listeners: Slab::new(),
             connections: Slab::new(),
@@ -295,6 +296,7 @@ impl OsNetwork {
 
     fn add_connection(&mut self, port: SocketPort) -> usize {
         port.set_token(Some(self.connections.vacant_key()));
+        self.budget.set_count(self.connections.len() + 1);
         self.connections.insert(Connection::new(port))
     }
 
@@ -308,6 +310,7 @@ impl OsNetwork {
 
     fn remove_connection(&mut self, key: usize) {
         let port = self.connections.remove(key).port;
+        self.budget.set_count(self.connections.len());
         self.accepted.remove(port.get_id());
         port.set_token(None);
         port.set_closed();

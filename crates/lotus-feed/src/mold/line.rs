@@ -5,13 +5,11 @@
 //! re-request.
 
 use super::Endpoint;
-use crate::cursor::{Cursor, Encoding, Session, Wait};
+use crate::cursor::{Cursor, Session, Wait};
 use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter, encode_truncation};
-use lotus_partition::Partition;
-use lotus_runtime::{ExitReason, Time};
+use lotus_runtime::Time;
 use lotus_types::NodeId;
 use std::net::SocketAddr;
-use std::rc::Rc;
 use std::time::Duration;
 
 /// The first heartbeat follows a message this soon, which reveals the loss of a last packet.
@@ -27,7 +25,7 @@ const DATAGRAMS_PER_TURN: usize = 16;
 
 /// Returns the nodes that send line A and line B. The first of `voters` is the preferred leader,
 /// so it sends only in place of a suspected node.
-pub(super) fn select_senders(
+pub(crate) fn select_senders(
     voters: &[NodeId],
     is_suspected: impl Fn(NodeId) -> bool,
 ) -> [Option<NodeId>; 2] {
@@ -42,11 +40,11 @@ pub(super) fn build_packet(
     cursor: &mut Cursor,
     session: &Session,
     end_position: u64,
-) -> Result<Wait, ExitReason> {
+) -> Wait {
     let sequence = session.convert_to_sequence(cursor.position);
     let mut writer = PacketWriter::new(buffer, session.name, sequence);
     cursor.read_messages(end_position.min(session.positions.end), |message| {
-        writer.push_message(|output| message.encode(output))
+        writer.push_message(|output| output.extend_from_slice(message))
     })
 }
 
@@ -72,10 +70,10 @@ pub(super) struct LineSender {
 }
 
 impl LineSender {
-    pub fn new(partition: Rc<Partition>, encoding: Encoding) -> Self {
+    pub fn new(cursor: Cursor) -> Self {
         Self {
             destinations: Vec::new(),
-            cursor: Cursor::new(partition, encoding),
+            cursor,
             day: 0,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
             next_heartbeat_time: Time::ZERO,
@@ -83,34 +81,27 @@ impl LineSender {
         }
     }
 
-    pub fn get_partition(&self) -> &Rc<Partition> {
-        &self.cursor.partition
-    }
-
     /// Sends what is due, and returns when it must be called again at the latest.
-    pub fn send_packets(&mut self, endpoint: &mut Endpoint, now: Time) -> Result<Time, ExitReason> {
-        if !self.destinations.is_empty() {
-            self.cursor.wake_on_change(endpoint.serial, &endpoint.waker);
-        }
+    pub fn send_packets(&mut self, endpoint: &mut Endpoint, now: Time) -> Time {
         // A stale replica stays silent, so that its heartbeats do not hide a failure.
-        let is_active = !self.destinations.is_empty() && self.cursor.partition.is_current();
+        let is_active = !self.destinations.is_empty() && self.cursor.channel.is_current();
         if !is_active || self.day == 0 {
             self.skip_backlog(now);
         }
         if !is_active {
-            return Ok(Time::MAX);
+            return Time::MAX;
         }
         if now < self.session_end.1 {
             if now >= self.next_heartbeat_time {
                 self.next_heartbeat_time = now + SESSION_END_INTERVAL;
                 self.send_packet(endpoint, &self.session_end.0);
             }
-            return Ok(self.next_heartbeat_time.min(self.session_end.1));
+            return self.next_heartbeat_time.min(self.session_end.1);
         }
-        let Some(session) = self.cursor.open_session(self.day) else { return Ok(Time::MAX) };
+        let Some(session) = self.cursor.find_session(self.day) else { return Time::MAX };
         loop {
             let first_position = self.cursor.position;
-            let wait = build_packet(&mut endpoint.buffer, &mut self.cursor, &session, u64::MAX)?;
+            let wait = build_packet(&mut endpoint.buffer, &mut self.cursor, &session, u64::MAX);
             if self.cursor.position > first_position {
                 self.send_packet(endpoint, &endpoint.buffer);
                 self.heartbeat_interval = MIN_HEARTBEAT_INTERVAL;
@@ -119,9 +110,11 @@ impl LineSender {
                 self.send_heartbeat(endpoint, now);
             }
             match wait {
-                Wait::Wakeup => return Ok(self.next_heartbeat_time),
+                Wait::Wakeup => return self.next_heartbeat_time,
                 // A line is live. Receivers ask for what has left memory.
-                Wait::History | Wait::Unavailable | Wait::Forked(_) => self.skip_backlog(now),
+                Wait::History | Wait::Unavailable | Wait::Expired | Wait::Forked(_) => {
+                    self.skip_backlog(now)
+                }
                 Wait::Nothing if self.cursor.position >= session.positions.end => {
                     self.end_session(&session, now);
                     self.day = if session.is_truncated { 0 } else { self.day + 1 };
@@ -131,7 +124,7 @@ impl LineSender {
                 }
                 Wait::Nothing => {}
             }
-            return Ok(now);
+            return now;
         }
     }
 
@@ -141,9 +134,9 @@ impl LineSender {
     }
 
     fn skip_backlog(&mut self, now: Time) {
-        if let Some(session) = self.cursor.open_session(0) {
+        if let Some(session) = self.cursor.find_session(0) {
             if ![0, session.name.day].contains(&self.day)
-                && let Some(ended_session) = self.cursor.open_session(self.day)
+                && let Some(ended_session) = self.cursor.find_session(self.day)
             {
                 self.end_session(&ended_session, now);
             }

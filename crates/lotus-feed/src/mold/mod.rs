@@ -6,10 +6,12 @@ mod line;
 mod rate_limit;
 mod rerequest;
 
+pub(crate) use line::select_senders;
+
 use super::FeedServer;
-use super::cursor::Encoding;
+use super::cursor::{Cursor, Encoding};
 use ipnet::IpNet;
-use line::{LineSender, select_senders};
+use line::LineSender;
 use lotus_runtime::{Context, DatagramSocket, Outcome, Process, Time, Waker};
 use lotus_types::PartitionId;
 use rerequest::RerequestServer;
@@ -56,14 +58,12 @@ struct Endpoint {
     socket: DatagramSocket,
     /// Holds the packet that is being built.
     buffer: Vec<u8>,
-    serial: u64,
     waker: Waker,
 }
 
 pub(super) struct MoldServer {
     server: Rc<FeedServer>,
     address: SocketAddr,
-    options: MoldOptions,
     /// `None` until the process has started.
     endpoint: Option<Endpoint>,
     /// One for each hosted channel, with or without a line, which keeps its messages in memory.
@@ -73,38 +73,36 @@ pub(super) struct MoldServer {
 }
 
 impl MoldServer {
-    pub fn new(server: Rc<FeedServer>, address: SocketAddr, options: MoldOptions) -> Self {
+    pub fn new(server: Rc<FeedServer>, address: SocketAddr) -> Self {
         Self {
-            server,
             address,
             endpoint: None,
             senders: BTreeMap::new(),
-            rerequests: RerequestServer::new(&options),
-            options,
+            rerequests: RerequestServer::new(&server.options.mold),
+            server,
             next_assignment_time: Time::ZERO,
         }
     }
 
     /// Follows the hosted partitions, their voters and the failure detector.
-    fn assign_lines(&mut self) {
-        let (peers, mut previous_senders) = (&self.server.peers, std::mem::take(&mut self.senders));
-        for partition in self.server.partitions.list_partitions() {
-            // Not the target voters: a replica that is still being built has nothing to send.
-            let (PartitionId(id), voters) = (partition.id, partition.group.get_voters());
-            let line_nodes = select_senders(&voters, |node| peers.is_suspected(node));
-            for (encoding, lines) in self.options.iterate_encodings() {
-                let mut sender = (previous_senders.remove(&(partition.id, encoding)))
-                    .filter(|sender| Rc::ptr_eq(sender.get_partition(), &partition))
-                    .unwrap_or_else(|| LineSender::new(partition.clone(), encoding));
+    fn assign_lines(&mut self, waker: &Waker) {
+        let (server, mut previous_senders) = (&self.server, std::mem::take(&mut self.senders));
+        server.receive_report();
+        for channel in &server.channels {
+            let Some((report, _)) = channel.report.get() else { continue };
+            for (encoding, lines) in server.options.mold.iterate_encodings() {
+                let mut sender =
+                    previous_senders.remove(&(channel.id, encoding)).unwrap_or_else(|| {
+                        LineSender::new(Cursor::new(server, channel, encoding, waker.clone()))
+                    });
                 sender.destinations.clear();
-                let own_lines = (lines.iter().zip(line_nodes))
-                    .filter(|&(_, node)| node == Some(peers.get_local_node()));
+                let own_lines = lines.iter().zip(report.own_lines).filter(|&(_, is_own)| is_own);
                 sender.destinations.extend(
-                    own_lines
-                        .flat_map(|(line, _)| line)
-                        .map(|address| SocketAddr::new(address.ip(), address.port() + id)),
+                    own_lines.flat_map(|(line, _)| line).map(|address| {
+                        SocketAddr::new(address.ip(), address.port() + channel.id.0)
+                    }),
                 );
-                self.senders.insert((partition.id, encoding), sender);
+                self.senders.insert((channel.id, encoding), sender);
             }
         }
     }
@@ -121,31 +119,29 @@ impl Process for MoldServer {
         let now = context.get_time();
         if now >= self.next_assignment_time {
             self.next_assignment_time = now + ASSIGNMENT_INTERVAL;
-            self.assign_lines();
+            self.assign_lines(&context.get_waker());
         }
         let endpoint = self.endpoint.get_or_insert_with(|| {
             let (network, waker) = (context.get_system().get_network(), context.get_waker());
             let socket = network.bind_datagram_socket(
                 self.address,
-                self.options.multicast_ttl,
+                self.server.options.mold.multicast_ttl,
                 waker.clone(),
             );
-            let serial = context.get_address().get_id().serial;
-            Endpoint { socket, buffer: Vec::new(), serial, waker }
+            Endpoint { socket, buffer: Vec::new(), waker }
         });
         let mut deadline = self.next_assignment_time;
         for sender in self.senders.values_mut() {
-            deadline = deadline.min(sender.send_packets(endpoint, now)?);
+            deadline = deadline.min(sender.send_packets(endpoint, now));
         }
-        self.rerequests.poll_jobs(endpoint, now)?;
+        self.rerequests.poll_tasks(endpoint, now);
         for count in 1..=REREQUESTS_PER_ACTIVATION {
             let Some((source, datagram)) = endpoint.socket.receive_datagram() else { break };
             if let Some(request) = self.rerequests.admit_request(source, &datagram, now)
                 && let key = (request.session.partition, request.session.content.into())
-                && let Some(sender) = self.senders.get(&key)
+                && self.senders.contains_key(&key)
             {
-                let partition = sender.get_partition();
-                self.rerequests.handle_request(source, request, partition, endpoint, now)?;
+                self.rerequests.handle_request(source, request, &self.server, endpoint, now);
             }
             if count == REREQUESTS_PER_ACTIVATION {
                 deadline = now;

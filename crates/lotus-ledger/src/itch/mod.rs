@@ -11,8 +11,8 @@ mod restatement;
 pub(crate) mod sessions;
 mod translation;
 
-pub use recorder::ItchLease;
 pub(super) use restatement::Restatement;
+pub use sessions::ItchSessions;
 pub use translation::ItchChannel;
 
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
@@ -23,7 +23,6 @@ use lotus_types::{FeedEvent, FeedMessage, Instrument, Sequence, Symbol, Timestam
 use recorder::Recorder;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 use translation::{Translator, create_system_event, has_message};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,43 +43,16 @@ impl ItchState {
         self.message_count + 1
     }
 
-    /// Unless it already does so, starts to keep the last `capacity` messages at `positions`,
-    /// which have not been reached yet.
-    pub fn record_messages(
+    /// Returns the messages that bring a new reader to this state and `books`. Ends any recording.
+    pub fn create_snapshot(
         &mut self,
-        channel: ItchChannel,
-        positions: Range<u64>,
-        capacity: usize,
-    ) -> ItchLease {
-        let create_recorder = || Box::new(Recorder::new(channel, positions, capacity));
-        self.recorder.get_or_insert_with(create_recorder).lease.clone()
-    }
-
-    pub(super) fn stop_recording(&mut self) {
-        self.recorder = None;
-    }
-
-    /// Returns a recorded message.
-    #[inline]
-    pub fn get_message(&self, position: u64) -> Option<&Message> {
-        self.recorder.as_ref()?.get_message(position)
-    }
-
-    pub fn into_messages(self) -> impl Iterator<Item = Message> {
-        self.recorder.into_iter().flat_map(|recorder| recorder.messages)
-    }
-
-    /// Returns the messages that bring a new reader to this state and `books`.
-    pub fn into_snapshot(
-        mut self,
         channel: ItchChannel,
         books: &[Book],
         timestamp: Timestamp,
-    ) -> impl Iterator<Item = Message> {
+    ) -> Vec<Message> {
         let codes = [('O', true), ('S', self.is_system_open), ('Q', self.is_market_open)];
-        let book_message_count: usize = books.iter().map(|book| 2 + book.get_order_count()).sum();
-        let positions = self.get_next_position()..u64::MAX;
-        let _lease = self.record_messages(channel, positions, codes.len() + book_message_count);
+        let message_count = self.message_count;
+        self.start_recording(channel, 0..u64::MAX);
         for (code, _) in codes.into_iter().filter(|&(_, has_occurred)| has_occurred) {
             self.emit_system_event(timestamp, code);
         }
@@ -91,7 +63,8 @@ impl ItchState {
         for (index, book) in books.iter().enumerate() {
             self.emit_orders(index, book.get_instrument().symbol, book.iterate_orders(), timestamp);
         }
-        self.into_messages()
+        self.message_count = message_count;
+        self.recorder.take().map_or(Vec::new(), |recorder| recorder.messages)
     }
 
     #[inline(always)]
@@ -192,11 +165,10 @@ impl ItchState {
 
     fn emit_message(&mut self, create: impl FnOnce(ItchChannel, &Identifiers) -> Message) {
         self.message_count += 1;
-        self.recorder.take_if(|recorder| !recorder.is_leased());
         if let Some(recorder) = &mut self.recorder
             && recorder.positions.contains(&self.message_count)
         {
-            recorder.push_message(create(recorder.channel, &self.identifiers));
+            recorder.messages.push(create(recorder.channel, &self.identifiers));
         }
     }
 }

@@ -1,44 +1,38 @@
 //! The ITCH messages that somebody reads.
 
-use super::ItchChannel;
+use super::{ItchChannel, ItchState};
 use lotus_itch::Message;
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
-/// Messages are created only while one of these exists.
-#[derive(Clone, Default)]
-pub struct ItchLease(Arc<()>);
-
-/// Keeps the last `capacity` messages whose positions are in `positions`.
+/// Collects the messages whose positions are in `positions`, until they are drained.
 pub(crate) struct Recorder {
     pub channel: ItchChannel,
-    pub lease: ItchLease,
-    /// The first has the position `positions.start`.
-    pub messages: VecDeque<Message>,
     pub positions: Range<u64>,
-    capacity: usize,
+    pub messages: Vec<Message>,
 }
 
-impl Recorder {
-    pub fn new(channel: ItchChannel, positions: Range<u64>, capacity: usize) -> Self {
-        let messages = VecDeque::with_capacity(capacity);
-        Self { channel, lease: ItchLease::default(), messages, positions, capacity }
+impl ItchState {
+    /// Starts to create the messages at `positions`, as far as those have not been passed.
+    pub fn start_recording(&mut self, channel: ItchChannel, positions: Range<u64>) {
+        self.recorder = Some(Box::new(Recorder { channel, positions, messages: Vec::new() }));
     }
 
-    pub fn is_leased(&self) -> bool {
-        Arc::strong_count(&self.lease.0) > 1
+    /// From now on, messages are only counted.
+    pub fn stop_recording(&mut self) {
+        self.recorder = None;
     }
 
-    pub fn push_message(&mut self, message: Message) {
-        if self.messages.len() == self.capacity {
-            self.messages.pop_front();
-            self.positions.start += 1;
+    /// Returns the recorded messages.
+    #[inline]
+    pub fn get_messages(&self) -> &[Message] {
+        self.recorder.as_ref().map_or(&[], |recorder| &recorder.messages)
+    }
+
+    /// Discards the recorded messages, and continues to record.
+    #[inline]
+    pub fn clear_messages(&mut self) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.messages.clear();
         }
-        self.messages.push_back(message);
-    }
-
-    pub fn get_message(&self, position: u64) -> Option<&Message> {
-        self.messages.get(usize::try_from(position.checked_sub(self.positions.start)?).ok()?)
     }
 }

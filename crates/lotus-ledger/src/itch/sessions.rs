@@ -12,7 +12,7 @@ const FIRST_NUMBERS: Range<u32> = 10_000..90_000;
 const MAX_LEAD: u32 = 2;
 
 /// Where each session of a channel ends.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ItchSessions {
     /// The last position of each past session.
     pub(crate) ends: Vec<u64>,

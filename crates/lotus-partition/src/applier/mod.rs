@@ -100,8 +100,8 @@ impl Applier {
         ledger.map_or((0, 0), |ledger| (ledger.get_instruments().len(), ledger.feed_number))
     }
 
-    pub(super) fn get_ledger_mut(&mut self) -> Option<&mut Ledger> {
-        Some(&mut self.get_state_mut()?.ledger)
+    pub(super) fn get_ledger(&self) -> Option<&Ledger> {
+        Some(&self.get_state()?.ledger)
     }
 
     pub(crate) fn capture_history(&self) -> Option<History> {
@@ -231,10 +231,8 @@ impl Applier {
         self.stop_serving();
         self.has_caught_up = false;
         self.replays = Replays::default();
-        let Partition { group, system, applier, publisher, options, hash_seed, .. } =
-            &*self.partition;
+        let Partition { group, system, applier, options, hash_seed, .. } = &*self.partition;
         group.set_eligible(false);
-        let _ = publisher.call(|publisher, _| publisher.set_ring(None));
         let log = LogView::capture(group, group.get_commit_index());
         let (last_index, options, hash_seed) = (log.get_last_index(), *options, *hash_seed);
         let discarded = match std::mem::replace(&mut self.phase, Phase::Stopped) {

@@ -150,22 +150,28 @@ impl History {
         &self,
         channel: ItchChannel,
         positions: Range<u64>,
-    ) -> Result<impl Iterator<Item = lotus_itch::Message>, HistoryError> {
+    ) -> Result<Vec<lotus_itch::Message>, HistoryError> {
         let count = (positions.end - positions.start).min(MAX_RESULT_COUNT as u64);
         let (start, end) = (positions.start, positions.start + count);
         let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
         if replay.ledger.itch.get_next_position() > start {
             return Err(self.explain_late_start(&replay));
         }
-        let _lease = replay.ledger.itch.record_messages(channel, start..end, count as usize);
+        replay.ledger.itch.start_recording(channel, start..end);
         apply_log(&mut replay, &self.log, &mut (), |replay, _| {
             Ok(replay.ledger.itch.get_next_position() < end)
         })?;
-        Ok(replay.ledger.itch.into_messages())
+        Ok(replay.ledger.itch.get_messages().to_vec())
     }
 
-    /// Recomputes the state at the end of the captured log.
-    pub fn compute_state(&self) -> Result<Replay, HistoryError> {
+    /// Recomputes the state at the end of the captured log, from `earlier_state` if it is usable.
+    pub fn advance_state(&self, earlier_state: Option<Replay>) -> Result<Replay, HistoryError> {
+        if let Some(mut replay) = earlier_state
+            && replay.ledger.set_skips(&self.skips).is_ok()
+            && apply_log(&mut replay, &self.log, &mut (), |_, _| Ok(true)).is_ok()
+        {
+            return Ok(replay);
+        }
         let mut replay = self.start_replay(|_| true)?;
         apply_log(&mut replay, &self.log, &mut (), |_, _| Ok(true))?;
         Ok(replay)

@@ -44,7 +44,7 @@ impl<T: Clone> Ring<T> {
         self.next_number
     }
 
-    pub(crate) fn iterate_newest_first(&self) -> impl Iterator<Item = &T> {
+    pub fn iterate_newest_first(&self) -> impl Iterator<Item = &T> {
         (self.first_number..self.next_number).rev().filter_map(|number| self.get(number))
     }
 }

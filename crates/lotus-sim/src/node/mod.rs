@@ -4,6 +4,7 @@
 //! restarted, but the exit is a violation unless a fault explains it.
 
 mod disk;
+mod feed;
 mod jobs;
 mod sockets;
 
@@ -14,6 +15,7 @@ use crate::network::{HostIndex, Network};
 use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use disk::Disk;
+use feed::FeedThread;
 use jobs::Jobs;
 use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_node::{Node, NodeStatus};
@@ -24,7 +26,7 @@ use lotus_runtime::{
     Time,
 };
 use lotus_types::{PartitionId, Symbol};
-use sockets::Sockets;
+use sockets::{Sockets, Thread};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -51,6 +53,7 @@ pub(crate) struct NodeFaults {
 struct Incarnation {
     node: Node,
     runtime: Runtime,
+    feed: FeedThread,
     clock: MachineClock,
     sockets: Sockets,
     jobs: Jobs,
@@ -122,6 +125,7 @@ impl SimulatedNode {
         let ready_time = (self.incarnation.as_ref())
             .map_or(self.earliest_start_time, |incarnation| incarnation.clock.get_true_time());
         if now < ready_time {
+            self.run_feed_turn(plan, network, now);
             network.wake_host(self.host, ready_time);
             return Ok(());
         }
@@ -142,12 +146,17 @@ impl SimulatedNode {
                 // A supervisor may exit after repeated crashes, but not after one.
                 let is_planned =
                     incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
-                let reason = self.incarnation.insert(incarnation).runtime.get_exit_reason();
+                let runtimes = [&incarnation.runtime, &incarnation.feed.runtime];
+                let reason = runtimes.into_iter().find_map(Runtime::get_exit_reason);
+                self.incarnation = Some(incarnation);
                 self.is_absent = reason == Some(ExitReason::Shutdown);
                 (reason.map(|reason| reason.to_string()), is_planned || self.is_absent)
             }
         };
-        let Some(failure) = failure else { return Ok(()) };
+        let Some(failure) = failure else {
+            self.run_feed_turn(plan, network, now);
+            return Ok(());
+        };
         tracing::info!(failure, "node exits");
         let is_power_loss = self.disk.files.has_failed() && plan.is_synced();
         self.is_disk_failing &= !self.disk.files.has_failed();
@@ -167,17 +176,23 @@ impl SimulatedNode {
         network.power_on(self.host, now);
         let mut store = self.disk.open_store(plan.get_identity(self.host), plan.store)?;
         let log_backend = SimulatedLogBackend::new(store.get_log_device());
-        let clock = MachineClock::new(self.clock_origin, plan.nodes[self.host].drift_ppm);
-        clock.advance_to(now);
+        let [clock, feed_clock] = [(); 2].map(|()| {
+            let clock = MachineClock::new(self.clock_origin, plan.nodes[self.host].drift_ppm);
+            clock.advance_to(now);
+            clock
+        });
         clock.set_wall_offset(self.faults.wall_offset);
         let options = RuntimeOptions { seed: self.random.generate_seed(), ..Default::default() };
         let runtime = Runtime::new(clock.clone(), options);
-        let options = plan.create_node_options(self.host, &mut self.random);
-        let node = Node::start(runtime.get_root_supervisor(), options, &mut store);
+        let node_options = plan.create_node_options(self.host, &mut self.random);
+        let waker = std::task::Waker::noop().clone();
+        let (node, link) =
+            Node::start(runtime.get_root_supervisor(), node_options, &mut store, waker);
         self.slow_write_end_time = 0;
         self.incarnation = Some(Incarnation {
             node,
             runtime,
+            feed: FeedThread::start(link, feed_clock, options),
             clock,
             sockets: Sockets::default(),
             jobs: Jobs::default(),
@@ -239,7 +254,13 @@ impl SimulatedNode {
         let Self { faults, random, host, .. } = self;
         let now = incarnation.clock.get_true_time();
         incarnation.has_unflushed_output = false;
-        incarnation.sockets.flush_output(*host, network, incarnation.runtime.get_system(), now);
+        incarnation.sockets.flush_output(
+            Thread::Scheduler,
+            *host,
+            network,
+            incarnation.runtime.get_system(),
+            now,
+        );
         incarnation.log_backend.submit_writes(Time(now), || {
             let latency = random.draw_uniform(plan.max_sync_latency / 4..=plan.max_sync_latency);
             Duration::from_nanos(latency + faults.disk_delay)
@@ -401,7 +422,8 @@ impl SimulatedNode {
     /// Returns whether the process was running.
     pub fn crash_process(&mut self, name: &str, now: u64) -> bool {
         let Some(incarnation) = self.get_responsive_incarnation(now) else { return false };
-        let is_crashed = incarnation.node.crash_process(name);
+        let is_crashed = incarnation.node.crash_process(name)
+            || incarnation.feed.runtime.get_system().crash_process(name);
         incarnation.injected_crash_count += u32::from(is_crashed);
         is_crashed
     }
@@ -410,6 +432,7 @@ impl SimulatedNode {
     pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
         let Some(incarnation) = &self.incarnation else { return Vec::new() };
         let mut processes = incarnation.runtime.get_system().list_processes(name);
+        processes.extend(incarnation.feed.runtime.get_system().list_processes(name));
         processes.retain(ProcessHandle::is_running);
         processes
     }
@@ -459,7 +482,10 @@ impl SimulatedNode {
     }
 
     pub fn get_process_tree(&self) -> Option<ProcessTree> {
-        Some(self.incarnation.as_ref()?.runtime.get_root_supervisor().get_tree())
+        let Incarnation { runtime, feed, .. } = self.incarnation.as_ref()?;
+        let mut tree = runtime.get_root_supervisor().get_tree();
+        tree.children.extend(feed.runtime.get_root_supervisor().get_tree().children);
+        Some(tree)
     }
 
     pub fn get_control(&self) -> Option<&lotus_placement::Control> {

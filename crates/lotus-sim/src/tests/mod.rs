@@ -4,6 +4,7 @@ mod administration;
 mod control_log;
 mod data_loss;
 mod disconnect;
+mod feed_thread;
 mod fix;
 mod generations;
 mod handover;

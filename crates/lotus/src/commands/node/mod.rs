@@ -1,11 +1,13 @@
 //! `lotus node`: runs one node on the real driver.
 
 mod admin;
+mod feed_thread;
 mod logging;
 mod options;
 mod restart;
 
 use anyhow::{Context, Result, bail, ensure};
+use feed_thread::FeedThread;
 use lotus_admin::{Interrupt, compute_placement};
 use lotus_config::ClusterConfig;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
@@ -50,6 +52,7 @@ pub struct Arguments {
 struct RunningNode {
     driver: Driver,
     node: Node,
+    feed: FeedThread,
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
     is_restart_requested: bool,
@@ -84,10 +87,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             // The node was removed from the cluster.
             Some(ExitReason::Shutdown) => return Ok(()),
             Some(reason) => bail!("node {node_id} stopped: {reason}"),
+            None if running.feed.has_failed() => {
+                return running.feed.stop().with_context(|| format!("node {node_id} stopped"));
+            }
             None => {}
         }
         if let Ok(request) = requests.try_recv() {
             let start_time = running.get_system().get_time();
+            // The feed must reflect whatever the response says, such as that a login exists.
+            running.node.update_feed();
             request(&mut running);
             request_latency.record_interval(start_time, running.get_system().get_time());
         }
@@ -101,6 +109,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     hand_over_groups(&mut running)?;
     running.driver.shut_down();
     running.node.close().context("cannot record a clean stop")?;
+    running.feed.stop()?;
     drop(log_guard);
     // A signal during the stop cancels the restart.
     if interrupt.check().is_ok() { restart_process() } else { Ok(()) }
@@ -168,7 +177,10 @@ fn start_node(
     );
     let log_device = store.get_log_device();
     driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;
-    let node = Node::start(driver.get_runtime().get_root_supervisor(), node_options, &mut store);
+    let feed_driver = driver.create_secondary().context("cannot create the feed's I/O driver")?;
+    let root = driver.get_runtime().get_root_supervisor();
+    let (node, feed_link) = Node::start(root, node_options, &mut store, feed_driver.get_waker());
+    let feed = FeedThread::spawn(feed_driver, feed_link).context("cannot start the feed thread")?;
     tracing::info!(pid = std::process::id(), "started {identity}");
-    Ok(RunningNode { driver, node, log_device, file_system, is_restart_requested: false })
+    Ok(RunningNode { driver, node, feed, log_device, file_system, is_restart_requested: false })
 }

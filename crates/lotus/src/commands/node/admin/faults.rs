@@ -23,6 +23,15 @@ async fn inject_fault(
         return Err((StatusCode::FORBIDDEN, message.to_owned()));
     }
     tracing::warn!(?fault, "injecting a fault");
+    if let NodeFault::CrashProcess { target: CrashTarget::Name(name) } = fault.clone()
+        && api
+            .execute_on_feed(move |feed| {
+                feed.driver.get_runtime().get_system().crash_process(&name)
+            })
+            .await?
+    {
+        return Ok(StatusCode::NO_CONTENT);
+    }
     api.execute(|running| running.inject_fault(fault)).await??;
     Ok(StatusCode::NO_CONTENT)
 }

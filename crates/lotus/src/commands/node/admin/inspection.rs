@@ -8,12 +8,15 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::{InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, TradeView};
 use lotus_admin::{NodeSample, SampleCursor};
-use lotus_partition::RecentTrade;
+use lotus_feed::RecentTrade;
 use lotus_runtime::{ChildPage, ChildQuery};
 use lotus_types::{PartitionId, Price};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
+
+/// Added to the keys of the feed thread's root, whose children are listed among the scheduler's.
+const FEED_KEY_OFFSET: u64 = 1 << 40;
 
 pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
     let start_id = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -55,11 +58,36 @@ async fn take_sample(
     }))
 }
 
-async fn list_children(State(api): State<Api>, Json(query): Json<ChildQuery>) -> Answer<ChildPage> {
+async fn list_children(
+    State(api): State<Api>,
+    Json(mut query): Json<ChildQuery>,
+) -> Answer<ChildPage> {
+    let read_feed_page = |query| {
+        api.execute_on_feed(move |feed| {
+            feed.driver.get_runtime().get_root_supervisor().read_child_page(&query)
+        })
+    };
+    if let Some(key) = query.path.first_mut().filter(|key| **key >= FEED_KEY_OFFSET) {
+        *key -= FEED_KEY_OFFSET;
+        return read_feed_page(query)
+            .await?
+            .map(Json)
+            .ok_or_else(|| create_not_found("supervisor"));
+    }
+    let is_root = query.path.is_empty() && query.after_key < FEED_KEY_OFFSET;
     let read_page = move |running: &mut RunningNode| {
         running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
     };
-    api.execute(read_page).await?.map(Json).ok_or_else(|| create_not_found("supervisor"))
+    let mut page = api.execute(read_page).await?.ok_or_else(|| create_not_found("supervisor"))?;
+    if is_root
+        && !page.has_more
+        && let Some(feed_page) = read_feed_page(ChildQuery::default()).await?
+    {
+        for child in feed_page.children {
+            page.children.push_mut(child).key += FEED_KEY_OFFSET;
+        }
+    }
+    Ok(Json(page))
 }
 
 async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec<String>> {
@@ -84,15 +112,12 @@ async fn read_instrument(
     let id = symbol.get_partition(partition_count);
     let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
     let depth = depth.ok_or_else(|| create_not_found("book"))?;
-    let (mut trades, mut next_number) = (Vec::new(), Some(depth.feed_number));
-    while let Some(number) = next_number.filter(|_| trades.len() < MAX_RECENT_TRADE_COUNT) {
-        let scan = move |running: &mut RunningNode| {
-            running.node.scan_trades(id, symbol, after_feed_number, number)
-        };
-        let found_trades;
-        (found_trades, next_number) = api.execute(scan).await?;
-        trades.extend(found_trades);
-    }
+    let numbers = after_feed_number.saturating_add(1)..=depth.feed_number;
+    let trades = api
+        .execute_on_feed(move |feed| {
+            feed.server.list_trades(symbol, numbers, MAX_RECENT_TRADE_COUNT)
+        })
+        .await?;
     let format_level =
         |(price, quantity): (Price, u128)| (price.format_decimal(), quantity.to_string());
     let [bids, offers] = depth.levels.map(|levels| levels.into_iter().map(format_level).collect());
@@ -103,7 +128,7 @@ async fn read_instrument(
         order_count: depth.order_count,
         bids,
         offers,
-        trades: trades.into_iter().take(MAX_RECENT_TRADE_COUNT).map(format_trade).collect(),
+        trades: trades.into_iter().map(format_trade).collect(),
     }))
 }
 

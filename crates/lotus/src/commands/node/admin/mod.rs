@@ -16,6 +16,7 @@ mod status;
 mod trades;
 
 use super::RunningNode;
+use super::feed_thread::RunningFeed;
 use crate::http_server::{HttpListener, has_bearer_token};
 use anyhow::Result;
 use axum::Router;
@@ -58,17 +59,16 @@ impl Api {
         &self,
         function: impl FnOnce(&mut RunningNode) -> R + Send + 'static,
     ) -> Result<R, ApiError> {
-        let create_error = |cause: &str| (StatusCode::SERVICE_UNAVAILABLE, cause.to_owned());
-        let (sender, receiver) = oneshot::channel();
-        let request = move |running: &mut RunningNode| {
-            if !sender.is_closed() {
-                let _ = sender.send(function(running));
-            }
-        };
-        let queued = self.requests.try_send(Box::new(request));
-        queued.map_err(|_| create_error("too many requests are waiting for the node"))?;
-        let result = tokio::time::timeout(SCHEDULER_TIMEOUT, receiver).await.ok();
-        result.and_then(Result::ok).ok_or_else(|| create_error("the node is starting or stalled"))
+        execute_request(function, |request| self.requests.try_send(request).is_ok()).await
+    }
+
+    /// Like [`execute`](Self::execute), on the feed thread.
+    async fn execute_on_feed<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut RunningFeed) -> R + Send + 'static,
+    ) -> Result<R, ApiError> {
+        let handle = self.execute(|running| running.feed.handle.clone()).await?;
+        execute_request(function, |request| handle.submit_request(request)).await
     }
 
     /// Commits `change` in the control group, and returns its version once this node has applied it.
@@ -83,6 +83,25 @@ impl Api {
             (status, error.to_string())
         })
     }
+}
+
+/// Waits for the result of `function`, which `submit` passes to the thread that owns its argument.
+async fn execute_request<T, R: Send + 'static>(
+    function: impl FnOnce(&mut T) -> R + Send + 'static,
+    submit: impl FnOnce(Box<dyn FnOnce(&mut T) + Send>) -> bool,
+) -> Result<R, ApiError> {
+    let create_error = |cause: &str| (StatusCode::SERVICE_UNAVAILABLE, cause.to_owned());
+    let (sender, receiver) = oneshot::channel();
+    let request = move |running: &mut T| {
+        if !sender.is_closed() {
+            let _ = sender.send(function(running));
+        }
+    };
+    if !submit(Box::new(request)) {
+        return Err(create_error("too many requests are waiting for the node"));
+    }
+    let result = tokio::time::timeout(SCHEDULER_TIMEOUT, receiver).await.ok();
+    result.and_then(Result::ok).ok_or_else(|| create_error("the node is starting or stalled"))
 }
 
 /// Listens on the node's admin address, and returns the queue that the scheduler must serve.

@@ -48,5 +48,9 @@ async fn get_events(State(api): State<Api>) -> Answer<Vec<TimelineEvent>> {
 async fn get_processes(State(api): State<Api>) -> Answer<ProcessTree> {
     let get_tree =
         |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
-    api.execute(get_tree).await.map(Json)
+    let mut tree = api.execute(get_tree).await?;
+    let feed_tree =
+        api.execute_on_feed(|feed| feed.driver.get_runtime().get_root_supervisor().get_tree());
+    tree.children.extend(feed_tree.await?.children);
+    Ok(Json(tree))
 }

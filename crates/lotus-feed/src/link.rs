@@ -1,0 +1,229 @@
+//! The publisher, which is the only process of this crate on the scheduler thread, and its queues.
+//!
+//! It reports the node's state at a fixed interval and serves a bounded number of requests in each,
+//! so its cost does not depend on the number or the behavior of the subscribers.
+
+use crate::MoldOptions;
+use crate::mold::select_senders;
+use lotus_access::{LoginTable, Logins};
+use lotus_options::VenueOptions;
+use lotus_partition::{
+    CopySearch, FeedItem, FeedQueue, FeedSignal, History, Interests, Partitions, SearchResult,
+};
+use lotus_placement::{Control, Layout};
+use lotus_runtime::{
+    Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, System, Time,
+};
+use lotus_transport::Peers;
+use lotus_types::{DropCopy, NodeId, PartitionId};
+use rtrb::{Consumer, Producer, RingBuffer};
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// The interval while requests are waiting. Each activation serves one.
+const REQUEST_INTERVAL: Duration = Duration::from_micros(500);
+/// The capacity of the queues of reports, requests and answers. A report that does not fit is
+/// dropped, and the feed thread has far fewer open requests.
+const CONTROL_CAPACITY: usize = 64;
+/// The queue of items holds this many times `ring_capacity`.
+const QUEUE_CAPACITY_FACTOR: usize = 2;
+
+/// The addresses and settings of a node's feed thread.
+#[derive(Clone)]
+pub struct FeedOptions {
+    /// This node.
+    pub node: NodeId,
+    /// The number of channels in the venue.
+    pub partition_count: u16,
+    /// Deadlines and limits of trading.
+    pub venue: VenueOptions,
+    /// The feed ports of the configured nodes, indexed by node id.
+    pub addresses: Vec<SocketAddr>,
+    /// Where SoupBinTCP and MoldUDP64 are served, if they are.
+    pub itch_address: Option<SocketAddr>,
+    /// The MoldUDP64 lines.
+    pub mold: MoldOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ReplicaReport {
+    pub partition: PartitionId,
+    /// Whether it is current, and the queue has received all of its output.
+    pub is_current: bool,
+    /// Whether this node sends MoldUDP64 line A, and line B.
+    pub own_lines: [bool; 2],
+}
+
+/// The scheduler's state at one time.
+pub(crate) struct NodeReport {
+    pub time: Time,
+    pub replicas: Vec<ReplicaReport>,
+    pub layout: Arc<Layout>,
+    /// Indexed by partition.
+    pub leaders: Vec<Option<NodeId>>,
+    /// `None` until the node may decide logins.
+    pub logins: Option<Arc<LoginTable>>,
+}
+
+pub(crate) struct CaptureRequest {
+    pub id: u64,
+    pub partition: PartitionId,
+    /// Tried before the log is captured.
+    pub search: Option<CopySearch>,
+}
+
+/// What a job computes old messages or a snapshot from.
+pub(crate) enum Source {
+    Log(History),
+    /// Newest first.
+    Copies(Vec<DropCopy>),
+    Unavailable,
+}
+
+/// The feed thread's ends of the queues. It can move to that thread.
+pub struct FeedLink {
+    pub(crate) options: FeedOptions,
+    pub(crate) signal: Arc<FeedSignal>,
+    pub(crate) items: Consumer<(PartitionId, FeedItem)>,
+    pub(crate) reports: Consumer<NodeReport>,
+    pub(crate) interests: Producer<Arc<Interests>>,
+    pub(crate) requests: Producer<CaptureRequest>,
+    pub(crate) sources: Consumer<(u64, Source)>,
+}
+
+struct Queues {
+    reports: Producer<NodeReport>,
+    interests: Consumer<Arc<Interests>>,
+    requests: Consumer<CaptureRequest>,
+    sources: Producer<(u64, Source)>,
+    current_interests: Arc<Interests>,
+    current_request: Option<CaptureRequest>,
+    reported_replicas: Vec<ReplicaReport>,
+}
+
+/// The scheduler's side of the link to the feed thread. It outlives the restarts of its process.
+pub struct FeedPublisher {
+    /// Where the replicas append their output.
+    pub queue: Rc<FeedQueue>,
+    system: System,
+    peers: Peers,
+    control: Control,
+    logins: Rc<Logins>,
+    partitions: Partitions,
+    queues: RefCell<Queues>,
+}
+
+impl FeedPublisher {
+    /// Starts the process under `parent`. `waker` interrupts the sleep of the feed thread.
+    pub fn start(
+        parent: &Supervisor,
+        options: FeedOptions,
+        waker: std::task::Waker,
+        (peers, control, logins, partitions): (Peers, Control, Rc<Logins>, Partitions),
+    ) -> (Rc<Self>, FeedLink) {
+        let (queue, items) =
+            FeedQueue::new(QUEUE_CAPACITY_FACTOR * options.venue.ring_capacity, waker);
+        let (reports, interests) =
+            (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
+        let (requests, sources) =
+            (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
+        let link = FeedLink {
+            options,
+            signal: queue.signal.clone(),
+            items,
+            reports: reports.1,
+            interests: interests.0,
+            requests: requests.0,
+            sources: sources.1,
+        };
+        let queues = RefCell::new(Queues {
+            reports: reports.0,
+            interests: interests.1,
+            requests: requests.1,
+            sources: sources.0,
+            current_interests: Arc::default(),
+            current_request: None,
+            reported_replicas: Vec::new(),
+        });
+        let (queue, system) = (Rc::new(queue), parent.get_system().clone());
+        let address = system.create_address("publisher", ProcessOptions::with_class(Class::Flush));
+        let publisher = Rc::new(Self { queue, system, peers, control, logins, partitions, queues });
+        let shared = publisher.clone();
+        parent.start_child(&address, Restart::Permanent, move || PublisherProcess(shared.clone()));
+        (publisher, link)
+    }
+
+    /// Sends the feed thread the current logins, placement and state of the replicas.
+    pub fn send_report(&self) {
+        let (queues, peers) = (&mut *self.queues.borrow_mut(), &self.peers);
+        while let Ok(interests) = queues.interests.pop() {
+            queues.current_interests = interests;
+        }
+        let replicas = Vec::from_iter(self.partitions.list_partitions().iter().map(|partition| {
+            // Not the target voters: a replica that is still being built has nothing to send.
+            let senders =
+                select_senders(&partition.group.get_voters(), |node| peers.is_suspected(node));
+            ReplicaReport {
+                partition: partition.id,
+                is_current: partition.update_publication(&queues.current_interests)
+                    && partition.is_current(),
+                own_lines: senders.map(|sender| sender == Some(peers.get_local_node())),
+            }
+        }));
+        let has_changed = replicas != queues.reported_replicas;
+        queues.reported_replicas.clone_from(&replicas);
+        let layout = self.control.get_layout();
+        let groups = layout.placement.iterate_groups();
+        let leaders = groups.map(|group| Some(peers.get_leader(group)?.0)).collect();
+        let (time, logins) = (self.system.get_time(), self.logins.get_current_table());
+        let _ = queues.reports.push(NodeReport { time, replicas, layout, leaders, logins });
+        if has_changed {
+            self.queue.signal.raise();
+        }
+    }
+
+    /// Takes one step of the oldest request, and returns whether there was one.
+    fn serve_request(&self) -> bool {
+        let queues = &mut *self.queues.borrow_mut();
+        let request = queues.current_request.take().or_else(|| queues.requests.pop().ok());
+        let Some(mut request) = request else { return false };
+        let partition = self.partitions.find_partition(request.partition);
+        let search = request.search.as_mut().zip(partition.as_ref());
+        let source = match search.map(|(search, partition)| search.run_step(partition)) {
+            Some(SearchResult::Incomplete) => {
+                queues.current_request = Some(request);
+                return true;
+            }
+            Some(SearchResult::Found(copies)) => Source::Copies(copies),
+            Some(SearchResult::Evicted) | None => partition
+                .and_then(|partition| partition.capture_history())
+                .map_or(Source::Unavailable, Source::Log),
+        };
+        let _ = queues.sources.push((request.id, source));
+        self.queue.signal.raise();
+        true
+    }
+}
+
+struct PublisherProcess(Rc<FeedPublisher>);
+
+impl Process for PublisherProcess {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        context.set_timer(context.get_time());
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.0.send_report();
+        let interval = if self.0.serve_request() { REQUEST_INTERVAL } else { REPORT_INTERVAL };
+        context.set_timer(context.get_time() + interval);
+        Ok(())
+    }
+}

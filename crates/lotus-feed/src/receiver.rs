@@ -1,0 +1,182 @@
+//! The process that takes the scheduler's output from the queues, and tells it what has readers.
+//!
+//! While output keeps arriving it polls with a timer, so the scheduler makes no system call and each
+//! subscriber gets one send per interval. After a pause it arms the signal instead.
+
+use crate::FeedServer;
+use crate::link::{NodeReport, REPORT_INTERVAL};
+use lotus_partition::{FeedItem, Interests};
+use lotus_runtime::{Context, Outcome, Process, Time};
+use lotus_types::{FirmId, PartitionId};
+use rtrb::{Consumer, Producer};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The polling interval grows with the number of sends that a poll causes.
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(200);
+const POLL_INTERVAL_PER_READER: Duration = Duration::from_micros(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_micros(600);
+/// Polling ends this long after the last item.
+const POLL_DURATION: Duration = Duration::from_millis(1);
+/// A topic stays published for this long without a reader, so that reconnecting in a loop does not
+/// make the scheduler start it again and again.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Output that the scheduler publishes only on demand.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Itch(PartitionId),
+    DropCopy(FirmId),
+}
+
+/// Keeps a [`Topic`] published.
+pub(crate) type Lease = Rc<()>;
+
+pub(crate) struct Inbox {
+    items: Consumer<(PartitionId, FeedItem)>,
+    reports: Consumer<NodeReport>,
+    interests: Producer<Arc<Interests>>,
+    /// Each with the time at which it was last seen in use.
+    leases: BTreeMap<Topic, (Lease, Time)>,
+    has_unsent_interests: bool,
+    last_item_time: Time,
+    /// The readers that the last items woke.
+    reader_count: usize,
+}
+
+impl Inbox {
+    pub fn new(
+        items: Consumer<(PartitionId, FeedItem)>,
+        reports: Consumer<NodeReport>,
+        interests: Producer<Arc<Interests>>,
+    ) -> Self {
+        let (leases, has_unsent_interests, last_item_time, reader_count) = Default::default();
+        Self {
+            items,
+            reports,
+            interests,
+            leases,
+            has_unsent_interests,
+            last_item_time,
+            reader_count,
+        }
+    }
+
+    fn expire_leases(&mut self, now: Time) {
+        self.leases.retain(|_, (lease, use_time)| {
+            if Rc::strong_count(lease) > 1 {
+                *use_time = now;
+            }
+            let is_expired = now >= *use_time + LEASE_TIMEOUT;
+            self.has_unsent_interests |= is_expired;
+            !is_expired
+        });
+    }
+
+    fn send_interests(&mut self) {
+        if !self.has_unsent_interests {
+            return;
+        }
+        let mut interests = Interests::default();
+        for &topic in self.leases.keys() {
+            match topic {
+                Topic::Itch(partition) => interests.itch_partitions.insert(partition),
+                Topic::DropCopy(firm) => interests.firms.insert(firm),
+            };
+        }
+        self.has_unsent_interests = self.interests.push(Arc::new(interests)).is_err();
+    }
+}
+
+impl FeedServer {
+    pub(crate) fn acquire_lease(&self, topic: Topic) -> Lease {
+        let Inbox { leases, has_unsent_interests, .. } = &mut *self.inbox.borrow_mut();
+        let (lease, use_time) = leases.entry(topic).or_insert_with(|| {
+            *has_unsent_interests = true;
+            self.receiver.wake();
+            Default::default()
+        });
+        *use_time = self.system.get_time();
+        lease.clone()
+    }
+
+    /// Applies the scheduler's latest report, before a heartbeat claims that a replica is current.
+    pub(crate) fn receive_report(&self) {
+        if !self.inbox.borrow().reports.is_empty() {
+            self.receive_output();
+        }
+    }
+
+    /// Applies everything that the scheduler has published so far. A reader calls it before it
+    /// answers a request, so the answer reflects every acknowledgement that this node has sent.
+    pub(crate) fn receive_output(&self) {
+        let inbox = &mut *self.inbox.borrow_mut();
+        // The report is taken first, so the items that preceded it are applied before it counts.
+        let report = std::iter::from_fn(|| inbox.reports.pop().ok()).last();
+        let item_count = inbox.items.slots();
+        if item_count > 0
+            && let Ok(items) = inbox.items.read_chunk(item_count)
+        {
+            let mut changed_streams = Vec::new();
+            for (PartitionId(index), item) in items {
+                self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
+            }
+            inbox.reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
+            inbox.last_item_time = self.system.get_time();
+        }
+        let Some(report) = report else { return };
+        for channel in &self.channels {
+            let replica = report.replicas.iter().find(|replica| replica.partition == channel.id);
+            channel.report.set(replica.map(|&replica| (replica, report.time)));
+        }
+        self.report.replace(Some(report));
+    }
+}
+
+pub(crate) struct Receiver {
+    server: Rc<FeedServer>,
+    next_expiry_time: Time,
+}
+
+impl Receiver {
+    pub fn new(server: Rc<FeedServer>) -> Self {
+        Self { server, next_expiry_time: Time::ZERO }
+    }
+}
+
+impl Process for Receiver {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let (server, now) = (&self.server, context.get_time());
+        let was_armed = server.signal.is_armed();
+        server.receive_output();
+        server.history.poll_sources();
+        let mut inbox = server.inbox.borrow_mut();
+        if now >= self.next_expiry_time {
+            self.next_expiry_time = now + LEASE_TIMEOUT / 10;
+            inbox.expire_leases(now);
+        }
+        inbox.send_interests();
+        let is_idle = now >= inbox.last_item_time + POLL_DURATION;
+        server.signal.set_armed(is_idle);
+        let interval = match is_idle && was_armed {
+            true => REPORT_INTERVAL * 4,
+            false => MAX_POLL_INTERVAL
+                .min(MIN_POLL_INTERVAL + POLL_INTERVAL_PER_READER * inbox.reader_count as u32),
+        };
+        context.set_timer(now + interval);
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+}

@@ -1,0 +1,141 @@
+//! The scheduler's side of market data and drop copies: one wait-free queue to the feed thread.
+//!
+//! An applier appends the output of each completed slice, whatever the number of subscribers. If the
+//! queue is full it drops that output, and later starts again with [`FeedItem::Reset`]. Readers then
+//! recompute the gap from the log.
+
+mod drop_copy;
+mod publisher;
+
+pub use drop_copy::{CopySearch, SearchResult};
+pub(crate) use publisher::Publisher;
+
+use crate::history::Ring;
+use lotus_ledger::ItchSessions;
+use lotus_types::{DropCopy, FeedMessage, FirmId, Fork, PartitionId};
+use rtrb::{Consumer, Producer, RingBuffer};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// The output that is published only while it has readers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Interests {
+    /// The channels that are read as ITCH.
+    pub itch_partitions: BTreeSet<PartitionId>,
+    /// The firms that read drop copies.
+    pub firms: BTreeSet<FirmId>,
+}
+
+/// The numbering of the native feed or of a drop copy.
+#[derive(Clone, Debug, Default)]
+pub struct Numbering {
+    /// The number of the next message.
+    pub next_number: u64,
+    /// The number of the trading day's first message.
+    pub day_start_number: u64,
+    /// Oldest first.
+    pub forks: Vec<Fork>,
+}
+
+/// A channel's ITCH sessions, and the position of its next message.
+pub type ItchNumbering = (ItchSessions, u64);
+
+/// What a replica publishes. A stream starts with its numbering, which is repeated when it changes.
+pub enum FeedItem {
+    /// The next native message.
+    Message(FeedMessage),
+    /// The next ITCH message.
+    ItchMessage(lotus_itch::Message),
+    /// A firm's next report.
+    DropCopy(FirmId, DropCopy),
+    /// All streams are interrupted. After a rebuild, the ring holds the latest native messages.
+    Reset(Option<Box<Ring<FeedMessage>>>),
+    /// The numbering of the native messages.
+    Numbering(Numbering),
+    /// `None` if the channel has no ITCH feed.
+    ItchNumbering(Option<ItchNumbering>),
+    /// The numbering of a firm's reports.
+    CopyNumbering(FirmId, Numbering),
+    /// The ITCH messages are no longer published.
+    ItchStopped,
+    /// The firm's reports are no longer published.
+    CopiesStopped(FirmId),
+}
+
+/// Wakes the feed thread. While that thread polls, which it does under load, a signal is one load.
+pub struct FeedSignal {
+    is_armed: AtomicBool,
+    is_raised: AtomicBool,
+    waker: std::task::Waker,
+}
+
+impl FeedSignal {
+    /// Sets whether the next item raises the signal. An item that is appended at the same moment
+    /// may not, so the caller must poll once more.
+    pub fn set_armed(&self, is_armed: bool) {
+        if self.is_armed.load(Ordering::Relaxed) != is_armed {
+            self.is_armed.store(is_armed, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns whether the next item raises the signal.
+    pub fn is_armed(&self) -> bool {
+        self.is_armed.load(Ordering::Relaxed)
+    }
+
+    /// Wakes the feed thread, unless it is polling.
+    #[inline]
+    pub fn raise(&self) {
+        if self.is_armed() && self.is_armed.swap(false, Ordering::SeqCst) {
+            self.is_raised.store(true, Ordering::Release);
+            self.waker.wake_by_ref();
+        }
+    }
+
+    /// Returns whether the signal was raised since the last call.
+    pub fn take_raised(&self) -> bool {
+        self.is_raised.load(Ordering::Relaxed) && self.is_raised.swap(false, Ordering::Acquire)
+    }
+}
+
+/// The producing end of the queue, which all replicas of a node share.
+pub struct FeedQueue {
+    producer: RefCell<Producer<(PartitionId, FeedItem)>>,
+    /// Raised after each append.
+    pub signal: Arc<FeedSignal>,
+}
+
+impl FeedQueue {
+    /// Creates a queue of `capacity` items. `waker` interrupts the sleep of the consumer's thread.
+    pub fn new(
+        capacity: usize,
+        waker: std::task::Waker,
+    ) -> (Self, Consumer<(PartitionId, FeedItem)>) {
+        let (mut producer, mut consumer) = RingBuffer::new(capacity);
+        // Touches all slots, so that appending causes no page fault.
+        while producer.push((PartitionId(0), FeedItem::ItchStopped)).is_ok() {}
+        while consumer.pop().is_ok() {}
+        let signal = FeedSignal { is_armed: true.into(), is_raised: false.into(), waker };
+        (Self { producer: producer.into(), signal: Arc::new(signal) }, consumer)
+    }
+
+    /// Appends `items`, which become visible together, unless `max_count` items would not fit.
+    #[inline]
+    fn append_items(
+        &self,
+        partition: PartitionId,
+        max_count: usize,
+        items: impl IntoIterator<Item = FeedItem>,
+    ) -> bool {
+        if max_count == 0 {
+            return true;
+        }
+        let mut producer = self.producer.borrow_mut();
+        let Ok(chunk) = producer.write_chunk_uninit(max_count) else { return false };
+        chunk.fill_from_iter(items.into_iter().map(|item| (partition, item)));
+        self.signal.raise();
+        true
+    }
+}

@@ -1,0 +1,203 @@
+//! The scheduler and the feed thread each continue while the other is stalled, and readers share jobs.
+
+use super::scenarios::*;
+use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
+use crate::plan::{Plan, SECRET};
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
+use lotus_types::{SessionId, Side};
+use std::time::Duration;
+
+const RING_CAPACITY: usize = 16;
+/// Their messages overflow the queue to the feed thread.
+const ORDER_COUNT: u64 = 4 * RING_CAPACITY as u64;
+
+struct Reader {
+    endpoint: EndpointId,
+    input: Vec<u8>,
+}
+
+impl Reader {
+    /// Logs in as the member of [`send_action`], and sends `request`.
+    fn open(
+        simulation: &mut Simulation,
+        node: HostIndex,
+        is_drop_copy: bool,
+        request: ClientMessage,
+    ) -> Self {
+        let Simulation { plan, network, now, .. } = simulation;
+        let endpoint =
+            network.connect(plan.get_member_host(0), get_address(node, Service::Feed), *now);
+        let session = SessionId(plan.member_count as u32);
+        let (protocol_version, secret, mut bytes) = (PROTOCOL_VERSION, SECRET, Vec::new());
+        match is_drop_copy {
+            true => ClientMessage::DropCopyLogin { protocol_version, session, secret },
+            false => ClientMessage::FeedLogin { protocol_version, session, secret },
+        }
+        .encode(&mut bytes);
+        request.encode(&mut bytes);
+        assert_eq!(network.send(endpoint, &bytes, *now), bytes.len());
+        Self { endpoint, input: Vec::new() }
+    }
+
+    fn take_messages(&mut self) -> Vec<ServerMessage> {
+        let decode = || {
+            let (message, length) = ServerMessage::decode(&self.input).unwrap()?;
+            self.input.drain(..length);
+            Some(message)
+        };
+        std::iter::from_fn(decode).collect()
+    }
+
+    /// Asserts that the feed messages or drop copies count from `first_number`, and returns how many.
+    fn count_stream(&mut self, first_number: u64) -> u64 {
+        let numbers = self.take_messages().into_iter().filter_map(|message| match message {
+            ServerMessage::Feed(message) => Some(message.number),
+            ServerMessage::DropCopy { number, .. } => Some(number),
+            _ => None,
+        });
+        numbers
+            .zip(first_number..)
+            .inspect(|(actual, expected)| assert_eq!(actual, expected))
+            .count() as u64
+    }
+}
+
+fn receive_input(simulation: &mut Simulation, readers: &mut [Reader], duration: u64) -> Verdict {
+    for _ in 0..duration / MILLISECOND {
+        simulation.run_for(MILLISECOND)?;
+        let Simulation { network, now, .. } = simulation;
+        for reader in &mut *readers {
+            while let Some((_, segment)) = network.receive(reader.endpoint, *now, || usize::MAX) {
+                if let Segment::Data(bytes) = segment {
+                    reader.input.extend(bytes);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn create_subscription(from_number: u64) -> ClientMessage {
+    ClientMessage::Subscribe { partition: PARTITION, from_number, count: 0 }
+}
+
+fn send_orders(simulation: &mut Simulation) -> Verdict {
+    (1..=ORDER_COUNT)
+        .try_for_each(|id| send_action(simulation, create_order(id, Side::Buy, 10)))?;
+    assert_eq!(list_reports(simulation).len() as u64, ORDER_COUNT);
+    Ok(())
+}
+
+/// Runs `script` with a standby that serves no other subscriber.
+fn run_feed_script(script: impl Fn(&mut Simulation, HostIndex) -> Verdict) {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.venue.session_heartbeat_interval = Duration::from_secs(10);
+        plan.venue.order_deadline = Duration::from_millis(100);
+        plan.venue.ring_capacity = RING_CAPACITY;
+    };
+    let violations = run_script(0, adjust_plan, |simulation, Roles { third, .. }| {
+        // The member's host must leave the input of the script's connections unread.
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        script(simulation, third)
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn trades_while_every_feed_thread_is_stalled_and_then_continues_each_stream_without_a_gap() {
+    run_feed_script(|simulation, node| {
+        let mut readers = [false, true].map(|is_drop_copy| {
+            Reader::open(simulation, node, is_drop_copy, create_subscription(1))
+        });
+        receive_input(simulation, &mut readers, 100 * MILLISECOND)?;
+        let resume_time = simulation.now + ORDER_COUNT * ROUND_TRIP;
+        REPLICAS.iter().for_each(|&node| simulation.nodes[node].stall_feed(resume_time));
+
+        send_orders(simulation)?;
+        receive_input(simulation, &mut readers, SECOND)?;
+
+        let feed_number = simulation.nodes[node].get_status().unwrap().partitions[0].feed_number;
+        let report_count = simulation.members[simulation.plan.member_count].reports.len() as u64;
+        assert_eq!(readers.map(|mut reader| reader.count_stream(1)), [feed_number, report_count]);
+        Ok(())
+    });
+}
+
+#[test]
+fn stops_claiming_to_be_current_while_the_scheduler_is_stalled() {
+    run_feed_script(|simulation, node| {
+        let mut readers = [Reader::open(simulation, node, false, create_subscription(0))];
+        let mut list_claims = |simulation: &mut Simulation, duration| {
+            receive_input(simulation, &mut readers, duration).unwrap();
+            let mut claims = Vec::new();
+            for message in readers[0].take_messages() {
+                if let ServerMessage::ChannelHeartbeat { is_current, .. } = message {
+                    claims.push(is_current);
+                }
+            }
+            claims.dedup();
+            claims
+        };
+        assert_eq!(list_claims(simulation, 200 * MILLISECOND), [true]);
+
+        simulation.nodes[node].schedule_pause(0, SECOND);
+        list_claims(simulation, 70 * MILLISECOND);
+
+        assert_eq!(list_claims(simulation, 500 * MILLISECOND), [false]);
+        Ok(())
+    });
+}
+
+#[test]
+fn shares_jobs_among_simultaneous_snapshots_and_retransmissions() {
+    run_feed_script(|simulation, node| {
+        send_orders(simulation)?;
+        let initial_count = simulation.nodes[node].count_feed_jobs();
+        let mut readers = Vec::from_iter((0..100).map(|index| {
+            let snapshot = ClientMessage::SnapshotRequest { partition: PARTITION, symbol: None };
+            Reader::open(
+                simulation,
+                node,
+                false,
+                if index < 50 { snapshot } else { create_subscription(1) },
+            )
+        }));
+
+        receive_input(simulation, &mut readers, SECOND)?;
+
+        for reader in &mut readers[..50] {
+            let messages = reader.take_messages();
+            let is_order = |message: &&_| matches!(message, ServerMessage::SnapshotOrder { symbol, .. } if !symbol.is_reserved());
+            assert_eq!(messages.iter().filter(is_order).count() as u64, ORDER_COUNT);
+            assert!(matches!(messages.last(), Some(ServerMessage::SnapshotComplete { .. })));
+        }
+        assert!(readers[50..].iter_mut().all(|reader| reader.count_stream(1) >= ORDER_COUNT));
+        let job_count = simulation.nodes[node].count_feed_jobs() - initial_count;
+        assert!((2..=4).contains(&job_count), "{job_count} jobs");
+        Ok(())
+    });
+}
+
+#[test]
+fn resumes_a_drop_copy_from_recent_reports_and_from_the_log() {
+    run_feed_script(|simulation, node| {
+        send_orders(simulation)?;
+        let last_number = simulation.members[simulation.plan.member_count].reports.len() as u64;
+        for first_number in [last_number - 5, 1] {
+            let mut readers =
+                [Reader::open(simulation, node, true, create_subscription(first_number))];
+            receive_input(simulation, &mut readers, SECOND)?;
+
+            let actual =
+                readers[0].take_messages().into_iter().filter_map(|message| match message {
+                    ServerMessage::Report(report) => Some(report),
+                    _ => None,
+                });
+            let reports = &simulation.members[simulation.plan.member_count].reports;
+            assert_eq!(Vec::from_iter(actual), reports[first_number as usize - 1..]);
+        }
+        Ok(())
+    });
+}
