@@ -27,7 +27,7 @@ mod workload;
 
 pub use feed::Feed;
 pub use history::check_recording_files;
-pub use options::{BenchOptions, Protocol, Scenario};
+pub use options::{BenchOptions, HeavyMemberKind, Protocol, Scenario};
 #[cfg(feature = "fuzzing")]
 pub use plan::check_script;
 pub use plan::{SCRIPT_COLUMNS, find_probe_symbols};

@@ -32,6 +32,29 @@ pub enum Protocol {
     Fix,
 }
 
+/// A member whose requests are costly, although each is valid.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
+pub enum HeavyMemberKind {
+    /// Sends 200 fill-or-kill orders each second, which fail after another firm's 37,000 offers
+    FillOrKill,
+    /// Sends 240 mass cancels a second that match none of another firm's 1 million orders
+    EmptyMassCancel,
+    /// Cancels its own 1 million orders with one request
+    MassCancel,
+    /// Buys 100,000 icebergs of 100 showing 1, then asks for all its reports again
+    IcebergSweep,
+    /// Logs two sessions in without positions, in a loop, after 5 million orders in the partition
+    FullReplay,
+    /// Cancels an unknown order 1 million times a second
+    UnknownCancel,
+    /// Engages its kill switch 1 million times a second
+    KillSwitch,
+    /// Uses the highest request id, and then needs to cancel its orders
+    MaxRequestId,
+}
+
 /// What to run.
 #[derive(Clone, Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("load").required(true).args(["scenario", "script"]))]
@@ -133,6 +156,12 @@ pub struct BenchOptions {
     /// Adds a member that reconnects in a loop and asks for all its 100,000 reports each time
     #[arg(long)]
     pub replay_loop: bool,
+    /// Adds a member with costly requests in the partition of the first symbol, from second 1
+    #[arg(long, value_name = "KIND", conflicts_with_all = ["script", "cluster"])]
+    pub heavy_member: Option<HeavyMemberKind>,
+    /// Requests per second of the heavy member, instead of its own; --scale does not apply
+    #[arg(long, value_name = "R", requires = "heavy_member", value_parser = parse_positive)]
+    pub heavy_rate: Option<f64>,
     /// Adds a subscriber at every node that never reads
     #[arg(long)]
     pub stalled_subscriber: bool,

@@ -2,7 +2,7 @@
 
 use crate::statistics::{Counts, IntervalReport, RequestReport, Summary};
 use lotus_runtime::LongestActivations;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
 /// The summary of a longer run names only its worst second.
@@ -22,6 +22,7 @@ pub struct BenchReport {
     pub(crate) steal_share: Option<f64>,
     pub(crate) longest_activations: Option<LongestActivations>,
     pub(crate) faults: Vec<FaultReport>,
+    pub(crate) heavy_member: Option<HeavyMemberReport>,
     pub(crate) counters: BTreeMap<String, u64>,
     pub(crate) journaled_requests: Option<u64>,
     pub(crate) seconds: Vec<SecondReport>,
@@ -43,6 +44,42 @@ pub(crate) struct FaultReport {
     pub nodes: Vec<u16>,
     pub start_seconds: f64,
     pub outage_ms: Option<f64>,
+}
+
+/// The requests of `--heavy-member` during the load.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HeavyMemberReport {
+    pub journaled: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    /// Logins without a position.
+    pub replays: u64,
+    pub bystander: BystanderReport,
+}
+
+/// Another firm's cancels and kill switches that removed an order. Times include retries.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BystanderReport {
+    pub cancels: u64,
+    pub cancel_max_ms: f64,
+    pub kill_switches: u64,
+    pub kill_switch_max_ms: f64,
+    /// Attempts of either kind that were refused, removed nothing or never completed.
+    pub failed: u64,
+}
+
+impl fmt::Display for HeavyMemberReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { journaled, refused, unanswered, replays, bystander } = *self;
+        let BystanderReport { cancels, cancel_max_ms, kill_switches, kill_switch_max_ms, failed } =
+            bystander;
+        write!(
+            formatter,
+            "Heavy member: {journaled} journaled, {refused} refused, {unanswered} unanswered, {replays} replays\n\
+             Bystander: {cancels} cancels within {cancel_max_ms:.3} ms, {kill_switches} kill switches \
+             within {kill_switch_max_ms:.3} ms, {failed} failed"
+        )
+    }
 }
 
 pub(crate) fn format_number(value: Option<f64>) -> String {
@@ -101,6 +138,7 @@ impl fmt::Display for BenchReport {
         for (subset, summary) in &requests.subsets {
             write_summary(formatter, &format!("  {subset:?}"), summary)?;
         }
+        self.heavy_member.iter().try_for_each(|report| writeln!(formatter, "{report}"))?;
         self.write_seconds(formatter)?;
         write_worst(formatter, "gateway", requests.gateways.iter())?;
         if !requests.refusals.is_empty() {

@@ -87,9 +87,17 @@ pub(crate) fn collect_results(
         let partition = symbol.get_partition(partition_count);
         outcome.faults.iter().any(|fault| fault.partitions.contains(&partition))
     };
+    let is_heavy = |symbol: &Symbol| {
+        symbol.get_partition(partition_count) == symbols[0].get_partition(partition_count)
+    };
     let classification = Classification {
         feed: &feed.into_inner().expect("no reader panics"),
         has_flood: workers.generators.iter().any(|worker| worker.is_flooder),
+        heavy_symbols: symbols
+            .iter()
+            .filter(|_| summary.heavy_member.is_some())
+            .map(is_heavy)
+            .collect(),
         faulted_symbols: symbols.iter().filter(|_| !outages.is_empty()).map(is_faulted).collect(),
         outages: outages.iter().map(|&(start, end)| start..end.unwrap_or(u64::MAX)).collect(),
     };
@@ -138,6 +146,7 @@ pub(crate) fn collect_results(
         steal_share: observations.steal_share,
         longest_activations: observations.longest_activations.clone(),
         faults,
+        heavy_member: summary.heavy_member,
         counters: summary.counters,
         journaled_requests: None,
         seconds: statistics.summarize_seconds().zip(0..).map(create_second).collect(),

@@ -289,6 +289,7 @@ fn start_workers(
             login: SessionPlan::new(&login, true),
             order_count: options.scale_count(REPLAY_ORDER_COUNT),
         }),
+        plan.heavy_member.map(Role::HeavyMember),
         options.stalled_subscriber.then(|| Role::StalledSubscriber(feed_login.clone())),
     ];
     // The auxiliaries come last and get no CPU of their own.

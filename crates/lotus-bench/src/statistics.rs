@@ -145,6 +145,10 @@ pub(crate) enum Subset {
     OtherFirmsOnFloodedInstrument,
     /// The instruments that are not flooded.
     OtherInstruments,
+    /// The partition of the heavy member, whose own requests are in no subset.
+    HeavyPartition,
+    /// The partitions without the heavy member.
+    OtherPartitions,
     /// Partitions whose leader no fault targeted.
     UnfaultedPartitions,
     /// Requests that were not scheduled during an outage.
@@ -156,6 +160,8 @@ pub(crate) struct Classification<'a> {
     pub feed: &'a FeedArrivals,
     /// Whether there is a flood, which is aimed at the symbol with index 0.
     pub has_flood: bool,
+    /// For each symbol, whether it is in the heavy member's partition. Empty without that member.
+    pub heavy_symbols: Vec<bool>,
     /// For each symbol, whether a fault targeted its partition's leader. Empty without faults.
     pub faulted_symbols: Vec<bool>,
     /// Nanoseconds from the start of the load.
@@ -231,6 +237,9 @@ impl Statistics {
                 0 => Subset::OtherFirmsOnFloodedInstrument,
                 _ => Subset::OtherInstruments,
             });
+        }
+        if let Some(&is_heavy) = classification.heavy_symbols.get(sample.symbol_index as usize) {
+            record_subset(if is_heavy { Subset::HeavyPartition } else { Subset::OtherPartitions });
         }
         if let Some(is_faulted) = classification.faulted_symbols.get(sample.symbol_index as usize) {
             if !is_faulted {
@@ -338,6 +347,7 @@ mod tests {
         let classification = Classification {
             feed: &feed,
             has_flood: true,
+            heavy_symbols: vec![],
             faulted_symbols: vec![],
             outages: vec![],
         };
@@ -377,8 +387,13 @@ mod tests {
     #[test]
     fn counts_late_refused_and_unanswered_requests_as_missed_at_their_gateway() {
         let feed = &FeedArrivals::new(1);
-        let classification =
-            Classification { feed, has_flood: false, faulted_symbols: vec![], outages: vec![] };
+        let classification = Classification {
+            feed,
+            has_flood: false,
+            heavy_symbols: vec![],
+            faulted_symbols: vec![],
+            outages: vec![],
+        };
         let mut statistics = Statistics::new(Duration::from_secs(1));
         for (gateway_index, outcome, outcome_us) in [
             (0, Outcome::Accepted, 5_000),

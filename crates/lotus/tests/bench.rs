@@ -177,6 +177,19 @@ fn disruptive_clients_leave_the_history_intact() {
 }
 
 #[test]
+fn heavy_member_sweeps_and_replays_while_a_bystander_cancels() {
+    let report = Workspace::new()
+        .run_bench("--scenario steady --scale 0.002 --seconds 3 --heavy-member iceberg-sweep");
+
+    assert!(report["heavy_member"]["journaled"].as_u64() > Some(0), "{report}");
+    for key in ["cancels", "kill_switches"] {
+        assert!(report["heavy_member"]["bystander"][key].as_u64() > Some(0), "{report}");
+    }
+    let get_offered = |subset: &str| report["subsets"][subset]["offered"].as_u64().unwrap();
+    assert_eq!(report["offered"], get_offered("heavy_partition") + get_offered("other_partitions"));
+}
+
+#[test]
 fn history_survives_a_wiped_owner_and_a_stalled_subscriber_with_tls() {
     let report = Workspace::new().run_bench(
         "--scenario hot --scale 0.005 --seconds 3 --stalled-subscriber --set force_tls=true \

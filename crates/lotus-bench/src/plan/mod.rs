@@ -12,7 +12,7 @@ pub use script::check_script;
 
 use crate::{
     BenchOptions, Scenario,
-    worker::{GeneratorPlan, SessionPlan, WorkloadPlan},
+    worker::{GeneratorPlan, HeavyMemberPlan, SessionPlan, WorkloadPlan},
     workload::{Operation, Step},
 };
 use anyhow::{Result, ensure};
@@ -71,6 +71,7 @@ pub(crate) struct Plan {
     pub probe_logins: Vec<Login>,
     pub feed_login: Login,
     pub replay_login: Option<Login>,
+    pub heavy_member: Option<HeavyMemberPlan>,
     /// What the cluster must list.
     pub reference_data: ReferenceData,
 }
@@ -118,7 +119,20 @@ impl Plan {
             "{session_count} sessions on {node_count} nodes exceed {MAX_SESSIONS_PER_NODE} per \
              node: raise --nodes, or lower --scale or --sessions"
         );
-        let needs_reserved_symbols = probe_count > 0 || options.replay_loop;
+        let plan_heavy_member = |kind| {
+            let logins =
+                [roster.take_firm(2)?, roster.take_firm(1)?, roster.take_firm(1)?].concat();
+            anyhow::Ok(HeavyMemberPlan {
+                kind,
+                partition: load.symbols[0].get_partition(partition_count),
+                logins: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),
+                scale: options.scale,
+                rate: options.heavy_rate,
+            })
+        };
+        let heavy_member = options.heavy_member.map(plan_heavy_member).transpose()?;
+        let needs_reserved_symbols =
+            probe_count > 0 || options.replay_loop || heavy_member.is_some();
         Ok(Self {
             load,
             reserved_symbols: match needs_reserved_symbols {
@@ -127,6 +141,7 @@ impl Plan {
             },
             probe_logins: roster.take_logins(probe_count)?,
             replay_login: roster.take_logins(options.replay_loop.into())?.pop(),
+            heavy_member,
             feed_login: roster.get_any_login()?,
             reference_data: roster.into_reference_data(),
         })

@@ -14,6 +14,8 @@ pub(super) struct Roster {
     free_logins: BTreeMap<SessionId, Login>,
     taken_logins: BTreeMap<SessionId, Login>,
     next_session: u32,
+    /// How many firms [`Self::take_firm`] has created.
+    added_firm_count: u32,
 }
 
 impl Roster {
@@ -21,7 +23,14 @@ impl Roster {
         let is_fixed = existing.is_some();
         let ReferenceData { instruments, logins, .. } = existing.unwrap_or_default();
         let free_logins = logins.into_iter().map(|login| (login.session, login)).collect();
-        Self { is_fixed, instruments, free_logins, taken_logins: BTreeMap::new(), next_session: 0 }
+        Self {
+            is_fixed,
+            instruments,
+            free_logins,
+            taken_logins: BTreeMap::new(),
+            next_session: 0,
+            added_firm_count: 0,
+        }
     }
 
     /// Returns how many more logins can be taken.
@@ -67,9 +76,11 @@ impl Roster {
     /// Takes `count` sessions of a new firm, or every session of a running cluster's last firm.
     pub fn take_firm(&mut self, count: usize) -> Result<Vec<Login>> {
         let Some(firm) = self.free_logins.values().map(|login| login.firm).max() else {
+            let firm = FirmId(FIRM_COUNT + self.added_firm_count);
+            self.added_firm_count += 1;
             let take_login = |_| {
                 let session = self.find_free_session();
-                self.take_login(session, FirmId(FIRM_COUNT))
+                self.take_login(session, firm)
             };
             return (0..count).map(take_login).collect();
         };

@@ -3,6 +3,8 @@
 //! Times are Unix nanoseconds unless a field says otherwise.
 
 use crate::{
+    HeavyMemberKind,
+    report::HeavyMemberReport,
     sample::{FeedArrival, Sample},
     workload::{Step, SyntheticPlan},
 };
@@ -104,6 +106,17 @@ pub(crate) struct SubscriberPlan {
     pub feed: Option<crate::feed::FeedPlan>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeavyMemberPlan {
+    pub kind: HeavyMemberKind,
+    pub partition: PartitionId,
+    /// Two sessions of the heavy firm, then one each of the counterparty and the bystander.
+    pub logins: Vec<SessionPlan>,
+    pub scale: f64,
+    /// `None` for the rate of `kind`.
+    pub rate: Option<f64>,
+}
+
 /// The job of one worker process.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Role {
@@ -115,6 +128,7 @@ pub(crate) enum Role {
         login: SessionPlan,
         order_count: usize,
     },
+    HeavyMember(HeavyMemberPlan),
     StalledSubscriber(SessionPlan),
 }
 
@@ -155,6 +169,7 @@ pub(crate) struct WorkerSummary {
     pub recovery_times: Vec<Option<u64>>,
     /// Longest time between two accepted probes of one partition, since the first fault.
     pub longest_probe_gap_ns: u64,
+    pub heavy_member: Option<HeavyMemberReport>,
 }
 
 impl WorkerSummary {
@@ -174,6 +189,7 @@ impl WorkerSummary {
     pub fn merge(&mut self, other: Self) {
         self.violations.extend(other.violations);
         other.counters.iter().for_each(|(name, count)| self.add_count(name, *count));
+        self.heavy_member = self.heavy_member.or(other.heavy_member);
         self.recovery_times.extend(other.recovery_times);
         self.longest_probe_gap_ns = self.longest_probe_gap_ns.max(other.longest_probe_gap_ns);
     }

@@ -6,6 +6,7 @@
 
 mod feed_source;
 mod generator;
+mod heavy_member;
 mod itch_subscriber;
 mod messages;
 mod prober;
@@ -123,6 +124,9 @@ pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> 
             replay_loop::ReplayLoop::new(environment, login, order_count)?,
             &instructions,
         ),
+        Role::HeavyMember(plan) => {
+            drive_worker(heavy_member::HeavyMember::new(environment, plan)?, &instructions)
+        }
         Role::StalledSubscriber(login) => drive_worker(
             stalled_subscriber::StalledSubscriber::new(environment, &login)?,
             &instructions,

@@ -4,7 +4,8 @@ use super::{Environment, Output, SessionPlan, WorkerSummary, storage::Recorder};
 use anyhow::{Result, bail};
 use lotus_check::{SentRequest, SessionEvent as RecordedEvent};
 use lotus_client::{
-    FixSessionState, OrderSession, Poller, SessionEvent, SessionOptions, SessionState,
+    FixSessionState, OrderSession, Poller, SessionEvent, SessionOptions, SessionPosition,
+    SessionState,
 };
 use lotus_types::{Action, PartitionId, Request, RequestId, SessionId, Symbol, Timestamp};
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
@@ -19,11 +20,18 @@ struct Session<Tag> {
     /// Where it last logged in, or where it will first try to.
     gateway_index: u16,
     has_sent: bool,
+    /// For each partition, the last report before a restart. A replay of it is not recorded again.
+    recorded_numbers: Vec<u64>,
     /// Requests in id order. A resolved one stays, with no tag, until it reaches the front.
     requests: VecDeque<(RequestId, Option<Tag>)>,
 }
 
 impl<Tag: Copy> Session<Tag> {
+    fn has_recorded(&self, event: &SessionEvent) -> bool {
+        let SessionEvent::Report { partition, report, .. } = event else { return false };
+        self.recorded_numbers.get(usize::from(partition.0)) >= Some(&report.number)
+    }
+
     fn find_tag(&mut self, request_id: RequestId, is_outcome: bool) -> Option<Tag> {
         // Ids are consecutive, except where a login raised them.
         let distance = request_id.0.checked_sub(self.requests.front()?.0.0)? as usize;
@@ -85,11 +93,8 @@ impl<Tag: Copy> Sessions<Tag> {
             fix_addresses.unwrap_or(&environment.order_addresses).into();
         let mut sessions = Vec::new();
         for (index, plan) in plans.iter().enumerate() {
-            let mut options = SessionOptions::new(gateways.clone(), plan.get_credentials());
-            options.first_gateway_index = choose_gateway(index);
+            let options = create_options(&gateways, plan, choose_gateway(index));
             let gateway_index = (options.first_gateway_index % gateways.len()) as u16;
-            // An open loop sends whatever is outstanding.
-            options.max_outstanding_count = usize::MAX;
             poller.add(match fix_addresses {
                 None => OrderSession::Native(SessionState::new(options, None, now, Timestamp(now))),
                 Some(_) => {
@@ -108,6 +113,7 @@ impl<Tag: Copy> Sessions<Tag> {
                 login_count: 0,
                 gateway_index,
                 has_sent: false,
+                recorded_numbers: Vec::new(),
                 requests,
             });
         }
@@ -156,6 +162,25 @@ impl<Tag: Copy> Sessions<Tag> {
 
     pub fn disconnect(&mut self, index: usize) {
         self.poller.get_mut(index).disconnect();
+    }
+
+    /// Logs a native session in again, as a new client at `position`. The session must have every
+    /// outcome and must have completed its replay.
+    pub fn restart(&mut self, index: usize, plan: &SessionPlan, position: SessionPosition) {
+        let numbers = &self
+            .poller
+            .get(index)
+            .get_position()
+            .expect("the session is native")
+            .last_report_numbers;
+        self.sessions[index].recorded_numbers.clone_from(numbers);
+        self.disconnect(index);
+        self.poller.flush();
+        let options = create_options(&self.gateways, plan, self.get_gateway_index(index).into());
+        let now = self.get_time();
+        let state = SessionState::new(options, Some(position), now, Timestamp(now));
+        *self.poller.get_mut(index) = OrderSession::Native(state);
+        self.connect(index);
     }
 
     /// Starts more of the initial logins, and returns whether all have every `ReplayComplete`.
@@ -228,7 +253,9 @@ impl<Tag: Copy> Sessions<Tag> {
         self.poller.poll(timeout, |index, time, event| {
             let session = &mut self.sessions[index];
             let id = session.id;
-            if let Some((partition, recorded)) = convert_event(&event, self.is_fix) {
+            if let Some((partition, recorded)) = convert_event(&event, self.is_fix)
+                && !session.has_recorded(&event)
+            {
                 self.recorder.get_partition(partition).record_session_event(id, recorded);
             }
             let mut tag = None;
@@ -281,6 +308,19 @@ impl<Tag: Copy> Sessions<Tag> {
         self.summary.add_count("session_logins", self.login_count);
         self.summary.add_count("session_disconnects", self.disconnect_count);
         Ok(self.summary)
+    }
+}
+
+fn create_options(
+    gateways: &Arc<[SocketAddr]>,
+    plan: &SessionPlan,
+    first_gateway_index: usize,
+) -> SessionOptions {
+    SessionOptions {
+        first_gateway_index,
+        // An open loop sends whatever is outstanding.
+        max_outstanding_count: usize::MAX,
+        ..SessionOptions::new(gateways.clone(), plan.get_credentials())
     }
 }
 
