@@ -57,7 +57,7 @@ impl Node {
     ) {
         if let Some((partition, history)) = self.capture_history(partition) {
             let find = move || reply(history.find_trades(query));
-            drop(partition.system.spawn_job(JobQueue::Bulk, Waker::noop(), find));
+            drop(partition.system.spawn_job(JobQueue::Scan, Waker::noop(), find));
         }
     }
 

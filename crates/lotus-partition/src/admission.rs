@@ -19,6 +19,13 @@ pub(crate) struct Submission {
     pub deadline: Time,
     /// When it reached the leader.
     pub enqueue_time: Time,
+    /// The order that a cancel may remove, which the sequencer determines.
+    pub live_target: Option<OrderId>,
+}
+
+/// Iterates over the ids that a cancel names, in the order in which the ledger tries them.
+pub(crate) fn iterate_order_ids(cancel: &RequestCommand) -> impl Iterator<Item = OrderId> {
+    std::iter::once(cancel.action.get_order_id()).chain(cancel.previous_order_ids.iter().copied())
 }
 
 impl Submission {
@@ -92,8 +99,7 @@ impl QueuedOrders {
 
     /// Returns the last queued request that creates one of the ids that `cancel` names.
     pub fn find_target(&self, cancel: &Submission) -> Option<RequestId> {
-        let order_ids = cancel.command.previous_order_ids.iter().copied();
-        (order_ids.chain([cancel.command.action.get_order_id()]))
+        iterate_order_ids(&cancel.command)
             .filter_map(|order_id| self.creators.get(&cancel.get_order_key(order_id)).copied())
             .max()
     }
@@ -115,7 +121,7 @@ struct Proposal {
     command_count: u32,
 }
 
-/// The entries that are proposed but not committed, and how long a commit takes.
+/// The entries that are proposed but not applied, and how long a commit takes.
 #[derive(Default)]
 pub(super) struct CommitWindow {
     proposals: VecDeque<Proposal>,
@@ -133,12 +139,12 @@ impl CommitWindow {
     /// after a stall.
     pub fn handle_commit(
         &mut self,
-        commit_index: u64,
+        applied_index: u64,
         now: Time,
         max_latency: Duration,
         latencies: &Histogram,
     ) {
-        while let Some(proposal) = self.proposals.pop_front_if(|front| front.index <= commit_index)
+        while let Some(proposal) = self.proposals.pop_front_if(|front| front.index <= applied_index)
         {
             self.command_count -= proposal.command_count;
             latencies.record_interval(proposal.time, now);
@@ -182,6 +188,7 @@ mod tests {
             origin: (NodeId(0), 0),
             deadline: Time::MAX,
             enqueue_time: Time::ZERO,
+            live_target: None,
         }
     }
 

@@ -11,7 +11,7 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessOptions, Restart, Supervisor,
 };
-use lotus_types::Instrument;
+use lotus_types::{Instrument, OrderId, SessionId};
 use smallvec::SmallVec;
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
@@ -48,6 +48,19 @@ pub(crate) struct Owners {
 impl Owners {
     pub(super) fn new(supervisor: Supervisor) -> Self {
         Self { supervisor, addresses: RefCell::default() }
+    }
+
+    /// Returns whether the applied state has this live order.
+    pub(super) fn contains_order(
+        &self,
+        index: InstrumentIndex,
+        session: SessionId,
+        order_id: OrderId,
+    ) -> bool {
+        let contains = |book: &Book| book.contains_order(session, order_id);
+        self.get(index)
+            .borrow_state()
+            .is_some_and(|owner| owner.book.as_ref().is_some_and(contains))
     }
 
     pub(super) fn get(&self, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {

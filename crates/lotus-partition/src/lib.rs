@@ -17,6 +17,7 @@
 //! [`History`] recomputes past states and output from the log, and [`audit`] does so offline.
 
 mod admission;
+mod allowances;
 mod applier;
 pub mod audit;
 mod barriers;
@@ -36,6 +37,8 @@ mod snapshots;
 mod state;
 mod status;
 mod streams;
+#[cfg(test)]
+mod testing;
 
 pub use applier::Applier;
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
@@ -125,12 +128,7 @@ impl Partition {
         let supervisor_handle = supervisor.get_handle();
         let group = replicas.start_group(&supervisor, GroupId(id.0));
         let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
-        let applier_options = ProcessOptions {
-            // Replay requests. A gateway has at most one for each of its sessions.
-            normal_capacity: 1 << 18,
-            normal_class: Class::Background,
-            ..ProcessOptions::with_class(Class::Urgent)
-        };
+        let applier_options = ProcessOptions::with_class(Class::Urgent);
         let flush_options = ProcessOptions::with_class(Class::Flush);
         let partition = Rc::new(Self {
             id,

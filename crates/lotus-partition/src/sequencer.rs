@@ -1,11 +1,12 @@
 //! Admits requests and gathers the commands of one scheduler turn into one log entry.
 //!
-//! Priority and expiry apply only before the log. So when too much is uncommitted, the sequencer
+//! Priority and expiry apply only before the log. So when too much is unapplied, the sequencer
 //! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
 //! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
 
 use super::Partition;
-use super::admission::{CommitWindow, QueuedOrders, Submission};
+use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids};
+use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
@@ -38,12 +39,13 @@ pub(super) struct Sequencer {
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
     barriers: Barriers,
+    pub allowances: Allowances,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
     /// From a request's arrival at the leader until it is in a batch.
     queue_latency: Histogram,
-    /// From the proposal of an entry until the applier learns of its commit.
+    /// From the proposal of an entry until the slice that finishes applying it.
     commit_latency: Histogram,
 }
 
@@ -58,6 +60,7 @@ impl Sequencer {
             queued: QueuedOrders::new(partition.hash_seed),
             mailbox_request_count: 0,
             barriers: Barriers::default(),
+            allowances: Allowances::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),
@@ -79,18 +82,26 @@ impl Sequencer {
         self.unblock_owners();
     }
 
-    pub fn handle_commit(&mut self, commit_index: u64, now: Time) {
+    /// Entries leave the window only once they are applied, so that orders behind a long command
+    /// expire in their mailboxes instead of being acknowledged late.
+    pub fn handle_commit(&mut self, applied_index: u64, now: Time) {
         self.is_low_on_space = self.partition.group.is_low_on_space();
         let max_latency = self.partition.options.order_deadline / 4;
-        self.window.handle_commit(commit_index, now, max_latency, &self.commit_latency);
+        self.window.handle_commit(applied_index, now, max_latency, &self.commit_latency);
         if !self.is_window_full(now) {
             self.unblock_owners();
         }
     }
 
     /// Sequences a request, puts it into its owner's mailbox, or refuses it.
+    /// `is_live` tells whether the applied state has an order of its session and instrument.
     #[inline(always)]
-    pub fn admit_request(&mut self, mut submission: Submission, now: Time) {
+    pub fn admit_request(
+        &mut self,
+        mut submission: Submission,
+        now: Time,
+        is_live: impl Fn(OrderId) -> bool,
+    ) {
         if self.partition.options.has_bug(PlantedBug::IgnoreDeadline) {
             submission.deadline = Time::MAX;
         }
@@ -101,6 +112,11 @@ impl Sequencer {
             }
             // An order is sequenced only while the time left covers a typical commit.
             submission.deadline = submission.deadline - self.window.get_typical_latency();
+        } else if let Action::Cancel { order_id, .. } = *action {
+            submission.live_target = match self.has_restrictions(now) {
+                true => iterate_order_ids(&submission.command).find(|&id| is_live(id)),
+                false => Some(order_id),
+            };
         }
         let direct_capacity = self.partition.options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR;
         let must_wait = self.mailbox_request_count > 0
@@ -201,19 +217,38 @@ impl Sequencer {
             self.refuse(&submission, RefuseReason::Overtaken);
         } else if self.is_commit_limit_reached(&submission.command.action) {
             self.refuse(&submission, RefuseReason::Overloaded);
+        } else if self.has_restrictions(now)
+            && let Err(delay) = self.allowances.check_request(
+                &submission.command,
+                submission.firm,
+                self.is_low_on_space,
+                now,
+                submission.live_target,
+            )
+        {
+            self.decline(&submission, DeclineReason::Throttled(delay));
         } else {
             self.queue_latency.record_interval(submission.enqueue_time, now);
             self.append_command(&Command::Request(submission.command));
         }
     }
 
+    #[inline(always)]
+    fn has_restrictions(&self, now: Time) -> bool {
+        self.is_low_on_space || self.allowances.has_restrictions(now)
+    }
+
     fn refuse(&self, submission: &Submission, reason: RefuseReason) {
+        self.decline(submission, DeclineReason::Refused(reason));
+    }
+
+    fn decline(&self, submission: &Submission, reason: DeclineReason) {
         let (gateway, nonce) = submission.origin;
         let declined = Downstream::Declined {
             session: submission.command.session,
             session_epoch: submission.command.session_epoch,
             request_id: submission.command.request_id,
-            reason: DeclineReason::Refused(reason),
+            reason,
         };
         let stream = StreamId { partition: self.partition.id, nonce };
         send_downstream(&self.partition.peers, gateway, stream, &declined);

@@ -15,11 +15,13 @@ pub(super) enum Snapshotter {
 impl Snapshotter {
     pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
         match self {
-            Self::Idle(schedule) if ledger.applied_bytes >= schedule.due_bytes => {
-                *self = Self::Due(ledger.applied_index, Time::ZERO);
+            Self::Idle(schedule) if schedule.is_due(ledger) => {
+                // Few bytes can have caused the work, and those would not be archived soon.
+                partition.group.request_archiving();
+                *self = Self::Due(ledger.applied_index + u64::from(ledger.is_paused()), Time::ZERO);
             }
             Self::Due(index, time)
-                if partition.group.get_archived_index() >= *index
+                if partition.group.get_archived_index().min(ledger.applied_index) >= *index
                     && partition.system.get_time() >= *time =>
             {
                 let log = LogView::capture(&partition.group, *index);

@@ -1,6 +1,7 @@
 //! A replica's live state, and the step that applies committed entries to it.
 
 use super::Partition;
+use super::allowances::Meter;
 use super::instrument::OwnedBooks;
 use super::publication::Publisher;
 use super::snapshots::Snapshotter;
@@ -11,8 +12,9 @@ use lotus_ledger::{
     ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
 };
 use lotus_options::PlantedBug;
-use lotus_types::{FeedMessage, NodeId, SessionId};
+use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
 use std::rc::Rc;
+use std::time::Duration;
 
 /// About this many commands are applied before other processes and the sockets get a turn.
 const COMMANDS_PER_SLICE: u32 = 2048;
@@ -24,6 +26,7 @@ pub(super) struct PartitionState {
     pub reports: Ring<RoutedReport>,
     pub publisher: Publisher,
     pub snapshotter: Snapshotter,
+    meter: Meter,
     /// The feed messages of the current slice.
     feed_messages: Vec<FeedMessage>,
 }
@@ -48,17 +51,33 @@ impl PartitionState {
             ledger: replay.ledger,
             reports,
             snapshotter,
+            meter: Meter::default(),
             publisher: Publisher::new(feed),
             feed_messages: Vec::new(),
         }
     }
 
-    pub fn capture_history(&self, partition: &Partition) -> History {
-        History {
-            log: LogView::capture(&partition.group, self.ledger.applied_index),
+    /// Returns `None` while the archive lags too far.
+    pub fn capture_history(&self, partition: &Partition) -> Option<History> {
+        Some(History {
+            log: LogView::try_capture(&partition.group, self.ledger.applied_index)?,
             skips: self.ledger.get_skipped().to_vec(),
             hash_seed: partition.hash_seed,
-        }
+        })
+    }
+
+    /// Moves the meter's charges to the firms' accounts.
+    fn charge_firms(&mut self, partition: &Partition) {
+        let age_ns = partition.get_wall_time().0.saturating_sub(self.ledger.get_log_time().0);
+        let (age, now) = (Duration::from_nanos(age_ns), partition.system.get_time());
+        charge_reductions(self.meter.charges.len() / 4);
+        let charges = self.meter.charges.drain(..);
+        let _ = partition.sequencer.call(|sequencer, _| {
+            for charge in charges {
+                let firm = self.ledger.sessions.get_firm(charge.session);
+                sequencer.allowances.charge_firm(firm, charge, age, now);
+            }
+        });
     }
 
     /// Applies the next committed entries and releases their output.
@@ -67,9 +86,9 @@ impl PartitionState {
         partition: &Rc<Partition>,
         streams: &mut Streams,
     ) -> Result<Progress, ApplyError> {
-        let Self { ledger, reports, feed_messages, .. } = self;
+        let Self { ledger, reports, feed_messages, meter, .. } = self;
         let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
-        let mut sink = LiveSink { partition, streams, reports, feed_messages };
+        let mut sink = LiveSink { partition, streams, reports, feed_messages, meter };
         let (commit_index, mut command_count) = (partition.group.get_commit_index(), 0);
         let progress = loop {
             if ledger.applied_index >= commit_index {
@@ -97,6 +116,9 @@ impl PartitionState {
         self.publisher.publish(partition, ledger, reports, feed_messages);
         feed_messages.clear();
         partition.group.set_applied_index(ledger.applied_index);
+        if !self.meter.charges.is_empty() {
+            self.charge_firms(partition);
+        }
         Ok(progress)
     }
 }
@@ -106,6 +128,7 @@ struct LiveSink<'a> {
     streams: &'a mut Streams,
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
+    meter: &'a mut Meter,
 }
 
 impl OutputSink for LiveSink<'_> {
@@ -114,7 +137,13 @@ impl OutputSink for LiveSink<'_> {
     }
 
     #[inline(always)]
+    fn handle_request(&mut self, request: &AppliedRequest) {
+        self.meter.handle_request(request);
+    }
+
+    #[inline(always)]
     fn handle_report(&mut self, routed: &RoutedReport) {
+        self.meter.handle_report(routed.session, &routed.report.kind);
         self.reports.push(routed.position, routed.clone());
         self.streams.send_report(routed);
     }

@@ -90,8 +90,16 @@ impl Applier {
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
             sequencer.admit_request(
-                Submission { command, firm, origin, deadline, enqueue_time: now },
+                Submission {
+                    command,
+                    firm,
+                    origin,
+                    deadline,
+                    enqueue_time: now,
+                    live_target: None,
+                },
                 now,
+                |order_id| self.partition.owners.contains_order(instrument, session, order_id),
             );
         });
     }

@@ -12,9 +12,8 @@ use super::state::{PartitionState, Progress};
 use super::streams::Streams;
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::status::PartitionPhase;
-use lotus_frames::{Downstream, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger};
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Lane, Outcome, Process, Time};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,8 +43,6 @@ pub struct Applier {
     generation_term: Option<u64>,
     streams: Streams,
     replays: Replays,
-    /// Until then, replay queries wait in the mailbox.
-    next_replay_time: Time,
     skip_votes: SkipVotes,
     market: MarketController,
 }
@@ -59,7 +56,6 @@ impl Applier {
             generation_term: None,
             streams: Streams::new(partition.id, partition.peers.clone()),
             replays: Replays::default(),
-            next_replay_time: Time::ZERO,
             skip_votes: SkipVotes::default(),
             market: MarketController::default(),
             partition,
@@ -105,7 +101,7 @@ impl Applier {
     }
 
     pub(crate) fn capture_history(&self) -> Option<History> {
-        Some(self.get_state()?.capture_history(&self.partition))
+        self.get_state()?.capture_history(&self.partition)
     }
 
     pub(super) fn propose_commands<I: IntoIterator<Item = Command>>(
@@ -144,9 +140,12 @@ impl Applier {
     }
 
     fn queue_replay(&mut self, query: ReplayQuery) {
-        if self.partition.applier.send(Lane::Normal, query).is_err() {
-            self.streams.close(query.gateway);
+        let Phase::Running(state) = &self.phase else { return };
+        match query.find_loss(&state.ledger) {
+            Some(evidence) => self.partition.group.report_loss(&evidence),
+            None => self.replays.insert_query(query, &state.ledger),
         }
+        self.partition.applier.wake();
     }
 
     /// If the sequencer is down, this process is about to be restarted with it.
@@ -178,11 +177,11 @@ impl Applier {
 
     /// Follows the replica's leadership. Serving starts only with everything committed applied.
     fn update_serving(&mut self, progress: Progress, now: Time) {
-        let (term, commit_index) =
-            (self.partition.group.get_serving_term(), self.partition.group.get_commit_index());
+        let term = self.partition.group.get_serving_term();
+        let applied_index = self.get_state().map_or(0, |state| state.ledger.applied_index);
         if self.serving_term.is_some() {
             let sequencer_term = self.call_sequencer(|sequencer| {
-                sequencer.handle_commit(commit_index, now);
+                sequencer.handle_commit(applied_index, now);
                 sequencer.get_term()
             });
             if term != self.serving_term || sequencer_term != Some(term) {
@@ -230,7 +229,7 @@ impl Applier {
     fn start_rebuild(&mut self) {
         self.stop_serving();
         self.has_caught_up = false;
-        self.replays = Replays::default();
+        self.replays.reset(&self.partition);
         let Partition { group, system, applier, options, hash_seed, .. } = &*self.partition;
         group.set_eligible(false);
         let log = LogView::capture(group, group.get_commit_index());
@@ -292,15 +291,17 @@ impl Applier {
             }
             Ok(progress) => {
                 state.snapshotter.poll(&state.ledger, partition)?;
-                let queries = self.replays.poll_job(state, partition)?;
-                self.replays.retry_time.inspect(|time| context.set_timer(*time));
+                if self.replays.is_active()
+                    && let Some(time) = self.replays.poll(state, partition, &mut self.streams)?
+                {
+                    context.set_timer(time);
+                }
                 if progress == Progress::Behind {
                     // A timer in the past fires in the next turn, after the sockets were served.
                     context.set_timer(context.get_time());
                 } else if !std::mem::replace(&mut self.has_caught_up, true) {
                     partition.group.set_eligible(true);
                 }
-                queries.into_iter().for_each(|query| self.queue_replay(query));
                 self.update_serving(progress, context.get_time());
                 if let Some(deadline) = self.poll_market(context.get_time()) {
                     context.set_timer(deadline);
@@ -319,38 +320,10 @@ impl Applier {
 }
 
 impl Process for Applier {
-    type Message = ReplayQuery;
+    type Message = std::convert::Infallible;
 
     fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
         self.start_rebuild();
-        Ok(())
-    }
-
-    fn handle_message(&mut self, query: ReplayQuery, context: &mut Context<Self>) -> Outcome {
-        if self.streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
-            return Ok(());
-        }
-        if let Some(evidence) = self.get_state().and_then(|state| query.find_loss(&state.ledger)) {
-            self.partition.group.report_loss(&evidence);
-        } else if let Some(gap) =
-            self.get_state().and_then(|state| self.replays.find_gap(query, &state.ledger))
-        {
-            self.streams.send(query.gateway, &gap);
-            self.streams.flush();
-        } else if let Phase::Running(state) = &self.phase
-            && let Some(reports) = self.replays.find_chunk(query, state, &self.partition)
-        {
-            let now = context.get_time();
-            self.next_replay_time =
-                self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * reports.len() as u32;
-            self.streams
-                .send(query.gateway, &Downstream::Replayed { session: query.session, reports });
-            self.streams.flush();
-            if self.next_replay_time - now > Duration::from_micros(500) {
-                context.set_lane_open(Lane::Normal, false);
-                context.set_timer(self.next_replay_time);
-            }
-        }
         Ok(())
     }
 
@@ -361,10 +334,6 @@ impl Process for Applier {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
-        context.set_lane_open(Lane::Normal, now >= self.next_replay_time);
-        if now < self.next_replay_time {
-            context.set_timer(self.next_replay_time);
-        }
         match self.phase {
             Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
             Phase::AwaitingHistory(_) => self.start_rebuild(),

@@ -1,7 +1,7 @@
 //! A firm's old drop copies, and a day's trades. These block, so they run as background jobs.
 
 use super::queries::MAX_RESULT_COUNT;
-use super::{History, HistoryError, apply_log};
+use super::{History, HistoryError, apply_log_slices};
 use lotus_ledger::{Ledger, OutputSink, RoutedReport};
 use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ pub struct TradeSide {
 pub struct TradePage {
     /// In log order.
     pub sides: Vec<TradeSide>,
-    /// The log index after which the next page starts, unless this page is the last.
+    /// The number of the partition's reports before the next page, unless this page is the last.
     pub next_index: Option<u64>,
     /// Whether the page reaches the end of the day.
     pub has_day_ended: bool,
@@ -65,27 +65,19 @@ impl History {
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
         let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
-        apply_log(
-            &mut replay,
-            &self.log,
-            &mut Collector(Vec::new()),
-            |replay, Collector(reports)| {
-                for (session, report) in reports.drain(..) {
-                    if replay.ledger.sessions.get_firm(session) == firm {
-                        number += 1;
-                        copies.extend(numbers.contains(&number).then_some(DropCopy {
-                            number,
-                            session,
-                            report,
-                        }));
-                    }
+        let mut collector = Collector(Vec::new());
+        apply_log_slices(&mut replay, &self.log, &mut collector, |ledger, Collector(reports)| {
+            for (session, report) in reports.drain(..) {
+                if ledger.sessions.get_firm(session) == firm {
+                    number += 1;
+                    let copy = DropCopy { number, session, report };
+                    copies.extend(numbers.contains(&number).then_some(copy));
                 }
-                // A generation starts in an entry of its own.
-                number = number.max(replay.ledger.generations.get_current_number());
-                Ok(number + 1 < end
-                    && (copies.is_empty() || replay.ledger.applied_bytes < end_bytes))
-            },
-        )?;
+            }
+            // A generation starts in an entry of its own.
+            number = number.max(ledger.generations.get_current_number());
+            number + 1 < end && (copies.is_empty() || ledger.applied_bytes < end_bytes)
+        })?;
         Ok(copies)
     }
 
@@ -93,11 +85,13 @@ impl History {
     pub fn find_trades(&self, query: TradeQuery) -> Result<TradePage, HistoryError> {
         struct Collector {
             day_number: u32,
+            after_position: u64,
             executions: Vec<(u32, SessionId, LabeledReport)>,
         }
         impl OutputSink for Collector {
             fn handle_report(&mut self, routed: &RoutedReport) {
                 if matches!(routed.report.kind, ReportKind::Executed { .. })
+                    && routed.position > self.after_position
                     && !routed.report.symbol.is_reserved()
                 {
                     self.executions.push((
@@ -112,22 +106,22 @@ impl History {
                 self.day_number = boundary.day_number + 1;
             }
         }
-        let is_early_enough = |Ledger { trading_day, applied_index, sessions, .. }: &Ledger| {
+        let is_early_enough = |Ledger { trading_day, sessions, .. }: &Ledger| {
             let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
             let position = (trading_day.get_day_number(), sessions.get_report_count());
-            *applied_index <= query.after_index || position <= (query.day_number, day_start)
+            position.1 <= query.after_index || position <= (query.day_number, day_start)
         };
         let mut replay = self.start_replay(is_early_enough)?;
         if !is_early_enough(&replay.ledger) {
             return Err(self.explain_late_start(&replay));
         }
         let day_number = replay.ledger.trading_day.get_day_number();
-        let mut collector = Collector { day_number, executions: Vec::new() };
+        let mut collector =
+            Collector { day_number, after_position: query.after_index, executions: Vec::new() };
         let (mut sides, mut start_bytes) = (Vec::new(), replay.ledger.applied_bytes);
-        apply_log(&mut replay, &self.log, &mut collector, |replay, collector| {
-            let Ledger { applied_index, applied_bytes, ref sessions, .. } = replay.ledger;
-            if applied_index <= query.after_index {
-                collector.executions.clear();
+        apply_log_slices(&mut replay, &self.log, &mut collector, |ledger, collector| {
+            let Ledger { applied_bytes, ref sessions, .. } = *ledger;
+            if sessions.get_report_count() <= query.after_index {
                 start_bytes = applied_bytes;
             }
             for (day_number, session, execution) in collector.executions.drain(..) {
@@ -136,13 +130,14 @@ impl History {
                     sides.push(TradeSide { firm, session, execution });
                 }
             }
-            Ok(collector.day_number <= query.day_number
+            collector.day_number <= query.day_number
                 && sides.len() < MAX_RESULT_COUNT
-                && applied_bytes - start_bytes < MAX_LOG_BYTES)
+                && applied_bytes - start_bytes < MAX_LOG_BYTES
         })?;
         let (index, has_day_ended) =
             (replay.ledger.applied_index, collector.day_number > query.day_number);
-        let next_index = (!has_day_ended && index < self.log.get_last_index()).then_some(index);
+        let next_index = (!has_day_ended && index < self.log.get_last_index())
+            .then(|| replay.ledger.sessions.get_report_count());
         Ok(TradePage { sides, next_index, has_day_ended })
     }
 }

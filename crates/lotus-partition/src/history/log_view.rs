@@ -7,6 +7,10 @@ use lotus_ledger::{CommandPosition, EntryHeader};
 use lotus_replication::Group;
 use std::ops::ControlFlow;
 
+/// The unarchived entries that a query may capture. A working archive lags by under half of this.
+const MAX_TAIL_LENGTH: u64 = 1 << 14;
+const ENTRIES_PER_REDUCTION: u64 = 8;
+
 /// The entries up to `last_index`: those in the archive, which can have gaps, then `tail`.
 #[derive(Clone)]
 pub(crate) struct LogView {
@@ -30,6 +34,15 @@ impl LogView {
             .map_while(|index| group.get_committed_entry(index))
             .collect();
         Self::new(group.get_archive(), archived_index, tail)
+    }
+
+    /// Like [`capture`](Self::capture), unless that would hold up the scheduler.
+    pub fn try_capture(group: &Group, last_index: u64) -> Option<Self> {
+        let tail_length = last_index.saturating_sub(group.get_archived_index());
+        (tail_length <= MAX_TAIL_LENGTH).then(|| {
+            lotus_types::charge_reductions((tail_length / ENTRIES_PER_REDUCTION) as usize);
+            Self::capture(group, last_index)
+        })
     }
 
     pub fn get_last_index(&self) -> u64 {

@@ -9,16 +9,21 @@ mod log_view;
 mod queries;
 mod rebuild;
 mod replay;
+mod report_scans;
 mod ring;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use closed_days::ClosedDays;
 pub use closed_days::RetentionOptions;
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, get_skipped_position};
 pub use queries::History;
-pub(crate) use queries::{FoundReports, ReplayRequest};
 pub(crate) use rebuild::{Rebuilt, SnapshotSchedule, rebuild_partition, write_due_snapshots};
-pub(crate) use replay::{apply_log, load_latest_state, load_snapshot};
+pub(crate) use replay::{apply_log, apply_log_slices, load_latest_state, load_snapshot};
+pub(crate) use report_scans::{
+    FoundReports, MAX_STEP_REPORT_COUNT, ReplayRequest, ReportChunks, ReportScanner, StepResults,
+};
 pub use ring::Ring;
 
 use lotus_ledger::ApplyError;

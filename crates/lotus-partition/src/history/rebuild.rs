@@ -1,25 +1,44 @@
 //! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
 
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
-use lotus_ledger::{CommandPosition, OutputSink, Replay, RoutedReport};
+use lotus_ledger::{CommandPosition, Ledger, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_types::FeedMessage;
 
 /// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
 /// the share of the disk that snapshots take and the replay that follows one.
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
+/// Limits that growth, and with it the time of a restart, unless the snapshot itself is larger.
+const MAX_INTERVAL_BYTES: u64 = 64 << 20;
+/// Replaying a report takes about as long as replaying this much of an ordinary log.
+const LOG_BYTES_PER_REPORT: u64 = 16;
 
 /// When the next snapshot is due. It depends on the log alone, so all replicas agree.
+///
+/// Bytes measure commands. Reports measure events, because an event without a report accompanies a
+/// trade or a command.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SnapshotSchedule {
-    /// The snapshot follows the entry that brings the ledger's `applied_bytes` to this value.
-    pub due_bytes: u64,
+    due_bytes: u64,
+    due_report_count: u64,
 }
 
 impl SnapshotSchedule {
-    fn compute(applied_bytes: u64, snapshot_length: usize, options: &VenueOptions) -> Self {
-        let interval = snapshot_length as u64 * LOG_BYTES_PER_SNAPSHOT_BYTE;
-        Self { due_bytes: applied_bytes + interval.max(options.snapshot_interval_bytes) }
+    fn compute(ledger: &Ledger, snapshot_length: usize, options: &VenueOptions) -> Self {
+        let length = snapshot_length as u64;
+        let interval = (length * LOG_BYTES_PER_SNAPSHOT_BYTE).min(MAX_INTERVAL_BYTES.max(length));
+        let interval = interval.max(options.snapshot_interval_bytes);
+        Self {
+            due_bytes: ledger.applied_bytes + interval,
+            due_report_count: ledger.sessions.get_report_count() + interval / LOG_BYTES_PER_REPORT,
+        }
+    }
+
+    /// Returns whether a snapshot is due at or before the last entry that `ledger` has started.
+    #[inline]
+    pub fn is_due(&self, ledger: &Ledger) -> bool {
+        ledger.applied_bytes >= self.due_bytes
+            || ledger.sessions.get_report_count() >= self.due_report_count
     }
 }
 
@@ -69,8 +88,7 @@ pub(crate) fn rebuild_partition(
     };
     rings.reports.reset(replay.ledger.sessions.get_report_count() + 1);
     rings.feed.reset(replay.ledger.feed_number + 1);
-    let schedule =
-        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    let schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
     apply_log(&mut replay, log, &mut rings, |_, _| Ok(true))?;
     Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
 }
@@ -85,12 +103,11 @@ pub(crate) fn write_due_snapshots(
 ) -> Result<SnapshotSchedule, HistoryError> {
     let mut replay = load_latest_state(log, hash_seed, |_| true)?;
     replay.ledger.set_skips(skips)?;
-    let mut schedule =
-        SnapshotSchedule::compute(replay.ledger.applied_bytes, replay.snapshot_length, options);
+    let mut schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
     apply_log(&mut replay, log, &mut (), |replay, _| {
         let ledger = &replay.ledger;
         let boundary = ledger.trading_day.get_last_boundary();
-        let is_due = ledger.applied_bytes >= schedule.due_bytes
+        let is_due = schedule.is_due(ledger)
             || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index);
         // A snapshot beyond the archive could outlive the entries that it needs to be verified.
         if is_due && ledger.applied_index <= log.archived_index {
@@ -100,7 +117,7 @@ pub(crate) fn write_due_snapshots(
                 Err(error) if error.is_disk_full() => tracing::warn!(%error, "omitting a snapshot"),
                 result => result?,
             }
-            schedule = SnapshotSchedule::compute(ledger.applied_bytes, snapshot.len(), options);
+            schedule = SnapshotSchedule::compute(ledger, snapshot.len(), options);
         }
         Ok(true)
     })?;

@@ -60,3 +60,24 @@ pub(crate) fn apply_log<S: OutputSink>(
         })
     })
 }
+
+/// Like [`apply_log`], but also asks `should_continue` inside a long entry. A later call continues
+/// where this one stopped.
+pub(crate) fn apply_log_slices<S: OutputSink>(
+    replay: &mut Replay,
+    log: &LogView,
+    sink: &mut S,
+    mut should_continue: impl FnMut(&Ledger, &mut S) -> bool,
+) -> Result<(), HistoryError> {
+    const SLICE_COST: u32 = 1024;
+    let Replay { ledger, books, .. } = replay;
+    log.visit_entries(ledger.applied_index + 1, |entry| {
+        while ledger.applied_index < entry.index {
+            ledger.apply_entry_slice(entry.index, &entry.data, books, sink, SLICE_COST)?;
+            if !should_continue(ledger, sink) {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    })
+}

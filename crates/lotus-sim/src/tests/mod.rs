@@ -1,6 +1,7 @@
 //! Fixed seeds and scripted scenarios.
 
 mod administration;
+mod allowances;
 mod control_log;
 mod data_loss;
 mod disconnect;

@@ -1,0 +1,136 @@
+//! What each firm may cost a partition (`journal/firm-allowances.md`).
+//!
+//! Work is charged after it is applied, so a firm can run into debt. Every replica keeps the
+//! accounts, so a debt outlives a failover. They decide only what is sequenced, and are not logged.
+
+mod filter;
+mod meter;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use meter::{Charge, ChargeKind, Meter};
+
+use filter::{CancelFilter, FirmState};
+use lotus_ledger::RequestCommand;
+use lotus_runtime::Time;
+use lotus_types::{FirmId, OrderId, charge_reductions};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// 100,000 events at once, and 50,000 per second.
+const EVENT_ALLOWANCE: Allowance =
+    Allowance { interval: Duration::from_micros(20), burst: Duration::from_secs(2) };
+/// 10,000 no-op cancels at once, and 1,000 per second.
+const NO_OP_ALLOWANCE: Allowance =
+    Allowance { interval: Duration::from_millis(1), burst: Duration::from_secs(10) };
+/// The filter stops this long after its last cause, at the latest.
+const MAX_FILTER_DURATION: Duration = Duration::from_mins(1);
+/// The retry hint of a filtered cancel. Its order may be one that is not yet applied.
+const FILTER_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A token bucket's parameters. The bucket itself is the time at which it is full again.
+struct Allowance {
+    /// The time in which one token is refilled.
+    interval: Duration,
+    burst: Duration,
+}
+
+impl Allowance {
+    fn add_charge(&self, full_time: Time, count: u32, time: Time) -> Time {
+        full_time.max(time) + self.interval * count
+    }
+
+    fn get_debt_end(&self, full_time: Time) -> Time {
+        full_time - self.burst
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    event_bucket: Time,
+    no_op_bucket: Time,
+    /// Until then, the filter sees every request of the firm.
+    filter_end: Time,
+    filter_state: FirmState,
+}
+
+impl Account {
+    fn extend_filter(&mut self, end: Time, now: Time) {
+        if now >= self.filter_end {
+            self.filter_state.restart();
+        }
+        self.filter_end = self.filter_end.max(end);
+    }
+
+    fn get_restriction_end(&self) -> Time {
+        self.filter_end.max(EVENT_ALLOWANCE.get_debt_end(self.event_bucket))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Allowances {
+    accounts: FxHashMap<FirmId, Account>,
+    filter: CancelFilter,
+    /// From then on, no firm is in debt or filtered.
+    restriction_end: Time,
+}
+
+impl Allowances {
+    /// Charges for a command that was sequenced `age` ago, which is long on a standby that catches up.
+    pub fn charge_firm(&mut self, firm: FirmId, charge: Charge, age: Duration, now: Time) {
+        let (account, time) = (self.accounts.entry(firm).or_default(), now - age);
+        match charge.kind {
+            ChargeKind::Event => {
+                account.event_bucket =
+                    EVENT_ALLOWANCE.add_charge(account.event_bucket, charge.count, time);
+            }
+            ChargeKind::NoOp => {
+                let full_time =
+                    NO_OP_ALLOWANCE.add_charge(account.no_op_bucket, charge.count, time);
+                account.no_op_bucket = full_time.min(now + MAX_FILTER_DURATION);
+                if now < NO_OP_ALLOWANCE.get_debt_end(account.no_op_bucket) {
+                    account.extend_filter(account.no_op_bucket, now);
+                }
+            }
+        }
+        self.restriction_end = self.restriction_end.max(account.get_restriction_end());
+    }
+
+    /// Returns whether [`check_request`](Self::check_request) is needed although the disks have space.
+    #[inline(always)]
+    pub fn has_restrictions(&self, now: Time) -> bool {
+        now < self.restriction_end
+    }
+
+    /// Returns the retry hint if `command` must be refused. Otherwise the caller must sequence it.
+    /// `live_target` is the order that a cancel would remove from the applied state.
+    #[inline(never)]
+    pub fn check_request(
+        &mut self,
+        command: &RequestCommand,
+        firm: FirmId,
+        is_low_on_space: bool,
+        now: Time,
+        live_target: Option<OrderId>,
+    ) -> Result<(), Duration> {
+        let account = self.accounts.entry(firm).or_default();
+        let debt_end = EVENT_ALLOWANCE.get_debt_end(account.event_bucket);
+        if now < debt_end && (!command.action.is_cancel() || command.action.is_status_request()) {
+            return Err(debt_end - now);
+        }
+        if is_low_on_space {
+            account.extend_filter(now + MAX_FILTER_DURATION, now);
+            self.restriction_end = self.restriction_end.max(account.filter_end);
+        }
+        if now >= account.filter_end {
+            return Ok(());
+        }
+        charge_reductions(1);
+        let has_allowance =
+            !is_low_on_space && now >= NO_OP_ALLOWANCE.get_debt_end(account.no_op_bucket);
+        let state = &mut account.filter_state;
+        let is_admitted =
+            self.filter.admit_request(command, state, has_allowance, now, live_target);
+        is_admitted.then_some(()).ok_or(FILTER_RETRY_DELAY)
+    }
+}

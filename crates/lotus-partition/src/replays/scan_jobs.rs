@@ -1,0 +1,84 @@
+//! Runs the steps of one [`ReportScanner`] as background jobs.
+
+use crate::Partition;
+use crate::history::{
+    FoundReports, HistoryError, RETRY_DELAY, ReplayRequest, ReportScanner, StepResults,
+};
+use crate::state::PartitionState;
+use lotus_frames::REPLAY_TIME_PER_REPORT;
+use lotus_runtime::{ExitReason, Job, JobQueue, Time};
+use std::time::Duration;
+
+/// An unused scanner keeps its copies of the partition's state for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct ScanJobs {
+    /// The requests that the scanner has not seen yet.
+    pub requests: Vec<ReplayRequest>,
+    /// `None` during a job, and after the idle timeout.
+    pub scanner: Option<ReportScanner>,
+    job: Option<Job<(ReportScanner, Result<StepResults, HistoryError>)>>,
+    results: StepResults,
+    next_step_time: Time,
+}
+
+impl ScanJobs {
+    /// Returns one result of the last step.
+    pub fn pop_result(
+        &mut self,
+        partition: &Partition,
+        now: Time,
+    ) -> Result<Option<(ReplayRequest, FoundReports)>, ExitReason> {
+        if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
+            let (scanner, result) = result.map_err(ExitReason::from_error)?;
+            (self.job, self.scanner, self.next_step_time) = (None, Some(scanner), now);
+            match partition.unwrap_history_result(Ok(result))? {
+                Some(results) => self.results = results,
+                None => self.next_step_time += RETRY_DELAY,
+            }
+        }
+        let result = self.results.pop();
+        if let Some((_, FoundReports::Reports { chunks, .. })) = &result {
+            // The sessions can read these reports and ask again, and so share the next step too.
+            let report_count = chunks.iter().map(Vec::len).sum::<usize>() as u32;
+            self.next_step_time += REPLAY_TIME_PER_REPORT * (report_count + report_count / 4);
+        }
+        Ok(result)
+    }
+
+    /// Starts a step if one is due, and returns when to call this again.
+    pub fn start_due_step(
+        &mut self,
+        queue: JobQueue,
+        state: &PartitionState,
+        partition: &Partition,
+        now: Time,
+    ) -> Option<Time> {
+        if self.job.is_some() || !self.results.is_empty() {
+            return Some(if self.job.is_some() { Time::MAX } else { now });
+        }
+        if self.requests.is_empty() && !self.scanner.as_ref()?.has_requests() {
+            if now < self.next_step_time + IDLE_TIMEOUT {
+                return Some(self.next_step_time + IDLE_TIMEOUT);
+            }
+            super::drop_in_background(partition, self.scanner.take());
+            return None;
+        }
+        if now < self.next_step_time {
+            return Some(self.next_step_time);
+        }
+        let Some(history) = state.capture_history(partition) else {
+            self.next_step_time = now + RETRY_DELAY;
+            return Some(self.next_step_time);
+        };
+        let mut scanner = self.scanner.take().unwrap_or_default();
+        let requests = std::mem::take(&mut self.requests);
+        self.job =
+            Some(partition.system.spawn_job(queue, partition.applier.get_waker(), move || {
+                let result = scanner.run_step(&history, requests);
+                (scanner, result)
+            }));
+        Some(Time::MAX)
+    }
+}

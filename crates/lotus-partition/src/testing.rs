@@ -1,0 +1,123 @@
+//! An archived log with one instrument, and sessions 1 to 4 of the firms with the same numbers.
+
+use crate::history::{History, LogView, apply_log, write_due_snapshots};
+use lotus_journal::{
+    Archive, ClusterId, Entry, GroupId, Identity, MemoryFileSystem, StoreOptions, open_store,
+};
+use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::{
+    Attach, Command, EntryHeader, Listing, Login, OutputSink, Replay, RequestCommand,
+};
+use lotus_options::VenueOptions;
+use lotus_types::{
+    Action, FirmId, Instrument, NodeId, OrderId, OrderOptions, Price, Quantity, RequestId,
+    SessionId, Side, TimeInForce, Timestamp,
+};
+use std::sync::Arc;
+
+pub(crate) struct TestLog {
+    pub archive: Archive,
+    request_count: u64,
+}
+
+impl TestLog {
+    pub fn new() -> Self {
+        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
+        let (disk, options) = (Arc::new(MemoryFileSystem::new()), StoreOptions::for_simulation());
+        let store = open_store(disk, "/data".as_ref(), identity, options).unwrap();
+        let mut log = Self { archive: store.get_archive(GroupId(0)), request_count: 0 };
+        let (symbol, gateway) = ("A".parse().unwrap(), NodeId(0));
+        let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+        log.append_commands([
+            Command::StartFormat2,
+            Command::List(Listing { instrument, partition_count: 1 }),
+            Command::Fence { gateway, nonce: 1 },
+        ]);
+        log.append_commands((1..=4).map(|id| {
+            let (session, login) = (SessionId(id), Login { epoch: 1, token: 1 });
+            Command::Attach(Attach {
+                session,
+                firm: FirmId(id),
+                gateway,
+                login,
+                policy: Default::default(),
+            })
+        }));
+        log
+    }
+
+    /// Appends one entry.
+    pub fn append_commands(&mut self, commands: impl IntoIterator<Item = Command>) {
+        let (index, mut data) = (self.archive.get_last_position().index + 1, Vec::new());
+        append_encoded(&mut data, &EntryHeader::Commands { timestamp: Timestamp(index) });
+        commands.into_iter().for_each(|command| command.append_to(&mut data));
+        let entry = Entry { index, term: 1, data: data.into(), ..Entry::default() };
+        self.archive.append(&[entry]).unwrap();
+    }
+
+    pub fn append_actions(&mut self, session: u32, actions: impl IntoIterator<Item = Action>) {
+        let create_command = |action| {
+            self.request_count += 1;
+            let request_id = RequestId(self.request_count);
+            Command::Request(RequestCommand { request_id, ..create_request(session, action) })
+        };
+        let commands: Vec<_> = actions.into_iter().map(create_command).collect();
+        self.append_commands(commands);
+    }
+
+    /// Rests icebergs of session 1, which one order of session 2 then takes in 100 trades each.
+    pub fn append_sweep(&mut self, iceberg_count: u64) {
+        self.append_actions(1, (1..=iceberg_count).map(create_iceberg));
+        self.append_actions(2, [create_order(1, Side::Buy, iceberg_count * 100)]);
+    }
+
+    pub fn get_history(&self) -> History {
+        let last_index = self.archive.get_last_position().index;
+        let log = LogView::new(self.archive.clone(), last_index, Vec::new());
+        History { log, skips: Vec::new(), hash_seed: 1 }
+    }
+
+    pub fn apply_entries(&self, sink: &mut impl OutputSink) -> Replay {
+        let mut replay = Replay::new(1);
+        apply_log(&mut replay, &self.get_history().log, sink, |_, _| Ok(true)).unwrap();
+        replay
+    }
+
+    pub fn write_snapshots(&self, snapshot_interval_bytes: u64) {
+        let options = VenueOptions { snapshot_interval_bytes, ..VenueOptions::default() };
+        write_due_snapshots(&self.get_history().log, &[], &options, 1).unwrap();
+    }
+}
+
+pub(crate) fn create_request(session: u32, action: Action) -> RequestCommand {
+    RequestCommand {
+        session: SessionId(session),
+        session_epoch: 1,
+        gateway_epoch: 1,
+        request_id: RequestId(1),
+        instrument: 0,
+        action,
+        previous_order_ids: Box::default(),
+        label: None,
+    }
+}
+
+pub(crate) fn create_order(order_id: u64, side: Side, quantity: u64) -> Action {
+    Action::New {
+        order_id: OrderId(order_id),
+        side,
+        price: Some(Price(50)),
+        quantity: Quantity(quantity),
+        time_in_force: TimeInForce::Day,
+        options: OrderOptions::NONE,
+    }
+}
+
+/// Returns an offer of 100 that shows 1.
+pub(crate) fn create_iceberg(order_id: u64) -> Action {
+    let mut action = create_order(order_id, Side::Sell, 100);
+    if let Action::New { options, .. } = &mut action {
+        options.display_quantity = 1;
+    }
+    action
+}
