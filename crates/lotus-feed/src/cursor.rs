@@ -174,10 +174,14 @@ impl Cursor {
         };
         let (first_position, position) = (self.position, &mut self.position);
         let end_position = end_position.min(first_position.saturating_add(MAX_READ_COUNT));
+        let Some(live) = self.stream.get_live() else { return Wait::Wakeup };
+        // A task can be ahead of the publication, and so beyond a session's end that is not known yet.
+        let live_position = live.log.get_positions().end;
         // Returns true if the reader stopped, and false if `log` lacks the next message.
         let mut read_log = |log: &MessageLog| {
             while *position < end_position {
-                let Some(message) = log.get_message(*position) else { return false };
+                let message = log.get_message(*position).filter(|_| *position < live_position);
+                let Some(message) = message else { return false };
                 if !consume(message) {
                     break;
                 }
@@ -185,7 +189,6 @@ impl Cursor {
             }
             true
         };
-        let Some(live) = self.stream.get_live() else { return Wait::Wakeup };
         let task_result = self.ticket.as_ref().map(|ticket| {
             let output = ticket.get_output()?;
             Ok(output.map(|output| matches!(&*output, Output::Messages(log) if read_log(log))))
