@@ -165,6 +165,9 @@ pub struct BenchOptions {
     /// Adds a subscriber at every node that never reads
     #[arg(long)]
     pub stalled_subscriber: bool,
+    /// Further readers of the feed
+    #[command(flatten)]
+    pub feed_load: crate::FeedLoad,
 }
 
 impl BenchOptions {

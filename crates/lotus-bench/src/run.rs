@@ -246,7 +246,9 @@ fn start_workers(
     let feed_partitions = list_feed_partitions(options, config);
     let subscriber_count = count_subscribers(options, &plan, config);
     let message_count = worker::estimate_feed_message_count(estimate_accepted_count(&plan));
-    let Plan { load, reserved_symbols, probe_logins, feed_login, replay_login, .. } = plan;
+    let Plan {
+        load, reserved_symbols, probe_logins, feed_login, feed_readers, replay_login, ..
+    } = plan;
     let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
     let fix_addresses =
         (options.protocol == crate::Protocol::Fix).then(|| config.list_fix_addresses());
@@ -305,7 +307,12 @@ fn start_workers(
             .map(Role::Generator)
             .map(&mut spawn)
             .collect::<Result<_>>()?,
-        auxiliaries: auxiliaries.into_iter().flatten().map(&mut spawn).collect::<Result<_>>()?,
+        auxiliaries: auxiliaries
+            .into_iter()
+            .flatten()
+            .chain(feed_readers.into_iter().map(Role::FeedReaders))
+            .map(&mut spawn)
+            .collect::<Result<_>>()?,
         _cpus: cpus,
     })
 }

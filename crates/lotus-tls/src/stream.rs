@@ -27,6 +27,11 @@ impl TlsStream {
         Ok(Self { socket, session })
     }
 
+    /// Makes later reads and writes fail with `WouldBlock` instead of waiting.
+    pub fn set_nonblocking(&self) -> io::Result<()> {
+        self.socket.set_nonblocking(true)
+    }
+
     fn call_transport<T>(&mut self, call: impl FnOnce(&mut dyn Transport) -> T) -> T {
         match self.session.as_mut().map(|session| &mut *session.0) {
             Some(Connection::Client(client)) => call(&mut Stream::new(client, &mut self.socket)),

@@ -169,11 +169,16 @@ fn overload_reports_the_flooder_separately() {
 #[test]
 fn disruptive_clients_leave_the_history_intact() {
     let report = Workspace::new().run_bench(
-        "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber",
+        "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber \
+         --subscribers 4 --retransmission-loop --slow-snapshots --snapshot-storm 1",
     );
 
     assert!(report["counters"]["session_logins"].as_u64() >= Some(150), "{report}");
     assert!(report["counters"]["full_replays"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["counters"]["storm_snapshots"], 350, "{report}");
+    for name in ["reader_messages", "reader_retransmissions", "slow_snapshots"] {
+        assert!(report["counters"][name].as_u64() > Some(0), "{name} in {report}");
+    }
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Turns the options of a run into reference data and one plan per worker process.
 
+mod feed_load;
 mod roster;
 mod scenario;
 mod script;
 
+pub use feed_load::FeedLoad;
 pub use roster::find_probe_symbols;
 pub(crate) use scenario::get_open_second;
 pub use script::SCRIPT_COLUMNS;
@@ -12,7 +14,7 @@ pub use script::check_script;
 
 use crate::{
     BenchOptions, Scenario,
-    worker::{GeneratorPlan, HeavyMemberPlan, SessionPlan, WorkloadPlan},
+    worker::{GeneratorPlan, HeavyMemberPlan, ReaderPlan, SessionPlan, WorkloadPlan},
     workload::{Operation, Step},
 };
 use anyhow::{Result, ensure};
@@ -70,6 +72,8 @@ pub(crate) struct Plan {
     /// One per node if there are faults or `--probe` is given.
     pub probe_logins: Vec<Login>,
     pub feed_login: Login,
+    /// The connections of each worker.
+    pub feed_readers: Vec<Vec<ReaderPlan>>,
     pub replay_login: Option<Login>,
     pub heavy_member: Option<HeavyMemberPlan>,
     /// What the cluster must list.
@@ -92,7 +96,10 @@ impl Plan {
             Some(path) => script::plan_script(path, options, &mut roster)?,
             None => {
                 let scenario = options.scenario.unwrap_or(Scenario::Steady);
-                let spare_count = probe_count + storm_count + usize::from(options.replay_loop);
+                let spare_count = probe_count
+                    + storm_count
+                    + usize::from(options.replay_loop)
+                    + options.feed_load.count_logins();
                 scenario::plan_scenario(
                     scenario,
                     options,
@@ -103,10 +110,12 @@ impl Plan {
             }
         };
         let fault_starts = options.faults.iter().map(|fault| fault.start);
-        if let Some(start) = fault_starts.chain(options.login_storm).max() {
+        if let Some(start) =
+            fault_starts.chain(options.login_storm).chain(options.feed_load.snapshot_storm).max()
+        {
             ensure!(
                 start < load.duration,
-                "a fault or login storm starts at {start:?}, but the load ends at {:?}: raise --seconds",
+                "a fault or storm starts at {start:?}, but the load ends at {:?}: raise --seconds",
                 load.duration
             );
         }
@@ -142,6 +151,7 @@ impl Plan {
             probe_logins: roster.take_logins(probe_count)?,
             replay_login: roster.take_logins(options.replay_loop.into())?.pop(),
             heavy_member,
+            feed_readers: options.feed_load.plan_readers(partition_count, &mut roster)?,
             feed_login: roster.get_any_login()?,
             reference_data: roster.into_reference_data(),
         })

@@ -130,6 +130,7 @@ pub(crate) enum Role {
     },
     HeavyMember(HeavyMemberPlan),
     StalledSubscriber(SessionPlan),
+    FeedReaders(Vec<super::ReaderPlan>),
 }
 
 /// From the coordinator, after `(Environment, Role)`, in this order.
@@ -163,7 +164,7 @@ pub(crate) enum Notice {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct WorkerSummary {
     pub violations: Vec<String>,
-    /// Added up over the workers, and reported under these names.
+    /// Added up over the workers, and reported under these names. `max_` marks a maximum.
     pub counters: BTreeMap<String, u64>,
     /// For each `ProbeFault`, when the last partition accepted a probe that was sent after it.
     pub recovery_times: Vec<Option<u64>>,
@@ -183,7 +184,8 @@ impl WorkerSummary {
     }
 
     pub fn add_count(&mut self, name: &str, count: u64) {
-        *self.counters.entry(name.to_owned()).or_default() += count;
+        let value = self.counters.entry(name.to_owned()).or_default();
+        *value = if name.starts_with("max_") { count.max(*value) } else { count + *value };
     }
 
     pub fn merge(&mut self, other: Self) {

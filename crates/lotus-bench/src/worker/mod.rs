@@ -4,6 +4,7 @@
 //! limit and address space. A worker exits as soon as its standard input closes, and so never
 //! outlives the coordinator, however that ends.
 
+mod feed_readers;
 mod feed_source;
 mod generator;
 mod heavy_member;
@@ -17,6 +18,7 @@ mod stalled_subscriber;
 mod storage;
 mod subscriber;
 
+pub(crate) use feed_readers::{ReaderBehavior, ReaderPlan};
 pub(crate) use messages::*;
 pub(crate) use process::{WorkerProcess, wait_for_notices};
 
@@ -126,6 +128,9 @@ pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> 
         ),
         Role::HeavyMember(plan) => {
             drive_worker(heavy_member::HeavyMember::new(environment, plan)?, &instructions)
+        }
+        Role::FeedReaders(plans) => {
+            drive_worker(feed_readers::FeedReaders::new(environment, plans)?, &instructions)
         }
         Role::StalledSubscriber(login) => drive_worker(
             stalled_subscriber::StalledSubscriber::new(environment, &login)?,
