@@ -191,12 +191,13 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
 
 
 async def test_refuses_an_order_whose_lifetime_ends_during_an_outage_and_holds_a_cancel(venue):
-    process_id = venue.wait_until_trading()["nodes"][0]["pid"]
+    process_ids = [node["pid"] for node in venue.wait_until_trading()["nodes"]]
     addresses = venue.list_addresses("order")[:1]
     options = venue.create_options(1, addresses=addresses, response_timeout=1)
     async with Session(options, order_lifetime=1) as session:
         resting = await enter_order(session, Side.BUY, 1, PRICE)
-        os.kill(process_id, signal.SIGSTOP)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
         try:
             await receive_matching(session, Disconnected)
             cancel = asyncio.create_task(session.cancel_order("AAPL", Side.BUY, resting.order_id))
@@ -206,11 +207,24 @@ async def test_refuses_an_order_whose_lifetime_ends_during_an_outage_and_holds_a
                     session.replace_order("AAPL", Side.BUY, 7, quantity=2, price=PRICE),
                 )
         finally:
-            os.kill(process_id, signal.SIGCONT)
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
 
         assert [type(outcome) for outcome in outcomes] == [Refused, Refused]
         assert (await cancel).canceled_quantity == 1
         assert (await session.fetch_order_status("AAPL", 7)).reason is RejectReason.UNKNOWN_ORDER
+
+
+@pytest.mark.parametrize("fault", [signal.SIGTERM, signal.SIGKILL])
+async def test_moves_to_a_gateway_that_it_has_learned_from_the_venue(venue, fault):
+    process_id = venue.wait_until_trading()["nodes"][0]["pid"]
+    options = venue.create_options(1, addresses=venue.list_addresses("order")[:1])
+    async with Session(options) as session:
+        await enter_order(session, Side.BUY, 1, PRICE)
+        os.kill(process_id, fault)
+        await receive_matching(session, Disconnected)
+        assert (await receive_matching(session, LoggedIn)).address != options.addresses[0]
+        assert isinstance(await enter_order(session, Side.BUY, 1, PRICE), Accepted)
 
 
 async def test_names_the_cause_of_a_failed_login_or_subscription(venue):

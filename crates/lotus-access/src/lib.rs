@@ -1,10 +1,12 @@
 //! Who may use the venue: the reference data and logins, and the member connection that the order
 //! and feed ports authenticate against them.
 
+mod addresses;
 mod connection;
 mod logins;
 mod reference;
 
+pub use addresses::{AddressBook, MemberAddresses};
 pub use connection::{
     Acceptor, Connection, Logout, authenticate, authenticate_with_table, check_credentials,
 };

@@ -7,8 +7,8 @@
 //! | No I/O | [`SessionState`] | [`SubscriberState`] | your own event loop, or a simulator |
 //!
 //! All layers run the same logic. A session moves between gateways by itself, gives each request
-//! exactly one outcome and passes each report on exactly once. It never sends a request again and
-//! never queues one while disconnected. A subscriber moves between replicas and yields each
+//! exactly one outcome and passes each report on exactly once. It never sends a request again, and
+//! holds one only during a move, within its lifetime. A subscriber moves between replicas and yields each
 //! channel without gaps or duplicates; [`OrderBook`] turns that stream into a book.
 //! [`StreamSubscriber`] receives ITCH or native messages over SoupBinTCP or MoldUDP64.
 //!
@@ -46,6 +46,7 @@
 mod blocking;
 mod book;
 mod fix;
+mod gateways;
 mod machine;
 mod order_session;
 mod poller;
@@ -59,6 +60,7 @@ mod subscriber;
 pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};
 pub use fix::FixSessionState;
+pub use gateways::GatewayDirectory;
 pub use lotus_tls::{TlsOptions, TlsScope};
 pub use machine::{
     Command, ConnectionId, Credentials, DisconnectReason, ReconnectPriority, StateMachine,

@@ -62,6 +62,10 @@ pub trait StateMachine {
         None
     }
 
+    /// Makes the machine share its knowledge of the venue with the others of this process. A
+    /// [`Poller`](crate::Poller) calls it once.
+    fn share_directory(&mut self) {}
+
     /// Passes the queued commands to `execute`, in order. Consecutive messages on one connection
     /// form one [`Command::Send`].
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>));
@@ -70,9 +74,9 @@ pub trait StateMachine {
 /// How urgently a machine must log in again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReconnectPriority {
-    /// It was trading when its connection ended.
+    /// It has a request without an outcome.
     Busy,
-    /// It was not.
+    /// It has none.
     Idle,
 }
 

@@ -110,6 +110,10 @@ impl StateMachine for OrderSession {
         delegate!(self, get_reconnect_priority())
     }
 
+    fn share_directory(&mut self) {
+        delegate!(self, share_directory())
+    }
+
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {
         delegate!(self, drain_commands(execute))
     }

@@ -2,6 +2,7 @@
 
 use crate::{
     Command, ConnectionId, ReconnectPriority, StateMachine,
+    gateways::get_abandonment_count,
     machine::convert_to_ns,
     socket::{BufferedSocket, ReadStatus},
 };
@@ -23,7 +24,11 @@ const READ_LENGTH: usize = 256 * 1024;
 const READY_CAPACITY: usize = 1024;
 /// Idle machines reconnect at this interval, so that the busy ones of a failed gateway get in first
 /// and the other gateways keep their latency (`journal/client-failover.md`).
-const IDLE_RECONNECT_INTERVAL_NS: u64 = 250_000;
+const IDLE_RECONNECT_INTERVAL_NS: u64 = 500_000;
+/// Most machines checked for an abandoned gateway, and most sockets of a failed one closed, in one
+/// iteration. Doing all at once would delay the requests of the other machines.
+const SWEEP_BATCH_LENGTH: usize = 64;
+const CLOSE_BATCH_LENGTH: usize = 2;
 
 #[derive(Debug)]
 struct Slot<M> {
@@ -34,6 +39,8 @@ struct Slot<M> {
     /// a deadline that moves later costs nothing.
     timer: Option<u64>,
     is_dirty: bool,
+    /// Whether `timer` may be in `Poller::delayed_timers`.
+    is_delayed: bool,
     send_limiter: SendLimiter,
 }
 
@@ -68,6 +75,11 @@ pub struct Poller<M: StateMachine> {
     /// Timers that are due and would each start a TLS handshake or an idle machine's login.
     delayed_timers: BinaryHeap<Reverse<(ReconnectPriority, u64, usize)>>,
     next_idle_reconnect_time: u64,
+    abandonment_count: u64,
+    /// The machines below this index have yet to be checked since `abandonment_count` changed.
+    sweep_index: usize,
+    /// Sockets that the peer has closed.
+    closed_keys: Vec<usize>,
     scratch: Vec<u8>,
     events: Vec<M::Event>,
     connection_count: u64,
@@ -112,6 +124,9 @@ impl<M: StateMachine> Poller<M> {
             timers: BinaryHeap::new(),
             delayed_timers: BinaryHeap::new(),
             next_idle_reconnect_time: 0,
+            abandonment_count: get_abandonment_count(),
+            sweep_index: 0,
+            closed_keys: Vec::new(),
             scratch: vec![0; READ_LENGTH],
             events: Vec::new(),
             connection_count: 0,
@@ -128,12 +143,14 @@ impl<M: StateMachine> Poller<M> {
     }
 
     /// Adds a machine and returns its index. Indexes count from 0.
-    pub fn add(&mut self, machine: M) -> usize {
+    pub fn add(&mut self, mut machine: M) -> usize {
+        machine.share_directory();
         let slot = Slot {
             machine,
             connection_keys: Vec::new(),
             timer: None,
             is_dirty: false,
+            is_delayed: false,
             send_limiter: SendLimiter::default(),
         };
         self.slots.push(slot);
@@ -173,6 +190,10 @@ impl<M: StateMachine> Poller<M> {
             self.execute_commands(index, now);
             let slot = &mut self.slots[index];
             slot.is_dirty = false;
+            // A delayed login that is no longer needed must not delay the machine's other timers.
+            if slot.is_delayed && slot.machine.get_reconnect_priority().is_none() {
+                (slot.timer, slot.is_delayed) = (None, false);
+            }
             if let Some(deadline) = slot.machine.get_next_deadline()
                 && slot.timer.is_none_or(|timer| deadline < timer)
             {
@@ -197,7 +218,13 @@ impl<M: StateMachine> Poller<M> {
         timeout: Duration,
         mut handle_event: impl FnMut(usize, u64, M::Event),
     ) -> io::Result<()> {
+        self.sweep_machines();
         self.flush_machines(timeout.is_zero());
+        for key in
+            self.closed_keys.drain(self.closed_keys.len().saturating_sub(CLOSE_BATCH_LENGTH)..)
+        {
+            self.connections.remove(key);
+        }
         self.wait_for_sockets(timeout)?;
         // Input comes before timers, so that a response that has arrived does not time out.
         let mut readable_keys = std::mem::take(&mut self.readable_keys);
@@ -221,10 +248,16 @@ impl<M: StateMachine> Poller<M> {
             self.timers.pop();
             match self.slots[index].machine.get_reconnect_priority() {
                 Some(priority) if self.tls.is_enabled() || priority == ReconnectPriority::Idle => {
+                    self.slots[index].is_delayed = true;
                     self.delayed_timers.push(Reverse((priority, time, index)));
                 }
                 _ => self.fire_timer(index, time, now, &mut handle_event),
             }
+        }
+        while let Some(&Reverse((_, time, index))) = self.delayed_timers.peek()
+            && self.slots[index].timer != Some(time)
+        {
+            self.delayed_timers.pop();
         }
         // Starting handshakes faster than they finish would expire their login timeouts.
         if !has_run_handshake
@@ -236,6 +269,17 @@ impl<M: StateMachine> Poller<M> {
             self.fire_timer(index, time, now, &mut handle_event);
         }
         Ok(())
+    }
+
+    /// Makes the next flush read some deadlines again, if a gateway has been abandoned.
+    fn sweep_machines(&mut self) {
+        let abandonment_count = get_abandonment_count();
+        if std::mem::replace(&mut self.abandonment_count, abandonment_count) != abandonment_count {
+            self.sweep_index = self.slots.len();
+        }
+        let end_index = self.sweep_index;
+        self.sweep_index = end_index.saturating_sub(SWEEP_BATCH_LENGTH);
+        (self.sweep_index..end_index).for_each(|index| self.mark_dirty(index));
     }
 
     /// Runs the machine's timer for `time`, unless an earlier one has replaced it.
@@ -257,6 +301,8 @@ impl<M: StateMachine> Poller<M> {
         if !self.readable_keys.is_empty()
             || !self.failed_attempts.is_empty()
             || !self.delayed_timers.is_empty()
+            || !self.closed_keys.is_empty()
+            || self.sweep_index > 0
         {
             timeout = Duration::ZERO;
         } else if let Some(Reverse((time, _))) = self.timers.peek() {
@@ -306,9 +352,11 @@ impl<M: StateMachine> Poller<M> {
         let is_closed = status == ReadStatus::Closed
             || (status == ReadStatus::Drained && connection.is_closing && input_time.is_none());
         let is_readable = !is_closed && (status == ReadStatus::MoreInput || connection.is_closing);
-        connection.is_readable = is_readable;
+        // Both flags keep a closed connection from being read or written until it is removed.
+        connection.is_readable = is_readable || is_closed;
+        connection.is_closing |= is_closed;
         if is_closed {
-            self.connections.remove(key);
+            self.closed_keys.push(key);
             slot.connection_keys.retain(|&(other_id, _)| other_id != id);
             slot.machine.handle_close(now, id, &mut self.events);
         }

@@ -29,6 +29,15 @@ impl Timeout {
         self.step_end
     }
 
+    /// Returns whether the current step should have ended over a step before `now`.
+    pub fn is_late(&self, now: u64) -> bool {
+        now > self.step_end + self.step_ns
+    }
+
+    pub fn has_advanced(&self) -> bool {
+        self.remaining_step_count < STEP_COUNT
+    }
+
     /// Ends the current step if it is due, and returns whether the timeout has expired.
     pub fn advance(&mut self, now: u64) -> bool {
         if now >= self.step_end {
@@ -60,6 +69,11 @@ impl Backoff {
         let limit = (INITIAL_DELAY_NS << self.failure_count.min(20)).min(max_ns);
         self.failure_count = self.failure_count.saturating_add(1);
         random.random_range(limit / 2..=limit)
+    }
+
+    /// Returns whether so few connections in a row have failed that a request may skip the delay.
+    pub fn is_skippable(&self) -> bool {
+        self.failure_count <= 3
     }
 
     /// Doubles `timeout_ns` for every two consecutive failures, up to eight times its value, so

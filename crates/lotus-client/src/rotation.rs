@@ -1,4 +1,4 @@
-//! The order in which a session tries the gateways.
+//! The order in which a FIX session tries the gateways.
 
 use crate::SessionOptions;
 use rand::Rng;

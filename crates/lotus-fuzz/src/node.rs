@@ -66,9 +66,16 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         replica: ReplicaOptions::default(),
         // Small rings send replays to the log.
         venue: VenueOptions { ring_capacity: 8, ..VenueOptions::default() },
-        order_address: Some(get_address(FIRST_ORDER_PORT + node)),
         fix_address: None,
-        itch_address: Some(get_address(FIRST_ITCH_PORT + node)),
+        address_book: lotus_access::AddressBook {
+            configured_nodes: (0..NODE_COUNT)
+                .map(|node| lotus_access::MemberAddresses {
+                    order_address: Some(get_address(FIRST_ORDER_PORT + node)),
+                    itch_address: Some(get_address(FIRST_ITCH_PORT + node)),
+                })
+                .collect(),
+            parse_description: |_| None,
+        },
         mold: Default::default(),
         feed_addresses: list_addresses(FIRST_FEED_PORT),
         load_initial_records: std::rc::Rc::new(|| Ok(Some(create_records()))),

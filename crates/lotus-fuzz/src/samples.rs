@@ -100,7 +100,11 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
 pub fn list_order_requests() -> Vec<ClientMessage> {
     let mut messages = vec![create_login(1)];
     messages.extend(list_requests().map(|request| ClientMessage::Request { request, expiry: 0 }));
-    messages.extend([ClientMessage::Heartbeat { client_time: 1 }, ClientMessage::Logout]);
+    messages.extend([
+        ClientMessage::Heartbeat { client_time: 1 },
+        ClientMessage::Logout,
+        ClientMessage::Probe,
+    ]);
     messages
 }
 
@@ -161,6 +165,8 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
     let (partition, symbol, timestamp) = (PARTITION, SYMBOL, WALL_TIME);
     let mut messages = vec![
         ServerMessage::FeedLoginAccepted { partition_count: 1, heartbeat_interval_ms: 10_000 },
+        ServerMessage::GatewayList { addresses: vec![get_address(0), get_address(2)] },
+        ServerMessage::MoveRequest,
         ServerMessage::ChannelInfo { partition, addresses: vec![get_address(0), get_address(1)] },
         ServerMessage::SnapshotInstrument {
             instrument: INSTRUMENT,

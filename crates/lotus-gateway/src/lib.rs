@@ -5,6 +5,7 @@
 //! gateway          rest_for_one
 //! ├─ router        one stream to each partition's leader
 //! ├─ forwarder     one frame to each leader per turn
+//! ├─ mover         sends the sessions to other gateways
 //! ├─ sessions      session × n, temporary
 //! └─ listeners
 //! ```
@@ -15,6 +16,7 @@ mod fix;
 mod forwarder;
 mod member;
 mod metrics;
+mod moves;
 mod native;
 mod presence;
 mod register;
@@ -31,7 +33,7 @@ pub use presence::{Announcements, compute_native_timeouts, convert_to_millisecon
 pub use router::Router;
 
 use forwarder::Forwarder;
-use lotus_access::{Acceptor, Reference};
+use lotus_access::{Acceptor, AddressBook, Reference};
 use lotus_options::VenueOptions;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{
@@ -76,6 +78,7 @@ pub struct Gateway {
     pub announcements: Rc<Announcements>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
+    listing: RefCell<moves::GatewayListing>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
     /// The FIX connections whose `Logon` is being checked, by token. They are not in `directory`.
     pending_logons: RefCell<FxHashMap<u64, Address<Session>>>,
@@ -105,6 +108,7 @@ impl Gateway {
         parent: &Supervisor,
         address: SocketAddr,
         fix_address: Option<SocketAddr>,
+        address_book: AddressBook,
         peers: Peers,
         options: VenueOptions,
         reference: Rc<Reference>,
@@ -132,6 +136,7 @@ impl Gateway {
             login_throttle: Default::default(),
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
+            listing: moves::GatewayListing::new(address_book).into(),
             fix_context: RefCell::default(),
             pending_logons: RefCell::default(),
             peers,
@@ -148,6 +153,12 @@ impl Gateway {
         supervisor.start_child(&gateway.forwarder, Restart::Permanent, move || {
             Forwarder::new(shared.peers.clone(), shared.get_partition_count())
         });
+        let (mover, shared) =
+            (system.create_address("mover", ProcessOptions::default()), gateway.clone());
+        gateway.peers.subscribe_leaders(mover.get_waker());
+        gateway.peers.subscribe_suspicion(mover.get_waker());
+        supervisor
+            .start_child(&mover, Restart::Permanent, move || moves::Mover::new(shared.clone()));
         let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
         for (name, address, is_fix) in
             [("order-listener", Some(address), false), ("fix-listener", fix_address, true)]

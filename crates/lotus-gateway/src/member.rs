@@ -3,6 +3,7 @@
 use super::Gateway;
 use super::adapter::Adapter;
 use super::attachment::Attachment;
+use super::moves::MovePhase;
 use super::presence::LeaseGuard;
 use super::renames::Renames;
 use super::route::Route;
@@ -35,6 +36,9 @@ pub(super) struct Member {
     pub lease_guard: Option<Box<LeaseGuard>>,
     /// False for version 1 of the native protocol, which lacks `GenerationStarted`.
     pub knows_generations: bool,
+    /// That of the last `GatewayList` sent. `None` if the protocol lacks it and `MoveRequest`.
+    pub listing_revision: Option<u32>,
+    pub move_phase: MovePhase,
     pub grant: Box<Grant>,
     pub throttle: Option<Box<Throttle>>,
     /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
@@ -80,6 +84,8 @@ impl Member {
             connection,
             adapter: None,
             knows_generations: true,
+            listing_revision: None,
+            move_phase: MovePhase::Staying,
             has_started: false,
             session,
             firm,

@@ -15,11 +15,16 @@ impl Session {
     /// Handles the next complete messages. Returns whether more may be waiting.
     #[inline]
     pub fn read_native_messages(&mut self, context: &mut Context<Self>) -> Result<bool, Logout> {
-        self.connection.clone().read_messages(
+        let had_answered_probe = self.has_answered_probe;
+        let result = self.connection.clone().read_messages(
             context.get_time(),
             MESSAGES_PER_ACTIVATION,
             |message, arrival_time| self.handle_client_message(message, arrival_time, context),
-        )
+        );
+        if self.has_answered_probe != had_answered_probe && self.member.is_none() {
+            self.connection.restart_login(context.get_time());
+        }
+        result
     }
 
     #[inline]
@@ -36,6 +41,14 @@ impl Session {
             (Some(member), ClientMessage::Heartbeat { client_time }) => {
                 let gateway_time = context.get_time().0;
                 member.send(&ServerMessage::Heartbeat { client_time, gateway_time });
+                member.update_gateway_list();
+            }
+            (None, ClientMessage::Probe) if !self.has_answered_probe => {
+                if !self.gateway.is_ready_for_sessions() {
+                    return Err(LogoutReason::Move.into());
+                }
+                self.has_answered_probe = true;
+                self.connection.send(&ServerMessage::Heartbeat { client_time: 0, gateway_time: 0 });
             }
             (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
             (None, login @ ClientMessage::Login { .. }) => self.log_in(login, context)?,
@@ -110,6 +123,8 @@ impl Session {
             order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
             heartbeat_interval_ms: heartbeat_interval.as_millis() as u32,
         });
+        member.listing_revision = (protocol_version >= 2).then_some(0);
+        member.update_gateway_list();
         self.member.insert(member).start(&partitions);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The gateway's side of cancel on disconnect: each login's timeouts, and the leases to announce.
 
 use super::member::Member;
+use super::moves::MovePhase;
 use lotus_access::Reference;
 use lotus_frames::{Lease, LeaseState, Milliseconds};
 use lotus_options::VenueOptions;
@@ -182,7 +183,10 @@ impl Member {
         let (start, end) = guard.announcements.responsive_interval.get();
         if is_refused {
             guard.final_lease.state = LeaseState::Refused;
-        } else if reason != Some(LogoutReason::Move) && (start..end).contains(&now) {
+        } else if reason != Some(LogoutReason::Move)
+            && self.move_phase == MovePhase::Staying
+            && (start..end).contains(&now)
+        {
             guard.final_lease.duration_ms = guard.grace_period_ms;
         }
     }

@@ -2,6 +2,7 @@
 
 use super::attachment::Attachment;
 use super::member::Member;
+use super::moves::MovePhase;
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, ForwardedRequest, Upstream};
@@ -56,6 +57,9 @@ impl Member {
         };
         if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
             return self.decline(&request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
+        }
+        if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
+            return self.refuse(&request, RefuseReason::Unavailable, Duration::ZERO);
         }
         if let Some(Err(delay)) =
             self.throttle.as_ref().map(|throttle| throttle.admit(&request.action, now))

@@ -11,7 +11,6 @@ use super::route::{Route, RouteState, Stream};
 use lotus_access::Logout;
 use lotus_frames::{Downstream, StreamId, StreamPosition, Upstream, send_upstream};
 use lotus_ledger::RegisterKind;
-use lotus_protocol::LogoutReason;
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_transport::GroupId;
 use lotus_types::{NodeId, PartitionId, SessionId};
@@ -26,21 +25,16 @@ const MAX_FENCE_DOUBLINGS: u32 = 4;
 /// of a failed gateway to every partition at once would outweigh the opening burst.
 const ATTACH_BATCH_LENGTH: usize = 64;
 const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
-/// This many sessions are told to move, this often, which is a rate of logins that the other
-/// gateways absorb. Each session is then without a connection for only a few milliseconds.
-const MOVE_BATCH_LENGTH: usize = 32;
-const MOVE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
 pub struct Router {
     gateway: Rc<Gateway>,
     next_attach_time: Time,
-    next_move_time: Time,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway, next_attach_time: Time::ZERO, next_move_time: Time::ZERO }
+        Self { gateway, next_attach_time: Time::ZERO }
     }
 
     /// Closes the streams to `node`, whose link went up or down.
@@ -210,24 +204,6 @@ impl Router {
             context.set_timer(self.next_attach_time);
         }
     }
-
-    fn move_sessions_if_due(&mut self, context: &mut Context<Self>) {
-        let Gateway { peers, directory, .. } = &*self.gateway;
-        if !peers.should_move_clients() || self.gateway.get_session_count() == 0 {
-            return;
-        }
-        let now = context.get_time();
-        if now >= self.next_move_time {
-            // Nobody can trade at an isolated gateway, so nobody gains by staying.
-            self.next_move_time = if peers.is_isolated() { now } else { now + MOVE_INTERVAL };
-            let sessions: Vec<_> =
-                directory.borrow().keys().copied().take(MOVE_BATCH_LENGTH).collect();
-            for session in sessions {
-                self.call_member(session, |_| Err(LogoutReason::Move.into()));
-            }
-        }
-        context.set_timer(self.next_move_time);
-    }
 }
 
 impl Gateway {
@@ -263,7 +239,6 @@ impl Process for Router {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.update_routes(context);
         self.attach_in_background(context);
-        self.move_sessions_if_due(context);
         Ok(())
     }
 

@@ -21,13 +21,14 @@ pub(super) struct Session {
     pub member: Option<Member>,
     /// `None` if the protocol is the native one.
     pub fix: Option<FixState>,
+    pub has_answered_probe: bool,
 }
 
 impl Session {
     pub fn new(gateway: Rc<Gateway>, socket: Socket, fix: Option<FixState>) -> Self {
         let interval = gateway.options.session_heartbeat_interval;
         let connection = Rc::new(Connection::new(socket, gateway.system.get_time(), interval));
-        Self { gateway, connection, member: None, fix }
+        Self { gateway, connection, member: None, fix, has_answered_probe: false }
     }
 
     /// Runs `function` on behalf of another process, and ends the session if it fails.

@@ -51,10 +51,9 @@ impl Node {
             venue,
             rules_parser,
             retention,
-            order_address,
+            address_book,
             fix_address,
             feed_addresses,
-            itch_address,
             mold,
             load_initial_records,
         } = options;
@@ -81,6 +80,8 @@ impl Node {
         });
         let (partitions, logins) = (Partitions::default(), reference.logins.clone());
         let (node, addresses) = (peers.get_local_node(), feed_addresses);
+        let lotus_access::MemberAddresses { order_address, itch_address } =
+            address_book.get_addresses(&control.get_layout(), node);
         let (feed_publisher, feed_link) = FeedPublisher::start(
             root,
             FeedOptions { node, partition_count, venue, addresses, itch_address, mold },
@@ -103,7 +104,15 @@ impl Node {
         control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
         let gateway = order_address.map(|address| {
-            Gateway::start(root, address, fix_address, peers.clone(), venue, reference.clone())
+            Gateway::start(
+                root,
+                address,
+                fix_address,
+                address_book.clone(),
+                peers.clone(),
+                venue,
+                reference.clone(),
+            )
         });
         let presence = Presence::start(
             root,

@@ -1,6 +1,6 @@
 //! What a node needs to know to trade.
 
-use lotus_access::ReferenceRecord;
+use lotus_access::{AddressBook, ReferenceRecord};
 use lotus_feed::MoldOptions;
 use lotus_options::{RulesParser, VenueOptions};
 use lotus_partition::RetentionOptions;
@@ -28,14 +28,13 @@ pub struct NodeOptions {
     pub rules_parser: Rc<RulesParser>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
-    /// Where members log in, or `None` if the node is not a gateway.
-    pub order_address: Option<SocketAddr>,
+    /// The order and ITCH addresses of each node. The node listens on those that it has; MoldUDP64
+    /// uses the ITCH port for UDP.
+    pub address_book: AddressBook,
     /// Where a gateway accepts FIX sessions, if it does.
     pub fix_address: Option<SocketAddr>,
     /// The feed address of each node, indexed by node id. The node listens on its own.
     pub feed_addresses: Vec<SocketAddr>,
-    /// Where the node serves SoupBinTCP and, with the same port for UDP, MoldUDP64.
-    pub itch_address: Option<SocketAddr>,
     /// The MoldUDP64 lines.
     pub mold: MoldOptions,
     /// Called at the start unless the node has stored the venue settings, which are imported last.

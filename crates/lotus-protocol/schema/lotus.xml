@@ -218,6 +218,8 @@
     <field name="order_id" id="12" type="uint64" offset="24"/>
   </sbe:message>
 
+  <sbe:message name="Probe" id="10" blockLength="0" sinceVersion="2" description="Asks before Login whether the gateway is ready"/>
+
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
@@ -290,6 +292,13 @@
     <field name="generation" id="220" type="uint64" offset="0"/>
     <field name="last_number" id="221" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
+  </sbe:message>
+
+  <sbe:message name="GatewayList" id="110" blockLength="0" sinceVersion="2" description="Order addresses of the gateways that are neither draining nor removed">
+    <group name="addresses" id="43" dimensionType="groupSizeEncoding" blockLength="18">
+      <field name="ip_address" id="44" type="IpAddress" offset="0"/>
+      <field name="port" id="45" type="uint16" offset="16"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="Accepted" id="111" blockLength="72" description="Report: a new order was sequenced">
@@ -387,6 +396,8 @@
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="session" id="2" type="uint32" offset="8"/>
   </sbe:message>
+
+  <sbe:message name="MoveRequest" id="120" blockLength="0" sinceVersion="2" description="Log in at another gateway; this one serves the session meanwhile"/>
 
   <sbe:message name="FeedLoginAccepted" id="121" blockLength="6" description="One ChannelInfo per partition follows">
     <field name="heartbeat_interval_ms" id="25" type="uint32" offset="0"/>

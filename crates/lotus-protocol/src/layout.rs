@@ -200,6 +200,8 @@ define_codec! { ClientMessage:
         request_id, symbol, action: Action::Protection(ProtectionAction::OrderStatus { order_id }),
     } }]
 
+    10 Probe {} = [Self::Probe]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
@@ -244,6 +246,8 @@ define_codec! { ServerMessage:
 
     109 GenerationStarted { generation: u64, last_number: u64, partition: PartitionId }
     = [Self::GenerationStarted { partition, fork: Fork { last_number, generation } }]
+
+    110 GatewayList {} + { addresses: Vec<SocketAddr> } = [Self::GatewayList { addresses }]
 
     111 Accepted {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
@@ -308,6 +312,8 @@ define_codec! { ServerMessage:
     } })]
 
     119 DropCopy { number: u64, session: SessionId } = [Self::DropCopy { number, session }]
+
+    120 MoveRequest {} = [Self::MoveRequest]
 
     121 FeedLoginAccepted { heartbeat_interval_ms: u32, partition_count: u16 }
     = [Self::FeedLoginAccepted { partition_count, heartbeat_interval_ms }]

@@ -46,6 +46,9 @@ pub const MAX_MESSAGE_LENGTH: usize = 16_384;
 /// Longest `text` of a logout in bytes. Encoding truncates a longer one.
 pub const MAX_TEXT_LENGTH: usize = 512;
 
+/// The `value` of a [`LogoutReason::Move`] from a gateway that cannot serve any of its sessions.
+pub const MOVE_ALL_SESSIONS: u64 = 1;
+
 /// A connection is closed after this many heartbeat intervals without a message from the client.
 pub const IDLE_INTERVAL_COUNT: u32 = 3;
 /// The `from_number` of a subscription that starts with the current trading day's first message.

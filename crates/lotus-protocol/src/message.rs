@@ -46,6 +46,9 @@ pub enum ClientMessage {
     },
     /// Asks for a logout with [`LogoutReason::Requested`]. Valid on both ports.
     Logout,
+    /// Since version 2, once before `Login`. A gateway that is ready for the session answers with a
+    /// heartbeat of zeros, and any other with [`LogoutReason::Move`].
+    Probe,
     /// The first message on the feed port.
     FeedLogin {
         /// [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) of the client.
@@ -138,6 +141,13 @@ pub enum ServerMessage {
         /// The numbers between which the stream jumps.
         fork: Fork,
     },
+    /// Since version 2. The venue's gateways, after the login and after a change.
+    GatewayList {
+        /// Order addresses of those that are neither draining nor removed.
+        addresses: Vec<SocketAddr>,
+    },
+    /// Since version 2. The client should log in at another gateway, and is served meanwhile.
+    MoveRequest,
     /// The request has had no effect and never will. Not numbered and never replayed.
     Refused {
         /// The request.
@@ -282,7 +292,8 @@ pub enum LogoutReason {
     /// The connection's output buffer overflowed.
     #[error("the client did not read its messages fast enough")]
     SlowConsumer,
-    /// The client should log in at another node.
+    /// The client should log in at another node. `value` is 0 or
+    /// [`MOVE_ALL_SESSIONS`](crate::MOVE_ALL_SESSIONS).
     #[error("the node is starting, draining or cut off from the cluster")]
     Move,
     /// The operator revoked the login, or replaced its secret.

@@ -81,6 +81,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             }),
             ClientMessage::Heartbeat { client_time: numbers[0] },
             ClientMessage::Logout,
+            ClientMessage::Probe,
             create_request(Action::Protection(ProtectionAction::MassCancel {
                 scope: CancelScope::Firm,
                 side: is_set.then_some(side),
@@ -223,6 +224,8 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             Logout { reason: LogoutReason::Move, value: numbers[0], text },
             ServerMessage::DropCopy { number: numbers[0], session: SessionId(numbers[1] as u32) },
             FeedLoginAccepted { partition_count, heartbeat_interval_ms },
+            GatewayList { addresses: Vec::clone(&addresses) },
+            MoveRequest,
             ChannelInfo { partition, addresses },
             Subscribed { partition, next_number },
             SubscribeRejected { partition, reason: SubscribeRejectReason::NotHosted },

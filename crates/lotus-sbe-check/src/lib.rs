@@ -25,7 +25,7 @@ include!(concat!(env!("OUT_DIR"), "/templates.rs"));
 
 /// Returns the `Debug` text of every part of `frame`, unless bytes are missing or left over.
 fn describe_frame(frame: &[u8]) -> Option<String> {
-    use generated::{channel_info, login, logout, message_header::MessageHeader};
+    use generated::{channel_info, gateway_list, login, logout, message_header::MessageHeader};
     let (header, body) = MessageHeader::parse_prefix(frame.get(2..)?)?;
     let (mut text, mut tail) = describe_block(header.template_id.get(), body)?;
     (body.len() - tail.len() == usize::from(header.block_length.get())).then_some(())?;
@@ -40,6 +40,9 @@ fn describe_frame(frame: &[u8]) -> Option<String> {
         login::Login::TEMPLATE_ID => describe_group!(login::parse_partitions(tail)),
         channel_info::ChannelInfo::TEMPLATE_ID => {
             describe_group!(channel_info::parse_addresses(tail))
+        }
+        gateway_list::GatewayList::TEMPLATE_ID => {
+            describe_group!(gateway_list::parse_addresses(tail))
         }
         logout::Logout::TEMPLATE_ID => {
             let data;

@@ -160,7 +160,7 @@ impl Simulation {
                 let joined = JoinedNode {
                     peer_address: get_address(host, Service::Peer),
                     client_address: get_address(host, Service::Feed),
-                    description: String::new(),
+                    description: self.plan.describe_node(host),
                 };
                 changes.push(LayoutChange::AddNode(node, self.plan.nodes[host].into(), joined));
                 continue;

@@ -22,6 +22,17 @@ impl Plan {
             (options.credentials.session.0 as usize, Timestamp(WALL_TIME_ORIGIN));
         let is_selected = index.is_multiple_of(2) && index < self.member_count;
         let Some(percent) = self.fix_garble_percent.filter(|_| is_selected) else {
+            // It must learn the gateways that join later.
+            let founders = Vec::from_iter(
+                (0..self.get_founder_count())
+                    .map(|node| crate::network::get_address(node, Service::Order)),
+            );
+            options.gateways = options
+                .gateways
+                .iter()
+                .copied()
+                .filter(|address| founders.contains(address))
+                .collect();
             return (OrderSession::Native(SessionState::new(options, None, 0, wall_time)), None);
         };
         let convert_address =

@@ -4,6 +4,7 @@ use crate::client::MemberOptions;
 use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, NetworkOptions, Service, get_address};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
+use lotus_access::{AddressBook, MemberAddresses};
 use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions};
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
@@ -239,13 +240,22 @@ impl Plan {
             venue: self.venue,
             rules_parser: self.create_rules_parser(),
             retention: self.retention.clone(),
-            order_address: self.nodes[node].is_gateway.then(|| get_address(node, Service::Order)),
+            address_book: AddressBook {
+                configured_nodes: (0..node_count)
+                    .filter_map(|node| parse_description(&self.describe_node(node)))
+                    .collect(),
+                parse_description,
+            },
             fix_address: Some(get_address(node, Service::Fix)),
-            itch_address: Some(get_address(node, Service::Itch)),
             mold: self.create_mold_options(),
             feed_addresses: list_addresses(Service::Feed),
             load_initial_records: self.create_record_loader(node),
         }
+    }
+
+    /// Returns the text from which other nodes learn the addresses of `node`.
+    pub fn describe_node(&self, node: HostIndex) -> String {
+        format!("{node} {}", self.nodes[node].is_gateway)
     }
 
     pub fn create_session_options(&self, index: usize, random: &mut Random) -> SessionOptions {
@@ -274,6 +284,15 @@ impl Plan {
         let seed = random.generate_seed();
         SubscriberOptions { seed, ..SubscriberOptions::new(addresses, credentials) }
     }
+}
+
+fn parse_description(text: &str) -> Option<MemberAddresses> {
+    let (node, is_gateway) = text.split_once(' ')?;
+    let (node, is_gateway): (HostIndex, bool) = (node.parse().ok()?, is_gateway.parse().ok()?);
+    Some(MemberAddresses {
+        order_address: is_gateway.then(|| get_address(node, Service::Order)),
+        itch_address: Some(get_address(node, Service::Itch)),
+    })
 }
 
 fn create_instrument(index: u64) -> Instrument {

@@ -66,7 +66,12 @@ impl Simulation {
                 random.fork(),
             )
         };
-        let members = (0..=plan.member_count).map(create_member).collect();
+        let mut members = Vec::from_iter((0..=plan.member_count).map(create_member));
+        // The trading members are the sessions of one process.
+        let mut directory = None;
+        members[..plan.member_count]
+            .iter_mut()
+            .for_each(|member| member.share_directory(&mut directory));
         let create_subscriber = |index| {
             let symbols = plan.instruments.iter().map(|instrument| instrument.symbol).collect();
             let options = plan.create_subscriber_options(random);
@@ -171,6 +176,17 @@ impl Simulation {
             &mut members[index],
             &mut ClientContext { now: *now, network, recording, violations },
         );
+    }
+
+    /// Replaces a member that has sent nothing by one that starts at another gateway.
+    #[cfg(test)]
+    pub fn restart_member(&mut self, index: usize, first_gateway_index: usize) {
+        let options = self.plan.create_session_options(index, &mut Random::new(index as u64));
+        let order_lifetime = lotus_client::OrderLifetime::TwoDeadlines;
+        let options =
+            lotus_client::SessionOptions { first_gateway_index, order_lifetime, ..options };
+        let (session, _) = self.plan.create_session(options);
+        self.access_member(index, |member, context| member.replace_session(session, context));
     }
 
     pub fn access_subscriber(

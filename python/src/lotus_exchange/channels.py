@@ -9,17 +9,15 @@ import itertools
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
 from dataclasses import dataclass
-from ipaddress import IPv6Address
 
 from .client import Client, Event
 from .codec import Message
-from .connection import Backoff, Connection, ConnectionOptions, is_temporary
+from .connection import Backoff, Connection, ConnectionOptions, format_address, is_temporary
 from .errors import ExpiredError, HistoryLostError
 from .messages import (
     PROTOCOL_VERSION,
     ChannelHeartbeat,
     ChannelInfo,
-    ChannelInfoEntry,
     DropCopyLogin,
     FeedLogin,
     FeedLoginAccepted,
@@ -48,11 +46,6 @@ class Channel:
     backoff: Backoff
     address: str | None = None
     """The replica in use, or `None` between two."""
-
-
-def _format_address(entry: ChannelInfoEntry) -> str:
-    ip = IPv6Address(entry.ip_address)
-    return f"{ip.ipv4_mapped or f'[{ip}]'}:{entry.port}"
 
 
 class ChannelSubscriber(Client[Event]):
@@ -169,7 +162,7 @@ class ChannelSubscriber(Client[Event]):
                 accepted = await connection.expect_message(FeedLoginAccepted)
                 partitions = range(accepted.partition_count)
                 infos = [await connection.expect_message(ChannelInfo) for _ in partitions]
-            self._replicas = [list(map(_format_address, info.addresses)) for info in infos]
+            self._replicas = [list(map(format_address, info.addresses)) for info in infos]
             timeout = self._options.response_timeout
             connection.start_heartbeats(
                 min(accepted.heartbeat_interval_ms / 2000, timeout), timeout
@@ -211,7 +204,7 @@ class ChannelSubscriber(Client[Event]):
                 if channel := self._find_channel(address, message.partition):
                     self._move_channel(channel)
             case ChannelInfo():
-                self._replicas[message.partition] = list(map(_format_address, message.addresses))
+                self._replicas[message.partition] = list(map(format_address, message.addresses))
             case Subscribed():
                 channel = self._find_channel(address, message.partition)
                 if channel is not None and channel.next_number == DAY_START_NUMBER:

@@ -13,7 +13,14 @@ from typing import Self, TypeVar
 
 from .codec import Message, encode_message, take_message
 from .errors import LoggedOutError, ProtocolError
-from .messages import Heartbeat, HeartbeatRequest, Logout, LogoutReason
+from .messages import (
+    ChannelInfoEntry,
+    GatewayListEntry,
+    Heartbeat,
+    HeartbeatRequest,
+    Logout,
+    LogoutReason,
+)
 
 ExpectedMessage = TypeVar("ExpectedMessage")
 
@@ -89,6 +96,12 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def format_address(entry: ChannelInfoEntry | GatewayListEntry) -> str:
+    """Returns an address from the venue as `HOST:PORT`."""
+    ip = ipaddress.IPv6Address(entry.ip_address)
+    return f"{ip.ipv4_mapped or f'[{ip}]'}:{entry.port}"
+
+
 def is_temporary(error: Exception) -> bool:
     """Returns whether another connection may succeed where one ended with `error`."""
     if isinstance(error, LoggedOutError):
@@ -136,6 +149,15 @@ class Connection:
             self._heartbeat_task.cancel()
         self._writer.transport.abort()
 
+    def fail(self, error: Exception) -> None:
+        """Makes `receive_message` raise `error`."""
+        self._reader.set_exception(error)
+
+    def get_peer_address(self) -> str:
+        """Returns the node's numeric address, as `format_address` would."""
+        host, port, *_ = self._writer.get_extra_info("peername") or ("", 0)
+        return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
     def send_message(self, message: Message) -> None:
         """Sends `message` without waiting. `receive_message` reports a failure."""
         self._writer.write(encode_message(message))
@@ -180,4 +202,4 @@ class Connection:
                 next_heartbeat_time = time.monotonic() + interval
             await asyncio.sleep(step)
             self._silent_step_count += self._is_awaiting_heartbeat and self._is_reading
-        self._reader.set_exception(TimeoutError(f"no response within {response_timeout} s"))
+        self.fail(TimeoutError(f"no response within {response_timeout} s"))

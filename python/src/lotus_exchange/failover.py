@@ -1,8 +1,6 @@
 """Keeps an order session logged in at some gateway."""
 
 import asyncio
-import itertools
-import random
 import time
 from collections.abc import Callable
 from contextlib import AsyncExitStack, closing, suppress
@@ -13,15 +11,18 @@ from .codec import Message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
 from .errors import LoggedOutError, LotusError
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition
+from .gateways import Gateway, Silence, get_directory
 from .ledger import Ledger
 from .messages import (
     PROTOCOL_VERSION,
+    GatewayList,
     GenerationStarted,
     Heartbeat,
     Login,
     LoginAccepted,
     LogoutReason,
     LogoutRequest,
+    MoveRequest,
     NewOrder,
     Refused,
     RefuseReason,
@@ -29,10 +30,14 @@ from .messages import (
     Report,
     ReportsExpired,
 )
+from .monitor import GatewayMonitor, MoveError, probe_gateway
 
 _MAX_QUEUED_EVENTS = 1 << 20
 _MAX_HEARTBEAT_INTERVAL = 1.0
 _RETRY_AFTER_US = 10_000
+_MOVE_ALL_SESSIONS = 1
+# A request skips a backoff up to this length, which covers three consecutive failures.
+_MAX_SKIPPED_BACKOFF = 0.02
 
 
 class FailoverSession(Client[SessionEvent]):
@@ -60,6 +65,9 @@ class FailoverSession(Client[SessionEvent]):
         self._is_auxiliary = is_auxiliary
         self._order_lifetime_ns = None if order_lifetime is None else round(order_lifetime * 1e9)
         self._connection: Connection | None = None
+        self._monitor: GatewayMonitor | None = None
+        self._directory = get_directory(options.addresses)
+        self._has_waiting_request = asyncio.Event()
         self._clock = GatewayClock(0, 0)
         self._order_deadline_ns = 0
         self._has_raised_epoch = False
@@ -86,6 +94,10 @@ class FailoverSession(Client[SessionEvent]):
     async def _submit_request(
         self, request_class: Callable[..., Message], symbol: str, **values: object
     ) -> Outcome:
+        if self._monitor is not None:
+            self._monitor.leave_failed_gateway()
+        if not self._is_logged_in():
+            self._has_waiting_request.set()
         expiry = 0
         if request_class in (NewOrder, Replace):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
@@ -98,12 +110,13 @@ class FailoverSession(Client[SessionEvent]):
             expiry = max(self._clock.convert_time(end_time_ns), 1)
         else:
             await self._wait_for_login()
-        assert self._connection is not None
+        assert self._connection is not None and self._monitor is not None
         request_id = self._ledger.last_request_id + 1
         request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
         self._connection.send_message(request)
         outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._ledger.add_request(request_id, symbol, outcome)
+        self._monitor.watch_requests()
         return await outcome
 
     def _refuse_unsent_request(self) -> Refused:
@@ -115,7 +128,7 @@ class FailoverSession(Client[SessionEvent]):
         )
 
     def _is_logged_in(self) -> bool:
-        return self._connection is not None and not self._is_logging_out
+        return not (self._monitor is None or self._monitor.is_leaving or self._is_logging_out)
 
     def _record_delivery(self, event: SessionEvent) -> None:
         if isinstance(event, Report):
@@ -130,25 +143,57 @@ class FailoverSession(Client[SessionEvent]):
         self._ledger.abandon_requests(cause)
 
     async def _connect(self) -> None:
-        addresses, backoff = self._options.addresses, Backoff()
-        # Sessions start at different gateways, and those of a failed one spread over the others.
-        first_index = self._options.credentials.session % len(addresses)
-        others = [*addresses[:first_index], *addresses[first_index + 1 :]]
-        random.shuffle(others)
-        for address in itertools.cycle([addresses[first_index], *others]):
+        gateway, connection, backoff = self._get_first_gateway(), None, Backoff()
+        while True:
             try:
-                await self._run_connection(address)
+                await self._run_connection(gateway, connection)
             except Exception as error:
-                was_logged_in, self._connection = self._is_logged_in(), None
-                self._last_failure = f"{address}: {error!r}"
+                was_logged_in, self._connection, self._monitor = (
+                    self._monitor is not None,
+                    None,
+                    None,
+                )
+                self._last_failure = f"{gateway.address}: {error!r}"
                 self._state_changed.set()
+                target = error.target if isinstance(error, MoveError) else None
                 if self._is_logging_out:
+                    if target is not None:
+                        target[1].close()
                     return
                 if not (is_temporary(error) or self._adopt_winning_epoch(error)):
                     raise
                 if was_logged_in:
-                    self._queue_event(Disconnected(address, error))
-            await asyncio.sleep(backoff.record_failure())
+                    self._queue_event(Disconnected(gateway.address, error))
+                if target is None:
+                    self._record_failure(gateway, error)
+                if not isinstance(error, MoveError):
+                    await self._wait_for_retry(backoff.record_failure())
+                gateway, connection = target or (self._directory.select_next_gateway(gateway), None)
+
+    def _get_first_gateway(self) -> Gateway:
+        gateways = self._directory.configured_gateways
+        return gateways[self._options.credentials.session % len(gateways)]
+
+    def _record_failure(self, gateway: Gateway, error: Exception) -> None:
+        async def await_recovery() -> None:
+            options = self._options
+            if connection := await probe_gateway(options, gateway, options.response_timeout):
+                connection.close()
+
+        gateway.record_failure(Silence.OVERDUE if isinstance(error, TimeoutError) else Silence.NONE)
+        if isinstance(error, LoggedOutError) and error.logout.reason == LogoutReason.MOVE:
+            gateway.is_refusing |= error.logout.value == _MOVE_ALL_SESSIONS
+        if gateway.silence == Silence.SUSPECTED and not gateway.is_probed:
+            self._start_task(await_recovery())
+
+    async def _wait_for_retry(self, delay: float) -> None:
+        """Sessions with a request reconnect at once, and idle ones one after another."""
+        if delay > _MAX_SKIPPED_BACKOFF:
+            await asyncio.sleep(delay)
+        elif not (self._ledger.has_requests() or self._has_waiting_request.is_set()):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay + self._directory.reserve_idle_login()):
+                    await self._has_waiting_request.wait()
 
     def _adopt_winning_epoch(self, error: Exception) -> bool:
         """Returns whether `error` shows only that an earlier client's clock was ahead."""
@@ -160,18 +205,36 @@ class FailoverSession(Client[SessionEvent]):
         self._has_raised_epoch = True
         return True
 
-    async def _run_connection(self, address: str) -> None:
+    async def _run_connection(self, gateway: Gateway, connection: Connection | None) -> None:
         async with AsyncExitStack() as stack:
             async with asyncio.timeout(self._options.login_timeout):
-                connection = await Connection.open(self._options, address)
+                connection = connection or await Connection.open(self._options, gateway.address)
                 stack.enter_context(closing(connection))
+                send_time = time.monotonic()
                 accepted = await self._log_in(connection)
-            self._connection = connection
-            self._queue_event(LoggedIn(address, accepted.firm, accepted.partition_count))
+            gateway.resolved_address = connection.get_peer_address()
+            gateway.record_readiness()
+            monitor = GatewayMonitor(
+                self._options,
+                self._directory,
+                gateway,
+                connection,
+                self._ledger,
+                order_deadline=accepted.order_deadline_ns / 1e9,
+                round_trip=time.monotonic() - send_time,
+            )
+            self._connection, self._monitor = connection, stack.enter_context(closing(monitor))
+            self._has_waiting_request.clear()
+            if gateway is not self._get_first_gateway():
+                monitor.schedule_return(self._get_first_gateway())
+            self._queue_event(LoggedIn(gateway.address, accepted.firm, accepted.partition_count))
             while len(self._events) < _MAX_QUEUED_EVENTS:
                 message = await connection.receive_message()
+                monitor.handle_message(message)
                 if isinstance(message, Heartbeat):
                     self._clock.add_sample(message.client_time, message.gateway_time)
+                elif isinstance(message, GatewayList | MoveRequest):
+                    continue
                 elif (event := self._ledger.handle_message(message)) is not None:
                     self._queue_event(event)
             raise LotusError(f"{len(self._events)} events are queued; call receive_event")

@@ -28,6 +28,7 @@ from .values import get_partition
 class _Request:
     partition: int
     outcome: Future[Outcome]
+    is_pending: bool = False
     is_in_doubt: bool = False
     """It was sent on an earlier connection."""
 
@@ -76,6 +77,15 @@ class Ledger:
         self.last_request_id = request_id
         self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
 
+    def has_requests(self) -> bool:
+        """Returns whether a request has no outcome."""
+        return bool(self._requests)
+
+    def is_awaiting_response(self) -> bool:
+        """Returns whether a request of this connection has had no response of any kind."""
+        requests = reversed(self._requests.values())
+        return any(not (request.is_pending or request.is_in_doubt) for request in requests)
+
     def handle_message(self, message: Message) -> SessionEvent | None:
         """Applies `message`, and returns it if it is an event for the application."""
         if isinstance(message, Report):
@@ -94,6 +104,8 @@ class Ledger:
             self._resolve_request(message.request_id, message)
         elif not isinstance(message, Pending):
             raise ProtocolError(f"unexpected {message}")
+        elif message.request_id in self._requests:
+            self._requests[message.request_id].is_pending = True
         return None
 
     def abandon_requests(self, cause: Exception) -> None:

@@ -268,6 +268,13 @@ class OrderStatusRequest:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class Probe:
+    """Asks before Login whether the gateway is ready."""
+
+    TEMPLATE_ID: ClassVar[int] = 10
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class FeedLogin:
     """First message on the feed port."""
 
@@ -391,6 +398,20 @@ class GenerationStarted:
     generation: Uint64
     last_number: Uint64
     partition: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class GatewayListEntry:
+    ip_address: IpAddress
+    port: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class GatewayList:
+    """Order addresses of the gateways that are neither draining nor removed."""
+
+    TEMPLATE_ID: ClassVar[int] = 110
+    addresses: tuple[GatewayListEntry, ...]
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -519,6 +540,13 @@ class DropCopy:
     TEMPLATE_ID: ClassVar[int] = 119
     number: Uint64
     session: Uint32
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MoveRequest:
+    """Log in at another gateway; this one serves the session meanwhile."""
+
+    TEMPLATE_ID: ClassVar[int] = 120
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -764,6 +792,7 @@ ClientMessage = (
     | MassCancel
     | KillSwitch
     | OrderStatusRequest
+    | Probe
     | FeedLogin
     | Subscribe
     | SnapshotRequest
@@ -779,6 +808,7 @@ ServerMessage = (
     | Logout
     | ReportsExpired
     | GenerationStarted
+    | GatewayList
     | Accepted
     | Replaced
     | Canceled
@@ -787,6 +817,7 @@ ServerMessage = (
     | MassCanceled
     | OrderStatus
     | DropCopy
+    | MoveRequest
     | FeedLoginAccepted
     | ChannelInfo
     | Subscribed

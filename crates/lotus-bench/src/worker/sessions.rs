@@ -16,7 +16,6 @@ const LOGIN_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Session<Tag> {
     id: SessionId,
-    login_count: u32,
     /// Where it last logged in, or where it will first try to.
     gateway_index: u16,
     has_sent: bool,
@@ -110,7 +109,6 @@ impl<Tag: Copy> Sessions<Tag> {
             let requests = VecDeque::with_capacity(4);
             sessions.push(Session {
                 id: plan.session,
-                login_count: 0,
                 gateway_index,
                 has_sent: false,
                 recorded_numbers: Vec::new(),
@@ -220,7 +218,7 @@ impl<Tag: Copy> Sessions<Tag> {
         (self.login_count, self.disconnect_count) = (0, 0);
     }
 
-    /// Queues a request for the next flush or poll. Returns `false` if the session is not logged in.
+    /// Queues a request for the next flush or poll. Returns `false` if the session cannot take it.
     pub fn send(
         &mut self,
         index: usize,
@@ -236,7 +234,7 @@ impl<Tag: Copy> Sessions<Tag> {
         self.outstanding_count += 1;
         let event = RecordedEvent::Sent(SentRequest {
             request: Request { request_id: sent.request_id, symbol, action },
-            connection: session.login_count,
+            connection: sent.connection,
             sent_at: Timestamp(now),
             expiry: sent.latest_expiry.map(Timestamp),
         });
@@ -264,7 +262,6 @@ impl<Tag: Copy> Sessions<Tag> {
                     // Gateways that joined during the run share the index after the known ones.
                     let position = self.gateways.iter().position(|known| known == gateway);
                     session.gateway_index = position.unwrap_or(self.gateways.len()) as u16;
-                    session.login_count += 1;
                     self.login_count += 1;
                 }
                 SessionEvent::Disconnected { .. } => {

@@ -2,14 +2,13 @@
 
 use super::{ClientError, driver::Driver};
 use crate::machine::convert_to_ns;
+use crate::session::RETRY_INTERVAL;
 use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
 use lotus_types::{
     Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind, Symbol,
     Timestamp,
 };
 use std::{collections::BTreeMap, time::Duration};
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The one outcome of a request. Only a report means that the request was journaled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,9 +49,14 @@ impl Client {
         Ok(client)
     }
 
-    /// Sends a request without waiting. Its outcome is a later event.
+    /// Sends a request, and waits only if the session is changing gateways. Its outcome is a later
+    /// event.
     pub fn send(&mut self, symbol: Symbol, action: Action) -> Result<SentRequest, ClientError> {
-        Ok(self.driver.update(|session, now| session.send(now, symbol, action))?)
+        let sent = self.driver.update(|session, now| session.send(now, symbol, action))?;
+        while self.get_state().has_held_requests() {
+            self.driver.poll(RETRY_INTERVAL)?;
+        }
+        Ok(sent)
     }
 
     /// Sends a request and returns its outcome, which is then not queued as an event. `timeout`

@@ -70,6 +70,7 @@ impl Ledger {
         link: &mut Link,
         output: &mut Output,
         request: Request,
+        connection: u32,
     ) -> Result<SentRequest, SendError> {
         let created_id = request.action.get_created_order_id();
         let is_ambiguous = |id: OrderId| id.0 >= 1 << 63 || self.creators.contains_key(&id);
@@ -83,7 +84,12 @@ impl Ledger {
         self.entries.push_back(Entry { number, send_time, request, outcome: None });
         self.outstanding_count += 1;
         let partition = request.symbol.get_partition(self.get_partition_count());
-        Ok(SentRequest { request_id: request.request_id, partition, latest_expiry: None })
+        Ok(SentRequest {
+            request_id: request.request_id,
+            partition,
+            connection,
+            latest_expiry: None,
+        })
     }
 
     pub fn resend_requests(&self, link: &mut Link, output: &mut Output, numbers: Range<u32>) {

@@ -126,7 +126,12 @@ impl FixSessionState {
             return Err(SendError::TooManyOutstanding(self.options.max_outstanding_count));
         }
         let request = Request { request_id: connection.get_next_request_id(), symbol, action };
-        let sent = self.ledger.send_request(&mut connection.link, &mut self.output, request)?;
+        let sent = self.ledger.send_request(
+            &mut connection.link,
+            &mut self.output,
+            request,
+            connection.id.0,
+        )?;
         connection.await_response(now, &self.options);
         self.deadline = self.deadline.min(connection.timeout.map(|timeout| timeout.get_deadline()));
         Ok(sent)

@@ -56,6 +56,11 @@ impl ClockOffset {
         (expiry, time.saturating_add(uncertainty).saturating_add(late_drift))
     }
 
+    /// Returns a gateway time that is reached no later than the client time `time`.
+    pub fn convert_deadline(&self, time: u64) -> u64 {
+        saturate(i128::from(time) + self.lower_bound - self.get_drift(time)).max(1)
+    }
+
     fn get_drift(&self, time: u64) -> i128 {
         compute_drift(time.saturating_sub(self.sample_time), self.max_drift_ppm)
     }

@@ -75,12 +75,11 @@ impl Ledger {
     }
 
     /// Assigns the next request id, unless none is left.
-    pub fn add_request(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
+    pub fn assign_request_id(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
         let request_id = RequestId(self.position.last_request_id.0.checked_add(1)?);
         let partition = self.get_partition(symbol);
         self.position.last_request_id = request_id;
         self.first_request_id.get_or_insert(request_id);
-        self.outstanding.push(request_id, partition);
         Some((request_id, partition))
     }
 

@@ -1,7 +1,7 @@
 //! Heartbeats, clock samples and the response timeout of one logged-in connection.
 
-use super::{clock::ClockOffset, outstanding::OutstandingRequests};
-use crate::{machine::MILLISECOND, retry::Timeout};
+use super::{clock::ClockOffset, outstanding::OutstandingRequests, silence::SilenceDetector};
+use crate::{gateways::Gateway, machine::MILLISECOND, retry::Timeout};
 use lotus_types::RequestId;
 
 /// Delay before the first extra heartbeat after a slow exchange. Each further one waits four times
@@ -30,6 +30,9 @@ pub(super) enum TimerAction {
 pub(super) struct Liveness {
     pub clock: ClockOffset,
     pub order_deadline_ns: u64,
+    pub silence: SilenceDetector,
+    /// That of the last exchange.
+    round_trip_ns: u64,
     heartbeat_interval_ns: u64,
     response_timeout_ns: u64,
     next_heartbeat_time: u64,
@@ -53,6 +56,8 @@ impl Liveness {
         let mut liveness = Self {
             clock,
             order_deadline_ns,
+            silence: SilenceDetector::default(),
+            round_trip_ns: clock.get_uncertainty(),
             heartbeat_interval_ns,
             response_timeout_ns,
             next_heartbeat_time: first_heartbeat_time,
@@ -65,15 +70,17 @@ impl Liveness {
     }
 
     pub fn get_deadline(&self) -> u64 {
-        match (self.awaited, self.heartbeat_send_time) {
+        let deadline = match (self.awaited, self.heartbeat_send_time) {
             (Some((_, timeout)), Some(_)) => timeout.get_deadline(),
             (Some((_, timeout)), None) => timeout.get_deadline().min(self.next_heartbeat_time),
             (None, _) => self.next_heartbeat_time,
-        }
+        };
+        deadline.min(self.silence.get_deadline())
     }
 
     pub fn record_request(&mut self, now: u64, request_id: RequestId) {
         self.await_if_idle(now, Awaited::Request(request_id));
+        self.watch_for_silence(now);
     }
 
     /// Covers requests that were in doubt before this connection.
@@ -85,6 +92,7 @@ impl Liveness {
     pub fn record_reply(&mut self, now: u64, client_time: u64, gateway_time: u64) -> bool {
         let is_expected = self.heartbeat_send_time.take() == Some(client_time);
         if is_expected {
+            self.round_trip_ns = now.saturating_sub(client_time);
             self.clock.add_sample(client_time, gateway_time, now);
             self.schedule_refinement(now);
         }
@@ -95,7 +103,17 @@ impl Liveness {
         &mut self,
         now: u64,
         outstanding: &mut OutstandingRequests,
+        gateway: &Gateway,
     ) -> Option<TimerAction> {
+        if now >= self.silence.get_deadline() {
+            if self.heartbeat_send_time.is_some() || outstanding.find_oldest_sent().is_some() {
+                self.silence.finish_step(now, gateway);
+                self.watch_for_silence(now);
+            } else {
+                self.silence = SilenceDetector::default();
+                self.awaited.take_if(|_| outstanding.get_count() == 0);
+            }
+        }
         if let Some((previous, timeout)) = &mut self.awaited
             && now >= timeout.get_deadline()
         {
@@ -120,7 +138,15 @@ impl Liveness {
         self.heartbeat_send_time = Some(now);
         self.next_heartbeat_time = now + self.heartbeat_interval_ns;
         self.await_if_idle(now, Awaited::Heartbeat(now));
+        self.watch_for_silence(now);
         Some(TimerAction::SendHeartbeat)
+    }
+
+    fn watch_for_silence(&mut self, now: u64) {
+        let timeout_ns =
+            SilenceDetector::compute_timeout(self.order_deadline_ns, self.round_trip_ns);
+        // A longer response timeout stands for a network with more jitter than one exchange shows.
+        self.silence.await_response(now, timeout_ns.max(self.response_timeout_ns / 13));
     }
 
     fn await_if_idle(&mut self, now: u64, awaited: Awaited) {

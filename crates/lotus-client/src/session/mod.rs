@@ -1,34 +1,48 @@
 //! An order session without I/O: login, failover between gateways, and sending.
 
 mod clock;
+mod held;
 mod ledger;
 mod liveness;
 mod outstanding;
+mod probe;
+mod selector;
+mod silence;
 mod types;
 
+pub(crate) use held::RETRY_INTERVAL;
 pub use types::{
     OrderLifetime, SendError, SentRequest, SessionAnomaly, SessionEvent, SessionOptions,
     SessionPosition,
 };
 
-use crate::rotation::GatewayRotation;
+use crate::gateways::{Departure, GatewayDirectory};
 use crate::{
     Command, ConnectionId, DisconnectReason, ReconnectPriority, StateMachine,
     machine::{CommandQueue, MILLISECOND, convert_to_ns},
     retry::{Backoff, Timeout},
 };
 use clock::ClockOffset;
+use held::{HeldRequest, HeldRequests};
 use ledger::Ledger;
 use liveness::{Liveness, TimerAction};
-use lotus_protocol::{ClientMessage, LogoutReason, PROTOCOL_VERSION, ServerMessage};
-use lotus_types::{Action, Request, RequestId, Symbol, Timestamp};
+use lotus_protocol::{
+    ClientMessage, LogoutReason, MOVE_ALL_SESSIONS, PROTOCOL_VERSION, ServerMessage,
+};
+use lotus_types::{Action, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
+use selector::GatewaySelector;
 use std::{net::SocketAddr, time::Duration};
 
 /// After losing a connection, this many attempts get a quarter of the login timeout and no backoff.
 /// The next gateways may have failed with the last one, and trading must resume within a second.
 const FAILOVER_ATTEMPT_COUNT: u32 = 6;
+/// The longest that a request without a shorter lifetime is held during a move.
+const MAX_HOLD_NS: u64 = 1000 * MILLISECOND;
+/// Deadlines in the past. A driver sees that the second is replaced by the first.
+const URGENT_DEADLINE: u64 = 0;
+const IDLE_DEADLINE: u64 = 1;
 
 #[derive(Debug)]
 enum Phase {
@@ -53,15 +67,18 @@ pub struct SessionState {
     /// How many of the [`FAILOVER_ATTEMPT_COUNT`] attempts are left since the last login.
     remaining_failover_count: u32,
     random: Pcg32,
-    rotation: GatewayRotation,
+    selector: GatewaySelector,
+    held: HeldRequests,
+    /// The session has lost or left a connection, and has not logged in or stopped since.
+    is_moving: bool,
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
     has_raised_epoch: bool,
     /// The venue's order deadline at the last login.
     order_deadline_ns: u64,
-    /// Until this time, its last request makes the session count as busy.
-    busy_until: u64,
-    reconnect_priority: ReconnectPriority,
+    /// The last value given out as [`SentRequest::connection`], and that of the current connection.
+    last_connection_number: u32,
+    connection_number: u32,
 }
 
 impl SessionState {
@@ -82,7 +99,7 @@ impl SessionState {
         now: u64,
         wall_time: Timestamp,
     ) -> Self {
-        let mut random = Pcg32::seed_from_u64(options.seed);
+        let random = Pcg32::seed_from_u64(options.seed);
         let position = position.unwrap_or_else(|| SessionPosition {
             last_request_id: RequestId(wall_time.0 / 1000),
             ..SessionPosition::default()
@@ -93,15 +110,33 @@ impl SessionState {
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
             remaining_failover_count: 0,
-            rotation: GatewayRotation::new(&options, &mut random),
+            selector: GatewaySelector::new(
+                &options,
+                GatewayDirectory::new(options.gateways.clone()),
+            ),
+            held: HeldRequests::default(),
+            is_moving: false,
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             order_deadline_ns: 0,
-            busy_until: 0,
-            reconnect_priority: ReconnectPriority::Idle,
+            last_connection_number: 0,
+            connection_number: 0,
             random,
             options,
         }
+    }
+
+    /// Returns what the session knows about the gateways.
+    pub fn get_directory(&self) -> &GatewayDirectory {
+        &self.selector.directory
+    }
+
+    /// Shares the gateways' addresses and health with the other sessions that have `directory`, and
+    /// that must use the same clock. Another session's findings can then make the
+    /// [next deadline](StateMachine::get_next_deadline) earlier; if the driver does not notice, an
+    /// idle session leaves a silent gateway with its next heartbeat.
+    pub fn set_directory(&mut self, directory: GatewayDirectory) {
+        self.selector.set_directory(directory);
     }
 
     /// Starts logging in, if the session is stopped.
@@ -114,11 +149,9 @@ impl SessionState {
     /// Closes the connection without a logout and stops, with no event. Outstanding requests get
     /// their outcomes after the next [`connect`](Self::connect).
     pub fn disconnect(&mut self) {
-        if let Some(connection) = self.get_connection() {
+        if let Some(connection) = self.release_connection() {
             self.commands.close(connection);
-            self.ledger.outstanding.mark_in_doubt();
         }
-        self.phase = Phase::Stopped;
     }
 
     /// Sends a logout; [`SessionEvent::Stopped`] follows. A session that is not logged in stops at
@@ -136,6 +169,9 @@ impl SessionState {
     }
 
     /// Queues a request on the current connection, with the next request id and an expiry.
+    ///
+    /// While the session changes gateways, the request is held for the new connection. It is
+    /// `Refused` if its lifetime, or one second, ends first.
     pub fn send(
         &mut self,
         now: u64,
@@ -163,25 +199,39 @@ impl SessionState {
         action: Action,
         expiry: Option<u64>,
     ) -> Result<SentRequest, SendError> {
-        let Phase::LoggedIn { connection, liveness, .. } = &mut self.phase else {
+        if !(self.is_logged_in() || self.is_moving && self.remaining_failover_count > 0) {
             return Err(SendError::Disconnected);
-        };
-        if self.ledger.outstanding.get_count() >= self.options.max_outstanding_count {
+        }
+        if self.get_outstanding_count() >= self.options.max_outstanding_count {
             return Err(SendError::TooManyOutstanding(self.options.max_outstanding_count));
         }
         let (request_id, partition) =
-            self.ledger.add_request(symbol).ok_or(SendError::RequestIdsExhausted)?;
-        let (expiry, latest_expiry) =
-            expiry.map(|time| liveness.clock.convert_expiry(time)).unzip();
+            self.ledger.assign_request_id(symbol).ok_or(SendError::RequestIdsExhausted)?;
         let request = Request { request_id, symbol, action };
-        let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
-        self.commands.send(*connection, &message);
-        liveness.record_request(now, request_id);
-        self.busy_until = now + 100 * MILLISECOND;
-        Ok(SentRequest { request_id, partition, latest_expiry })
+        // A cancel stays with the gateway that knows the replaces in flight before it.
+        let must_hold = self.held.get_count() > 0
+            || (self.selector.is_target_ready() && !action.is_cancel())
+            || self.selector.find_departure(now).is_some();
+        match &mut self.phase {
+            Phase::LoggedIn { liveness, .. } if !must_hold => {
+                let (expiry, latest_expiry) =
+                    expiry.map(|time| liveness.clock.convert_expiry(time)).unzip();
+                self.write_request(now, request, partition, expiry);
+                let connection = self.connection_number;
+                return Ok(SentRequest { request_id, partition, connection, latest_expiry });
+            }
+            Phase::Waiting { retry_time } if self.backoff.is_skippable() => {
+                *retry_time = URGENT_DEADLINE;
+            }
+            _ => {}
+        }
+        let deadline = expiry.unwrap_or(u64::MAX).min(now + MAX_HOLD_NS);
+        self.held.push(HeldRequest { request, partition, deadline, expiry });
+        let connection = self.assign_connection_number();
+        Ok(SentRequest { request_id, partition, connection, latest_expiry: expiry })
     }
 
-    /// Returns whether [`send`](Self::send) can succeed.
+    /// Returns whether the session has a connection whose login was accepted.
     pub fn is_logged_in(&self) -> bool {
         matches!(self.phase, Phase::LoggedIn { .. })
     }
@@ -198,7 +248,7 @@ impl SessionState {
 
     /// Returns the gateway in use, or the next to be tried.
     pub fn get_gateway(&self) -> SocketAddr {
-        self.rotation.get_gateway(&self.options)
+        self.selector.current.address
     }
 
     /// Returns the position after the events produced so far. Save it once they are processed.
@@ -213,7 +263,57 @@ impl SessionState {
 
     /// Returns the number of requests without an outcome.
     pub fn get_outstanding_count(&self) -> usize {
-        self.ledger.outstanding.get_count()
+        self.ledger.outstanding.get_count() + self.held.get_count()
+    }
+
+    /// Returns whether a request waits for the next connection.
+    pub(crate) fn has_held_requests(&self) -> bool {
+        self.held.get_count() > 0
+    }
+
+    fn assign_connection_number(&mut self) -> u32 {
+        self.last_connection_number = self.last_connection_number.wrapping_add(1);
+        self.last_connection_number
+    }
+
+    /// Sends `request` on the logged-in connection. `expiry` is on the gateway's clock.
+    #[inline]
+    fn write_request(
+        &mut self,
+        now: u64,
+        request: Request,
+        partition: PartitionId,
+        expiry: Option<u64>,
+    ) {
+        let Phase::LoggedIn { connection, liveness, .. } = &mut self.phase else {
+            unreachable!("request {} is written without a login", request.request_id);
+        };
+        self.ledger.outstanding.push(request.request_id, partition);
+        let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
+        self.commands.send(*connection, &message);
+        liveness.record_request(now, request.request_id);
+    }
+
+    fn send_held_requests(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        let Phase::LoggedIn { liveness: Liveness { clock, .. }, .. } = self.phase else { return };
+        self.held.refuse_expired(now, events);
+        for HeldRequest { request, partition, expiry, .. } in self.held.take_all() {
+            self.write_request(
+                now,
+                request,
+                partition,
+                expiry.map(|time| clock.convert_deadline(time)),
+            );
+        }
+    }
+
+    /// Stops the session, and returns its connection for the caller to close.
+    fn release_connection(&mut self) -> Option<ConnectionId> {
+        let connection = self.get_connection();
+        self.selector.handle_disconnect(&mut self.commands);
+        self.ledger.outstanding.mark_in_doubt();
+        (self.phase, self.is_moving) = (Phase::Stopped, false);
+        connection
     }
 
     fn get_connection(&self) -> Option<ConnectionId> {
@@ -226,10 +326,18 @@ impl SessionState {
     }
 
     fn start_login(&mut self, now: u64) {
+        // An idle session may have waited while its next gateway failed too.
+        if self.selector.find_departure(now).is_some() {
+            self.selector.select_next_gateway(now, &mut self.random);
+        }
+        let connection = self.commands.connect(self.get_gateway());
+        self.send_login(now, connection);
+    }
+
+    fn send_login(&mut self, now: u64, connection: ConnectionId) {
         let wall_time_us = now.wrapping_add(self.wall_time_offset) / 1000;
         let login_epoch = wall_time_us.max(self.ledger.position.login_epoch.saturating_add(1));
         self.ledger.position.login_epoch = login_epoch;
-        let connection = self.commands.connect(self.get_gateway());
         let login = ClientMessage::Login {
             protocol_version: PROTOCOL_VERSION,
             session: self.options.credentials.session,
@@ -269,13 +377,44 @@ impl SessionState {
                 Phase::LoggedIn { liveness, .. },
                 &ServerMessage::Heartbeat { client_time, gateway_time },
             ) => liveness.record_reply(now, client_time, gateway_time),
-            (Phase::LoggingOut { .. }, ServerMessage::Heartbeat { .. }) => true,
-            _ => return self.ledger.handle_message(&message, events),
+            (
+                Phase::LoggingOut { .. },
+                ServerMessage::Heartbeat { .. } | ServerMessage::MoveRequest,
+            ) => true,
+            (_, ServerMessage::GatewayList { addresses }) => {
+                self.selector.directory.update_listing(addresses);
+                true
+            }
+            (_, ServerMessage::MoveRequest) => {
+                self.selector.handle_move_request(now);
+                true
+            }
+            _ => {
+                self.ledger.handle_message(&message, events)?;
+                self.record_outcome(now, events.last());
+                true
+            }
         };
         if is_expected {
             Ok(())
         } else {
             Err(DisconnectReason::UnexpectedMessage(message.get_name()))
+        }
+    }
+
+    /// Counts the outcomes that show whether the gateway gets requests sequenced. The other refusals
+    /// follow from the firm's own load, which a move would only take along.
+    #[inline]
+    fn record_outcome(&self, now: u64, event: Option<&SessionEvent>) {
+        match event {
+            Some(SessionEvent::Report { is_outcome: true, .. }) => {
+                self.selector.current.record_success()
+            }
+            Some(SessionEvent::Refused {
+                reason: RefuseReason::Unavailable | RefuseReason::DeadlineExpired,
+                ..
+            }) => self.selector.current.record_refusal(now, self.order_deadline_ns),
+            _ => {}
         }
     }
 
@@ -312,13 +451,16 @@ impl SessionState {
             convert_to_ns(self.options.response_timeout.saturating_add(2 * order_deadline)),
             now + self.random.random_range(interval_ns / 2..=interval_ns),
         );
-        if self.get_outstanding_count() > 0 {
+        if self.ledger.outstanding.get_count() > 0 {
             liveness.record_outstanding(now);
         }
         self.phase = Phase::LoggedIn { connection, login_time: now, liveness };
         self.remaining_failover_count = FAILOVER_ATTEMPT_COUNT;
+        (self.connection_number, self.is_moving) = (self.assign_connection_number(), false);
+        self.selector.handle_login(now, &mut self.random);
         let gateway = self.get_gateway();
         events.push(SessionEvent::LoggedIn { gateway, firm, partition_count, order_deadline });
+        self.send_held_requests(now, events);
         true
     }
 
@@ -352,22 +494,89 @@ impl SessionState {
             }
             _ => reason == DisconnectReason::ResponseTimeout,
         };
-        if self.is_logged_in() {
-            let is_idle = now >= self.busy_until && self.get_outstanding_count() == 0;
-            self.reconnect_priority =
-                if is_idle { ReconnectPriority::Idle } else { ReconnectPriority::Busy };
+        let gateway = &self.selector.current;
+        match reason {
+            DisconnectReason::LoginTimeout => _ = gateway.record_overdue(now),
+            DisconnectReason::ResponseTimeout => gateway.record_timeout(),
+            DisconnectReason::Logout {
+                reason: LogoutReason::Move,
+                value: MOVE_ALL_SESSIONS,
+                ..
+            } => {
+                gateway.record_unavailability();
+            }
+            _ => {}
         }
         self.disconnect();
         if is_final {
+            self.held.refuse_expired(u64::MAX, events);
             events.push(SessionEvent::Stopped(reason));
             return;
         }
         events.push(SessionEvent::Disconnected { gateway: self.get_gateway(), reason });
-        self.rotation.select_next_gateway(&self.options);
+        self.selector.current.record_failure(now);
+        self.selector.select_next_gateway(now, &mut self.random);
         let max_backoff_ns = convert_to_ns(self.options.max_backoff);
         let backoff = if is_failover { &mut Backoff::default() } else { &mut self.backoff };
         let delay_ns = backoff.record_failure(uptime_ns, max_backoff_ns, &mut self.random);
-        self.phase = Phase::Waiting { retry_time: now + delay_ns };
+        let is_urgent = self.get_outstanding_count() > 0
+            && self.remaining_failover_count > 0
+            && self.backoff.is_skippable();
+        let retry_time = if is_urgent { URGENT_DEADLINE } else { now + delay_ns };
+        (self.phase, self.is_moving) = (Phase::Waiting { retry_time }, true);
+    }
+
+    /// Leaves a gateway that has failed, or completes a planned move, if either is due.
+    fn move_if_due(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        let is_abandoned = self.selector.current.is_abandoned();
+        let departure = (self.selector.find_departure(now))
+            .filter(|_| is_abandoned || self.get_outstanding_count() > 0);
+        let is_awaiting_outcomes = departure.is_none() && self.ledger.outstanding.get_count() > 0;
+        let target = self.selector.take_target(now, is_awaiting_outcomes);
+        let create_move = |text: &str| DisconnectReason::Logout {
+            reason: LogoutReason::Move,
+            value: 0,
+            text: text.to_owned(),
+        };
+        let reason = match departure {
+            Some(Departure::Silent) => DisconnectReason::ResponseTimeout,
+            Some(Departure::Refusing) => create_move("the gateway refuses every request"),
+            None if target.is_some() => create_move("planned move"),
+            None => {
+                if is_abandoned {
+                    self.selector.current.cancel_abandonment();
+                }
+                if self.has_held_requests() && !self.selector.is_target_ready() {
+                    self.send_held_requests(now, events);
+                }
+                return;
+            }
+        };
+        events.push(SessionEvent::Disconnected { gateway: self.get_gateway(), reason });
+        if departure == Some(Departure::Silent)
+            && let Some(connection) = self.release_connection()
+        {
+            let timeout = Timeout::start(now, convert_to_ns(self.options.response_timeout));
+            self.selector.monitor_connection(connection, timeout, &mut self.commands);
+        } else {
+            self.disconnect();
+        }
+        self.is_moving = true;
+        if let Some((gateway, connection)) = target {
+            self.selector.current = gateway;
+            self.send_login(now, connection);
+        } else {
+            self.selector.select_next_gateway(now, &mut self.random);
+            self.start_login(now);
+        }
+    }
+
+    /// Returns whether a logged-in session's held requests wait for nothing but its next timer.
+    fn is_move_urgent(&self) -> bool {
+        match self.selector.is_target_ready() {
+            true => self.ledger.outstanding.get_count() == 0,
+            false => self.has_held_requests(),
+        }
     }
 }
 
@@ -381,6 +590,15 @@ impl StateMachine for SessionState {
         bytes: &[u8],
         events: &mut Vec<SessionEvent>,
     ) -> usize {
+        if let Some(probe) = self.selector.find_probe(connection) {
+            return probe.handle_input(now, bytes, now + self.order_deadline_ns / 2);
+        }
+        if self.get_connection() == Some(connection) {
+            self.selector.current.record_input(now);
+            if let Phase::LoggedIn { liveness, .. } = &mut self.phase {
+                liveness.silence.record_input();
+            }
+        }
         let mut consumed_length = 0;
         while self.get_connection() == Some(connection) {
             let result = match ServerMessage::decode(&bytes[consumed_length..]) {
@@ -401,10 +619,15 @@ impl StateMachine for SessionState {
     fn handle_close(&mut self, now: u64, connection: ConnectionId, events: &mut Vec<SessionEvent>) {
         if self.get_connection() == Some(connection) {
             self.end_connection(now, DisconnectReason::Closed, events);
+        } else if let Some(probe) = self.selector.find_probe(connection) {
+            probe.handle_close(now);
         }
     }
 
     fn handle_timer(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        self.held.refuse_expired(now, events);
+        let probe_timeout_ns = convert_to_ns(self.options.login_timeout) / 2;
+        self.selector.handle_timer(now, probe_timeout_ns, &mut self.commands, &mut self.random);
         match &mut self.phase {
             Phase::Stopped => {}
             Phase::Waiting { retry_time } => {
@@ -413,7 +636,9 @@ impl StateMachine for SessionState {
                 }
             }
             Phase::LoggingIn { timeout, .. } => {
-                if timeout.advance(now) {
+                let has_failed =
+                    now >= timeout.get_deadline() && self.selector.find_departure(now).is_some();
+                if timeout.advance(now) || has_failed {
                     self.end_connection(now, DisconnectReason::LoginTimeout, events);
                 }
             }
@@ -423,7 +648,11 @@ impl StateMachine for SessionState {
                 }
             }
             Phase::LoggedIn { connection, liveness, .. } => {
-                match liveness.handle_timer(now, &mut self.ledger.outstanding) {
+                match liveness.handle_timer(
+                    now,
+                    &mut self.ledger.outstanding,
+                    &self.selector.current,
+                ) {
                     Some(TimerAction::SendHeartbeat) => {
                         let heartbeat = ClientMessage::Heartbeat { client_time: now };
                         self.commands.send(*connection, &heartbeat);
@@ -435,21 +664,44 @@ impl StateMachine for SessionState {
                 }
             }
         }
+        if self.is_logged_in() {
+            self.move_if_due(now, events);
+        }
     }
 
     fn get_next_deadline(&self) -> Option<u64> {
-        match &self.phase {
+        let deadline = match &self.phase {
             Phase::Stopped => None,
             Phase::Waiting { retry_time } => Some(*retry_time),
             Phase::LoggingIn { timeout, .. } | Phase::LoggingOut { timeout, .. } => {
                 Some(timeout.get_deadline())
             }
+            Phase::LoggedIn { .. } if self.is_move_urgent() => Some(URGENT_DEADLINE),
+            Phase::LoggedIn { .. } if self.selector.current.is_abandoned() => Some(IDLE_DEADLINE),
             Phase::LoggedIn { liveness, .. } => Some(liveness.get_deadline()),
-        }
+        };
+        [deadline, self.held.get_deadline(), self.selector.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
-        matches!(self.phase, Phase::Waiting { .. }).then_some(self.reconnect_priority)
+        let will_connect = match self.phase {
+            Phase::Waiting { .. } => true,
+            Phase::LoggedIn { .. } if !self.selector.is_target_ready() => {
+                self.has_held_requests() || self.selector.current.is_abandoned()
+            }
+            _ => false,
+        };
+        will_connect.then(|| match self.get_outstanding_count() {
+            0 => ReconnectPriority::Idle,
+            _ => ReconnectPriority::Busy,
+        })
+    }
+
+    fn share_directory(&mut self) {
+        self.set_directory(self.selector.directory.share_with_process());
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

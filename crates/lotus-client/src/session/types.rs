@@ -8,9 +8,9 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 /// Settings of a [`SessionState`](crate::SessionState).
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
-    /// Order addresses of the gateways. At least one.
+    /// Order addresses of gateways. At least one; the session learns the others from the venue.
     pub gateways: Arc<[SocketAddr]>,
-    /// The gateway to try first, modulo their number. The default is the session id.
+    /// The gateway to try first and to return to, modulo their number. The default is the session id.
     pub first_gateway_index: usize,
     /// The login.
     pub credentials: Credentials,
@@ -30,7 +30,8 @@ pub struct SessionOptions {
     pub login_timeout: Duration,
     /// The session moves when its oldest request or heartbeat has had no response of any kind for
     /// this long plus two order deadlines, after which a gateway sends `Pending`. The default of
-    /// 190 ms makes that 200 ms.
+    /// 190 ms makes that 200 ms. A gateway that is completely silent is left much sooner by sessions
+    /// with a request, and after this time by the others.
     pub response_timeout: Duration,
     /// Longest delay between connection attempts, 500 ms by default.
     pub max_backoff: Duration,
@@ -97,6 +98,9 @@ pub struct SentRequest {
     pub request_id: RequestId,
     /// The partition of its symbol.
     pub partition: PartitionId,
+    /// Requests with the same value are sent on the same connection. A request that is held during
+    /// a move has a value of its own.
+    pub connection: u32,
     /// The latest time on the caller's clock at which its expiry can fall, or `None` if it has no
     /// expiry. It is never sequenced after this time.
     pub latest_expiry: Option<u64>,
@@ -105,7 +109,7 @@ pub struct SentRequest {
 /// Why a request was not sent. It has no id and no outcome event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
-    /// Requests are never queued for a later connection.
+    /// The session has not logged in yet, or its first attempts at other gateways have failed.
     #[error("the session is not logged in")]
     Disconnected,
     /// See [`SessionOptions::max_outstanding_count`].

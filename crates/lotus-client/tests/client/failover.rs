@@ -41,10 +41,10 @@ fn moves_when_the_login_times_out() {
 }
 
 #[test]
-fn moves_when_a_request_gets_no_response_for_200_ms() {
+fn moves_when_the_gateway_is_silent_for_16_ms_after_a_request() {
     let mut harness = Harness::log_in();
     harness.send_order(0);
-    harness.advance_time(199 * MILLISECOND);
+    harness.advance_time(15 * MILLISECOND);
     assert_eq!(harness.events, []);
     harness.advance_time(MILLISECOND);
     assert_moves(&mut harness, &DisconnectReason::ResponseTimeout);
@@ -73,18 +73,21 @@ fn stays_with_a_pending_request_until_the_gateway_stops_answering() {
     }
     assert_eq!(harness.attempts.len(), 1);
 
-    harness.advance_time(350 * MILLISECOND);
+    harness.advance_time(120 * MILLISECOND);
 
     assert_moves(&mut harness, &DisconnectReason::ResponseTimeout);
 }
 
 #[test]
 fn stays_after_a_stall_of_the_client_of_any_length() {
-    for stall_ms in [49, 199, 200, 201, 3000] {
+    let stalls = [3, 7, 15, 49, 199, 200, 201, 3000].into_iter();
+    for (start_ms, stall_ms) in stalls.flat_map(|stall_ms| [(0, stall_ms), (15, stall_ms + 5)]) {
         let mut harness = Harness::log_in();
         let request_id = harness.send_order(0).request_id;
+        harness.advance_time(start_ms * MILLISECOND);
         harness.now += stall_ms * MILLISECOND;
-        harness.advance_time(140 * MILLISECOND);
+        // The request may not have been written yet, and a live gateway can take two deadlines.
+        harness.advance_time(11 * MILLISECOND);
         harness.deliver(create_refused(request_id));
         harness.advance_time(1000 * MILLISECOND);
         assert_eq!(harness.attempts.len(), 1, "after a stall of {stall_ms} ms");

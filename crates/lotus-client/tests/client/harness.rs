@@ -121,7 +121,15 @@ impl<M: StateMachine> Harness<M> {
         let id = self.connections[&address].id;
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        assert_eq!(self.machine.handle_input(self.now, id, &bytes[..11], &mut self.events), 0);
+        assert_eq!(
+            self.machine.handle_input(
+                self.now,
+                id,
+                &bytes[..11.min(bytes.len() - 1)],
+                &mut self.events
+            ),
+            0
+        );
         assert_eq!(self.machine.handle_input(self.now, id, &bytes, &mut self.events), bytes.len());
         self.execute_commands();
     }

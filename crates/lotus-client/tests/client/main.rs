@@ -5,6 +5,7 @@ mod expiry;
 mod failover;
 mod gathering;
 mod harness;
+mod moves;
 mod outcomes;
 mod sockets;
 mod stream;

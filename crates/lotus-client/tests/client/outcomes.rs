@@ -179,6 +179,11 @@ fn fails_to_send_when_disconnected_or_at_the_outstanding_limit() {
         Err(SendError::TooManyOutstanding(1))
     );
     harness.close();
+    // Requests are held only during the first attempts at other gateways.
+    for _ in 0..6 {
+        harness.wait_for_login();
+        harness.close();
+    }
     assert_eq!(harness.machine.send(0, get_symbol(0), ORDER), Err(SendError::Disconnected));
 }
 

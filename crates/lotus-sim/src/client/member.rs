@@ -6,10 +6,11 @@ use crate::fix::Garbler;
 use crate::network::HostIndex;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::{SentRequest, SessionEvent as Recorded};
-use lotus_client::{OrderSession, SessionEvent};
+use lotus_client::{GatewayDirectory, OrderSession, SessionEvent};
 use lotus_types::{
     Action, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol, Timestamp,
 };
+use std::collections::BTreeMap;
 
 /// The traffic of one member.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +32,14 @@ pub(crate) struct Member {
     next_burst_time: Option<u64>,
     /// The member does not run before this time.
     paused_until: u64,
-    login_count: u32,
     /// The last accepted order of each partition.
     last_accepted: Vec<Option<RequestId>>,
     /// Every report, in order of arrival.
     pub reports: Vec<Report>,
+    /// The requests without an outcome.
+    send_times: BTreeMap<RequestId, u64>,
+    /// The time that each journaled request waited for its outcome.
+    pub latencies: Vec<u64>,
 }
 
 impl Member {
@@ -56,9 +60,10 @@ impl Member {
             random,
             next_burst_time: None,
             paused_until: 0,
-            login_count: 0,
             last_accepted: Vec::new(),
             reports: Vec::new(),
+            send_times: BTreeMap::new(),
+            latencies: Vec::new(),
         }
     }
 
@@ -69,6 +74,31 @@ impl Member {
     #[cfg(test)]
     pub fn get_gateway(&self) -> std::net::SocketAddr {
         self.driver.machine.get_gateway()
+    }
+
+    #[cfg(test)]
+    pub fn get_outstanding_count(&self) -> usize {
+        self.driver.machine.get_outstanding_count()
+    }
+
+    /// Makes a native session use `directory`, or its own if that is `None`, which is then set.
+    pub fn share_directory(&mut self, directory: &mut Option<GatewayDirectory>) {
+        if let OrderSession::Native(state) = &mut self.driver.machine {
+            state.set_directory(
+                directory.get_or_insert_with(|| state.get_directory().clone()).clone(),
+            );
+        }
+    }
+
+    #[cfg(test)]
+    pub fn replace_session(&mut self, mut state: OrderSession, context: &mut ClientContext<'_>) {
+        let mut directory = None;
+        self.share_directory(&mut directory);
+        self.disconnect(context);
+        self.driver.flush(context.network, context.now);
+        state.connect(context.now);
+        self.driver.machine = state;
+        self.share_directory(&mut directory);
     }
 
     /// Returns whether the member has every outcome and has completed every replay.
@@ -133,10 +163,11 @@ impl Member {
         context: &mut ClientContext<'_>,
     ) {
         let Ok(sent) = self.driver.machine.send(context.now, symbol, action) else { return };
+        self.send_times.insert(sent.request_id, context.now);
         let convert_time = |time| Timestamp(WALL_TIME_ORIGIN + time);
         let event = Recorded::Sent(SentRequest {
             request: Request { request_id: sent.request_id, symbol, action },
-            connection: self.login_count,
+            connection: sent.connection,
             sent_at: convert_time(context.now),
             expiry: sent.latest_expiry.map(convert_time),
         });
@@ -176,6 +207,8 @@ impl Member {
     }
 
     fn handle_event(&mut self, event: SessionEvent, context: &mut ClientContext<'_>) {
+        let send_time = event.get_resolved_request_id().and_then(|id| self.send_times.remove(&id));
+        self.latencies.extend(send_time.map(|time| context.now - time));
         let (partition, recorded) = match event {
             SessionEvent::Report { partition, report, .. } => {
                 if let ReportKind::Accepted { request_id, .. } = report.kind {
@@ -209,7 +242,6 @@ impl Member {
         tracing::debug!(session = %self.session, ?event);
         let is_violation = match &event {
             SessionEvent::LoggedIn { partition_count, .. } => {
-                self.login_count += 1;
                 self.last_accepted.resize(usize::from(*partition_count), None);
                 false
             }

@@ -7,6 +7,7 @@ mod data_loss;
 mod disconnect;
 mod feed_thread;
 mod fix;
+mod gateway_moves;
 mod generations;
 mod handover;
 mod logins;

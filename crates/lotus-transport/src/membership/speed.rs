@@ -74,7 +74,7 @@ impl Peers {
     }
 
     /// Returns whether the local node is degraded while another gateway is fast.
-    pub(super) fn has_faster_gateway(&self) -> bool {
+    pub fn has_faster_gateway(&self) -> bool {
         let is_faster = |node| {
             self.get_peer(node).borrow().is_gateway
                 && self.get_link_speed(node) == LinkSpeed::Fast

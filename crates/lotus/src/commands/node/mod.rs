@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How long a stopping node waits for other nodes to take over its groups.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Run one node in the foreground, until SIGTERM or SIGINT
 #[derive(clap::Args)]

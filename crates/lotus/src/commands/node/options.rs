@@ -1,6 +1,7 @@
 //! Translates the configuration into the options of each layer.
 
 use anyhow::{Context, Result};
+use lotus_access::{AddressBook, MemberAddresses};
 use lotus_config::{ClusterConfig, Durability, Role, Settings};
 use lotus_driver::{DriverOptions, NodeTls};
 use lotus_feed::MoldOptions;
@@ -68,9 +69,11 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             retained_day_count: settings.retained_days,
         },
         rules_parser: RulesParser::new(parse_rules),
-        order_address: node.has_role(Role::Gateway).then_some(node.order_address),
+        address_book: AddressBook {
+            configured_nodes: config.nodes.iter().map(get_member_addresses).collect(),
+            parse_description: |text| Some(get_member_addresses(&serde_json::from_str(text).ok()?)),
+        },
         fix_address: node.fix_address,
-        itch_address: node.itch_address,
         mold: MoldOptions {
             itch_lines: [settings.itch_line_a.clone(), settings.itch_line_b.clone()],
             native_lines: [settings.native_line_a.clone(), settings.native_line_b.clone()],
@@ -83,6 +86,11 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             lotus_admin::load_initial_records(&loader_config).map_err(|error| format!("{error:#}"))
         }),
     })
+}
+
+fn get_member_addresses(node: &lotus_config::NodeConfig) -> MemberAddresses {
+    let order_address = node.has_role(Role::Gateway).then_some(node.order_address);
+    MemberAddresses { order_address, itch_address: node.itch_address }
 }
 
 /// Venue settings come from `text`, which the control group stores, and never from the node's file.

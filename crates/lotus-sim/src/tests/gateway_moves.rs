@@ -1,0 +1,219 @@
+//! What the sessions of one process experience when gateways fail, stop, return and change.
+
+use super::administration::restart_nodes;
+use super::scenarios::create_kill;
+use crate::administration::{AdminAction, add_spare_node};
+use crate::fault::{Fault, list_two_way_links};
+use crate::network::{HostIndex, Service, get_address};
+use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
+use crate::runner::run_simulation;
+use crate::simulation::{Simulation, Verdict};
+use lotus_journal::StoreOptions;
+use lotus_node::Node;
+use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
+
+/// The first three nodes only match, so that no fault of a gateway causes an election.
+const FIRST_GATEWAY: HostIndex = 3;
+const SESSION_COUNT: usize = 320;
+const REQUEST_INTERVAL: u64 = 500 * MICROSECOND;
+const REQUESTS_PER_SECOND: usize = (SECOND / REQUEST_INTERVAL) as usize;
+const MAX_LATENCY: u64 = 5 * MILLISECOND;
+
+fn run_gateways(
+    gateway_count: u16,
+    adjust_plan: impl FnOnce(&mut Plan),
+    script: impl FnOnce(&mut Simulation) -> Verdict,
+) {
+    let set_topology = |plan: &mut Plan| {
+        let create_node =
+            |id| NodePlan { zone: id % 3, is_matching: id < 3, is_gateway: id >= 3, drift_ppm: 0 };
+        plan.nodes = (0..3 + gateway_count).map(create_node).collect();
+        (plan.partition_count, plan.probe_symbols) = (2, list_probe_symbols(2));
+        (plan.venue, plan.replica) = Default::default();
+        (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
+        (plan.max_sync_latency, plan.network.window_size) = (400 * MICROSECOND, 256 << 10);
+        plan.store = StoreOptions { segment_size: 4 << 20, ..Default::default() };
+        (plan.member_count, plan.subscriber_count) = (SESSION_COUNT, 1);
+        adjust_plan(plan);
+    };
+    let result = run_simulation(0, set_topology, |simulation, _| {
+        simulation.wait_until_healthy()?;
+        // The gateways refused logins while they started.
+        for index in 0..simulation.plan.member_count {
+            simulation.restart_member(index, index);
+        }
+        simulation.run_for(SECOND)?;
+        assert_eq!(count_misses(simulation, 200 * MILLISECOND)?, 0, "before the script");
+        script(simulation)?;
+        simulation.check_history()
+    });
+    assert_eq!(result.violations, [""; 0]);
+}
+
+/// Sends orders from random sessions for `duration`. Returns how many were not acknowledged in time.
+fn count_misses(simulation: &mut Simulation, duration: u64) -> Result<usize, Vec<String>> {
+    let (mut random, request_count) = (Random::new(simulation.now), duration / REQUEST_INTERVAL);
+    simulation.members.iter_mut().for_each(|member| member.latencies.clear());
+    for _ in 0..request_count {
+        let symbol = simulation.plan.instruments[0].symbol;
+        let order = Action::New {
+            order_id: OrderId(simulation.now),
+            side: Side::Buy,
+            price: Some(Price(50)),
+            quantity: Quantity(10),
+            time_in_force: TimeInForce::ImmediateOrCancel,
+            options: OrderOptions::NONE,
+        };
+        simulation.access_member(
+            random.draw_index(simulation.plan.member_count),
+            |member, context| {
+                member.send_request(symbol, order, context);
+            },
+        );
+        simulation.run_for(REQUEST_INTERVAL)?;
+    }
+    simulation.run_for(MAX_LATENCY)?;
+    let latencies = simulation.members.iter().flat_map(|member| &member.latencies);
+    Ok(request_count as usize - latencies.filter(|&&latency| latency <= MAX_LATENCY).count())
+}
+
+fn count_sessions(simulation: &Simulation, node: HostIndex) -> usize {
+    let members = simulation.members[..simulation.plan.member_count].iter();
+    let address = get_address(node, Service::Order);
+    members.filter(|member| member.get_gateway().ip() == address.ip()).count()
+}
+
+fn check_faults(nodes: &[HostIndex], max_missed_percent: f64) {
+    for fault_index in 0..3 {
+        run_gateways(
+            16,
+            |_| {},
+            |simulation| {
+                let others = Vec::from_iter(
+                    (0..simulation.plan.get_host_count()).filter(|host| !nodes.contains(host)),
+                );
+                let fault = match fault_index {
+                    0 => Fault::Pause { nodes: nodes.to_vec() },
+                    1 => Fault::Cut { links: list_two_way_links(nodes, &others) },
+                    _ => create_kill(nodes),
+                };
+                simulation.start_fault(&fault);
+                let miss_counts =
+                    [count_misses(simulation, SECOND)?, count_misses(simulation, SECOND)?];
+                simulation.end_fault(&fault);
+
+                let missed_percent = 100.0 * miss_counts[0] as f64 / REQUESTS_PER_SECOND as f64;
+                println!("fault {fault_index} of {nodes:?}: {miss_counts:?} misses");
+                assert!(missed_percent < max_missed_percent && miss_counts[1] == 0);
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn misses_under_half_a_percent_of_one_second_when_one_of_sixteen_gateways_fails() {
+    check_faults(&[FIRST_GATEWAY], 0.5);
+}
+
+#[test]
+fn misses_under_two_percent_of_one_second_when_the_gateways_of_a_zone_fail() {
+    check_faults(&Vec::from_iter((FIRST_GATEWAY..FIRST_GATEWAY + 16).step_by(3)), 2.0);
+}
+
+#[test]
+fn keeps_the_sessions_in_place_while_every_gateway_stalls() {
+    run_gateways(
+        4,
+        |_| {},
+        |simulation| {
+            let list_gateways = |simulation: &Simulation| {
+                Vec::from_iter(simulation.members.iter().map(crate::client::Member::get_gateway))
+            };
+            let expected = list_gateways(simulation);
+            let stall = Fault::Pause { nodes: (0..simulation.nodes.len()).collect() };
+            simulation.start_fault(&stall);
+            assert!(count_misses(simulation, 100 * MILLISECOND)? > 0);
+            simulation.end_fault(&stall);
+            simulation.run_for(300 * MILLISECOND)?;
+            assert!(list_gateways(simulation) == expected);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn misses_nothing_in_a_rolling_restart_and_returns_the_sessions_gradually() {
+    // Two sessions always have a request in flight.
+    for member_count in [2, 60] {
+        run_gateways(
+            3,
+            |plan| plan.member_count = member_count,
+            |simulation| {
+                let expected_count = count_sessions(simulation, FIRST_GATEWAY);
+                for node in (FIRST_GATEWAY..FIRST_GATEWAY + 3).rev() {
+                    simulation.nodes[node].access_venue(simulation.now, Node::prepare_to_stop);
+                    simulation.network.wake_host(node, simulation.now);
+                    assert_eq!(
+                        count_misses(simulation, 100 * MILLISECOND)?,
+                        0,
+                        "node {node} stops"
+                    );
+                    assert_eq!(count_sessions(simulation, node), 0);
+                    restart_nodes(simulation, &[node], None);
+                    assert_eq!(
+                        count_misses(simulation, 500 * MILLISECOND)?,
+                        0,
+                        "node {node} starts"
+                    );
+                }
+                simulation.run_for(8 * SECOND)?;
+                assert_eq!(count_misses(simulation, SECOND)?, 0, "sessions return");
+                let returned_count = count_sessions(simulation, FIRST_GATEWAY);
+                assert!(member_count == 2 || (1..expected_count).contains(&returned_count));
+                simulation.run_for(6 * SECOND)?;
+                assert_eq!(count_sessions(simulation, FIRST_GATEWAY), expected_count);
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn gives_a_fix_session_every_outcome_before_a_planned_logout() {
+    let use_fix = |plan: &mut Plan| (plan.member_count, plan.fix_garble_percent) = (1, Some(0));
+    run_gateways(3, use_fix, |simulation| {
+        simulation.access_member(0, |member, context| member.send_burst(10, context));
+        simulation.run_for(100 * MICROSECOND)?;
+        simulation.nodes[FIRST_GATEWAY].access_venue(simulation.now, Node::prepare_to_stop);
+        simulation.network.wake_host(FIRST_GATEWAY, simulation.now);
+        assert!(simulation.members[0].get_outstanding_count() > 0);
+        simulation.poll_until(20 * MILLISECOND, 10 * MICROSECOND, |simulation| {
+            let has_moved = count_sessions(simulation, FIRST_GATEWAY) == 0;
+            has_moved.then_some(()).ok_or("the session has not moved".to_owned())
+        })?;
+        assert_eq!(simulation.members[0].get_outstanding_count(), 0);
+        restart_nodes(simulation, &[FIRST_GATEWAY], None);
+        Ok(())
+    });
+}
+
+#[test]
+fn follows_the_venue_to_gateways_that_the_sessions_were_never_given() {
+    let add_spare_nodes = |plan: &mut Plan| {
+        plan.member_count = 30;
+        plan.nodes.iter_mut().for_each(|node| node.is_gateway = true);
+        (0..6).for_each(|index| add_spare_node(plan, index % 3));
+    };
+    run_gateways(0, add_spare_nodes, |simulation| {
+        (0..6).for_each(|_| _ = simulation.start_admin_action(0, AdminAction::Join));
+        simulation.complete_administration()?;
+        (0..3).for_each(|node| _ = simulation.start_admin_action(3, AdminAction::Remove(node)));
+        simulation.complete_administration()?;
+        simulation.wait_until_healthy()?;
+        assert_eq!(count_misses(simulation, 200 * MILLISECOND)?, 0);
+        assert!((3..9).all(|node| count_sessions(simulation, node) < 15));
+        Ok(())
+    });
+}
