@@ -33,6 +33,8 @@ pub(crate) struct Stream {
     live: RefCell<Option<LiveMessages>>,
     readers: RefCell<Vec<Weak<Waker>>>,
     has_changed: Cell<bool>,
+    /// For a drop copy, the live position when old copies were last discarded.
+    discard_position: Cell<u64>,
 }
 
 impl Stream {
@@ -97,13 +99,15 @@ pub(crate) struct Channel {
     pub report: Cell<Option<(ReplicaReport, Time)>>,
     /// Counts the resets, across which no computed state may be reused.
     pub reset_count: Cell<u64>,
+    /// The drop copies since old ones were last discarded.
+    copy_count: Cell<usize>,
     streams: RefCell<BTreeMap<Encoding, Rc<Stream>>>,
 }
 
 impl Channel {
     pub fn new(id: PartitionId, system: System, capacity: usize) -> Self {
-        let (report, reset_count, streams) = Default::default();
-        Self { id, system, capacity, report, reset_count, streams }
+        let (report, reset_count, copy_count, streams) = Default::default();
+        Self { id, system, capacity, report, reset_count, copy_count, streams }
     }
 
     /// Returns whether this replica publishes what a live leader has recently committed. A stalled
@@ -134,8 +138,14 @@ impl Channel {
             FeedItem::ItchMessage(message) => {
                 change_stream(Encoding::Itch).append_message(|output| message.encode(output));
             }
-            FeedItem::DropCopy(firm, copy) => change_stream(Encoding::DropCopy(firm))
-                .append_message(|output| encode_drop_copy(copy, output)),
+            FeedItem::DropCopy(firm, copy) => {
+                change_stream(Encoding::DropCopy(firm))
+                    .append_message(|output| encode_drop_copy(copy, output));
+                self.copy_count.update(|count| count + 1);
+                if self.copy_count.get() == self.capacity {
+                    self.discard_old_copies();
+                }
+            }
             FeedItem::Numbering(numbering) => {
                 change_stream(Encoding::Native).set_numbering(numbering, None, self.capacity);
             }
@@ -162,6 +172,18 @@ impl Channel {
                 for &message in messages.into_iter().rev() {
                     self.apply_item(FeedItem::Message(message), changed_streams);
                 }
+            }
+        }
+    }
+
+    /// Keeps the last `capacity` copies of all firms together, so memory does not grow with firms.
+    fn discard_old_copies(&self) {
+        self.copy_count.set(0);
+        for (encoding, stream) in &*self.streams.borrow() {
+            if let (Encoding::DropCopy(_), Some(live)) = (encoding, &mut *stream.live.borrow_mut())
+            {
+                let position = stream.discard_position.replace(live.log.get_positions().end);
+                live.log.discard_messages(position);
             }
         }
     }

@@ -18,6 +18,8 @@ mod receiver;
 mod soup;
 mod subscriber;
 mod subscription;
+#[cfg(test)]
+mod tests;
 
 pub use channel::RecentTrade;
 pub use link::{FeedLink, FeedOptions, FeedPublisher};

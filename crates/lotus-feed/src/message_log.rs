@@ -5,7 +5,7 @@ use lotus_types::DropCopy;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-const MAX_CHUNK_LENGTH: usize = 1024;
+const MAX_CHUNK_LENGTH: usize = 128;
 
 pub(crate) fn encode_drop_copy(
     DropCopy { number, session, report }: DropCopy,
@@ -72,6 +72,15 @@ impl MessageLog {
         encode(&mut chunk.bytes);
         chunk.end_offsets.push(chunk.bytes.len() as u32);
         self.positions.end += 1;
+    }
+
+    /// Drops the full chunks that end at or before `position`.
+    pub fn discard_messages(&mut self, position: u64) {
+        let length = self.chunk_length as u64;
+        while self.positions.start + length <= position.min(self.positions.end) {
+            self.chunks.pop_front();
+            self.positions.start += length;
+        }
     }
 
     fn add_chunk(&mut self) -> &mut Chunk {

@@ -1,0 +1,102 @@
+//! A feed server whose scheduler the tests play.
+
+use crate::cursor::{Cursor, Encoding, Wait};
+use crate::link::{CaptureRequest, Source};
+use crate::{FeedLink, FeedOptions, FeedServer};
+use lotus_options::VenueOptions;
+use lotus_partition::{FeedItem, FeedQueue, Numbering};
+use lotus_runtime::Waker;
+use lotus_runtime::testing::Harness;
+use lotus_types::{
+    DropCopy, FirmId, NodeId, OrderId, RejectReason, Report, ReportKind, RequestId, SessionId,
+    Timestamp,
+};
+use rtrb::{Consumer, Producer, RingBuffer};
+use std::rc::Rc;
+use std::time::Duration;
+
+const RING_CAPACITY: usize = 4096;
+
+struct Fixture {
+    harness: Harness,
+    server: Rc<FeedServer>,
+    requests: Consumer<CaptureRequest>,
+    sources: Producer<(u64, Source)>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (queue, items) = FeedQueue::new(1, std::task::Waker::noop().clone());
+        let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
+        let link = FeedLink {
+            options: FeedOptions {
+                node: NodeId(0),
+                partition_count: 1,
+                venue: VenueOptions { ring_capacity: RING_CAPACITY, ..VenueOptions::default() },
+                addresses: vec![([127, 0, 0, 1], 1).into()],
+                itch_address: None,
+                mold: Default::default(),
+            },
+            signal: queue.signal,
+            items,
+            reports: RingBuffer::new(1).1,
+            interests: RingBuffer::new(1).0,
+            requests: requests.0,
+            sources: sources.1,
+        };
+        let mut harness = Harness::new(1);
+        let node = harness.add_node();
+        let server = FeedServer::start(&harness.get_supervisor(node), link);
+        Self { harness, server, requests: requests.1, sources: sources.0 }
+    }
+
+    fn publish_item(&self, item: FeedItem) {
+        self.server.channels[0].apply_item(item, &mut Vec::new());
+    }
+
+    /// Starts to publish the firm's copies at `next_number`, and returns a cursor at the first.
+    fn start_copies(&self, firm: FirmId, next_number: u64) -> Cursor {
+        self.publish_item(FeedItem::CopyNumbering(
+            firm,
+            Numbering { next_number, ..Numbering::default() },
+        ));
+        Cursor::new(&self.server, &self.server.channels[0], Encoding::DropCopy(firm), Waker::noop())
+    }
+}
+
+fn create_copy(number: u64) -> DropCopy {
+    let (request_id, order_id) = (RequestId(number), OrderId(number));
+    let kind = ReportKind::Rejected { request_id, order_id, reason: RejectReason::InternalError };
+    let report = Report { number, timestamp: Timestamp(1), symbol: "A".parse().unwrap(), kind };
+    DropCopy { number, session: SessionId(1), report }
+}
+
+#[test]
+fn reads_no_recomputed_message_beyond_those_that_were_published() {
+    let mut fixture = Fixture::new();
+    let mut cursor = fixture.start_copies(FirmId(1), 3);
+    cursor.request_history(None);
+    fixture.harness.advance(Duration::from_millis(1));
+    let source = Source::Copies((1..=5).rev().map(create_copy).collect());
+    assert!(fixture.sources.push((fixture.requests.pop().unwrap().id, source)).is_ok());
+    fixture.harness.advance(Duration::from_millis(100));
+
+    assert!(cursor.read_messages(u64::MAX, |_| true) == Wait::Wakeup);
+    assert_eq!(cursor.position, 3);
+}
+
+#[test]
+fn limits_the_drop_copies_of_all_firms_together() {
+    let fixture = Fixture::new();
+    let cursors = Vec::from_iter((0..30).map(|firm| fixture.start_copies(FirmId(firm), 1)));
+    for number in 1..=RING_CAPACITY as u64 {
+        for firm in 0..30 {
+            fixture.publish_item(FeedItem::DropCopy(FirmId(firm), create_copy(number)));
+        }
+    }
+
+    let count_copies =
+        |cursor: &Cursor| cursor.stream.get_live().unwrap().log.get_positions().count();
+    let copy_count: usize = cursors.iter().map(count_copies).sum();
+    assert!((RING_CAPACITY..3 * RING_CAPACITY).contains(&copy_count), "{copy_count}");
+}
