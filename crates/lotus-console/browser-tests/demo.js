@@ -11,17 +11,87 @@ import { clickButton, runInBrowser, selectNodeRow, waitForText } from "./browser
 async function checkTicket(page) {
   await waitForText(page, "#trades", "Traded at");
   await page.getByLabel("Limit price").fill("<b>1</b>");
-  await clickButton(page, "Buy");
+  await clickButton(page, "Buy AAPL");
   await waitForText(page, "#notice.bad", "<b>1</b>");
   await page.getByLabel("Limit price").fill("101");
-  await clickButton(page, "Buy");
+  await clickButton(page, "Buy AAPL");
   await waitForText(page, "#reports", /AAPL.*accepted/);
   await waitForText(page, "#reports", /AAPL.*executed/);
   await page.getByLabel("Limit price").fill("95");
-  await clickButton(page, "Buy");
+  await clickButton(page, "Buy AAPL");
   await waitForText(page, "#reports", /accepted.*95.00/);
-  await clickButton(page, "Cancel all");
+  await clickButton(page, "Cancel all AAPL");
   await waitForText(page, "#reports", /AAPL sequence \d+ canceled/);
+}
+
+/** @param {Page} page */
+async function checkTicketGuards(page) {
+  /** @type {string[]} */
+  const orders = [];
+  page.on("request", (request) => {
+    const ticket = request.url().endsWith("/action") && request.postDataJSON().ticket;
+    if (ticket) orders.push(`${ticket.side} ${ticket.symbol} ${ticket.quantity}`);
+  });
+  await page.getByLabel("Symbol").fill("MSFT");
+  await page.keyboard.press("Enter");
+  await page.reload();
+  await page.getByLabel("Quantity").fill("1");
+  // The delay lets the first order complete before the second click.
+  await page.getByRole("button", { name: "Sell MSFT" }).dblclick({ delay: 150 });
+  await page.locator("[data-side=Sell]:enabled").waitFor();
+  await page.getByLabel("Quantity").fill("2");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#question", "Sell 2 MSFT at market?");
+  await Promise.all([page.waitForResponse("**/api/action"), page.keyboard.press("Enter")]);
+  await page.locator("[data-side=Sell]:enabled").waitFor();
+  await page.getByLabel("Symbol").fill("UNLISTED");
+  assert.equal(await page.locator("#ticket button:enabled").count(), 0);
+  assert.deepEqual(orders, ["Sell MSFT 1", "Sell MSFT 2"]);
+  await page.getByLabel("Symbol").fill("");
+}
+
+/** @param {Page} page */
+async function checkCrash(page) {
+  await clickButton(page, "gateway");
+  await clickButton(page, "Crash forwarder");
+  await waitForText(page, "#timeline tr", /forwarder restarted.*fault injection/);
+  await clickButton(page, "gateway");
+  await waitForText(page, "#processes tr", /^gateway.*0 \+ \d+ below/);
+}
+
+/** @param {Page} page */
+async function checkLayout(page) {
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    const clipped = await page
+      .locator("#ticket button, #nodes button, header button")
+      .evaluateAll((buttons) =>
+        buttons
+          .filter((button) => {
+            const panel = (button.closest("section") ?? document.body).getBoundingClientRect();
+            return (
+              button.getBoundingClientRect().right > panel.right ||
+              button.scrollWidth > button.clientWidth
+            );
+          })
+          .map((button) => button.textContent),
+      );
+    assert.deepEqual(clipped, [], `at ${width} px`);
+    assert.ok(((await page.getByLabel("Limit price").boundingBox())?.width ?? 0) > 120);
+  }
+}
+
+/** @param {Page} page */
+async function checkUnknownOutcome(page) {
+  const nodes = [0, 1, 2];
+  for (const node of nodes) {
+    await clickButton(page, "Pause", selectNodeRow(node));
+    await waitForText(page, "#notice", `Node ${node} is paused`);
+  }
+  await clickButton(page, "Buy MSFT");
+  await waitForText(page, "#notice", "outcome unknown");
+  for (const node of nodes) await clickButton(page, "Restore", selectNodeRow(node));
+  await waitForText(page, "#reports", /MSFT request \d+ is resolved/);
 }
 
 /** @param {Page} page */
@@ -39,7 +109,7 @@ async function checkFaults(page) {
     await waitForText(page, "#figures", /Nodes up2 \/ 3Partitions trading3 \/ 3.*p50\d/);
     await clickButton(page, "Restore", selectNodeRow(node));
   }
-  await waitForText(page, "#timeline", /leads partition \dlost node 0/);
+  await waitForText(page, "#timeline", /leads partition \dlost node 0.*outage \d/);
   await waitForText(page, "#summary", "Healthy");
   for (const node of faults.keys()) await clickButton(page, "Kill", selectNodeRow(node));
   await waitForText(page, "#summary", "3 of 3 partitions not trading");
@@ -63,6 +133,10 @@ try {
   await runInBrowser(link, async (page) => {
     await checkTicket(page);
     assert.ok(!page.url().includes("token"), "the token remains in the address bar");
+    await checkTicketGuards(page);
+    await checkLayout(page);
+    await checkUnknownOutcome(page);
+    await checkCrash(page);
     await checkFaults(page);
   });
 } finally {

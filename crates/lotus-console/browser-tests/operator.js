@@ -17,7 +17,7 @@ async function checkLogin(page) {
   await waitForText(page, "#summary", "301 instruments");
   const storage = await page.evaluate(() => JSON.stringify([sessionStorage, localStorage]));
   assert.ok(!storage.includes(SECRET), "the browser stores the admin secret");
-  assert.equal(await page.getByRole("button", { name: /^(Kill|Buy)$/ }).count(), 0);
+  assert.equal(await page.getByRole("button", { name: /^(Kill|Buy)/ }).count(), 0);
 }
 
 /** @param {Page} page */
@@ -41,7 +41,7 @@ async function checkInstrument(page) {
 
 /** @param {Page} page */
 async function checkProcesses(page) {
-  await waitForText(page, "#processes tr", /^disk-monitor10$/);
+  await waitForText(page, "#processes tr", /^disk-monitor10Crash$/);
   await waitForText(page, "#timeline tr", /disk-monitor restarted.*fault injection/);
   for (const name of ["partitions", "partition-0", "state-0"]) await clickButton(page, name);
   await waitForText(page, "#processes", "sequencer-0");
@@ -56,7 +56,7 @@ async function checkProcesses(page) {
 async function checkDrain(page) {
   await clickButton(page, "Drain", selectNodeRow(2));
   await clickButton(page, "Confirm");
-  await waitForText(page, selectNodeRow(2), "Draining0");
+  await waitForText(page, selectNodeRow(2), "Drained0");
   await clickButton(page, "Undrain");
   await waitForText(page, selectNodeRow(2), "Up");
 }
@@ -71,6 +71,8 @@ async function checkTextAndOutage(page) {
 
   await page.route("**/api/overview", (route) => route.abort());
   await waitForText(page, "#connection", "Not live");
+  await waitForText(page, "#summary", /^State unknown$/);
+  assert.match(await page.title(), /^Not live/);
   await page.unrouteAll();
   await page.locator("#connection").waitFor({ state: "hidden" });
 }

@@ -5,9 +5,12 @@ use anyhow::{Context, Result};
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
-use lotus_admin::{NodeAdministration, execute_market_request};
-use lotus_partition::MarketRequest;
+use lotus_admin::{
+    AdminClient, CrashTarget, NodeAdministration, NodeFault, discover_nodes, execute_market_request,
+};
+use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
+use lotus_types::TradingPhase;
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +24,7 @@ enum Action {
     Resume { symbol: String },
     Drain { node: u16 },
     Undrain { node: u16 },
+    CrashProcess { node: u16, name: String },
     SetFault { node: u16, fault: Option<DemoFault> },
     SubmitOrder { ticket: OrderTicket },
     CancelOrders { symbol: String },
@@ -51,11 +55,11 @@ impl Console {
                 format!("{symbol} is halted.")
             }
             Action::Resume { symbol } => {
-                execute_request(MarketRequest::Resume {
+                let statuses = execute_request(MarketRequest::Resume {
                     symbol: symbol.parse()?,
                     auction_ms: None,
                 })?;
-                format!("{symbol} is reopening.")
+                describe_resumption(&symbol, &statuses[0])
             }
             Action::Drain { node } => {
                 set_node_state(node, NodeState::Draining)?;
@@ -64,6 +68,14 @@ impl Console {
             Action::Undrain { node } => {
                 set_node_state(node, NodeState::Active)?;
                 format!("Node {node} is active.")
+            }
+            Action::CrashProcess { node, name } => {
+                let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);
+                let address =
+                    found.with_context(|| format!("there is no node {node}"))?.admin_address;
+                let crash = NodeFault::CrashProcess { target: CrashTarget::Name(name.clone()) };
+                AdminClient::for_cluster(&self.config, address).inject_fault(&crash)?;
+                format!("Process {name} on node {node} has crashed.")
             }
             Action::SetFault { node, fault } => {
                 self.get_demo()?.set_fault(node, fault)?;
@@ -82,5 +94,12 @@ impl Console {
 
     fn get_demo(&self) -> Result<&dyn DemoControls> {
         self.demo.as_deref().context("only the console of `lotus demo` has this action")
+    }
+}
+
+fn describe_resumption(subject: &str, status: &MarketStatus) -> String {
+    match status.phase {
+        TradingPhase::Continuous => format!("{subject} is reopening through an auction."),
+        phase => format!("{subject} is no longer halted. The market phase is {phase}."),
     }
 }

@@ -9,7 +9,8 @@ macro_rules! embed_files {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../web/", $name)))),*] };
 }
 
-const SCRIPTS: [(&str, &str); 10] = embed_files!(
+const SCRIPTS: [(&str, &str); 12] = embed_files!(
+    "actions.js",
     "api.js",
     "chart.js",
     "cluster.js",
@@ -19,6 +20,7 @@ const SCRIPTS: [(&str, &str); 10] = embed_files!(
     "main.js",
     "metrics.js",
     "processes.js",
+    "ticket.js",
     "timeline.js"
 );
 

@@ -72,6 +72,8 @@ pub struct DemoStatus {
     pub faults: BTreeMap<u16, DemoFault>,
     /// The latest reports of the ticket's session, newest first.
     pub reports: Vec<String>,
+    /// The outcome of the last request that was answered as unknown and has since been resolved.
+    pub late_outcome: Option<String>,
 }
 
 #[cfg(test)]

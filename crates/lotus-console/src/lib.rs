@@ -8,6 +8,7 @@ mod assets;
 mod authentication;
 mod cache;
 mod demo;
+mod errors;
 mod history;
 mod overview;
 mod poller;
@@ -100,7 +101,9 @@ async fn run_blocking<T: Send + 'static>(
     let permit = permits.acquire_owned().await;
     let task = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        call().map_err(|error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")))
+        call().map_err(|error| {
+            (StatusCode::UNPROCESSABLE_ENTITY, errors::describe_error(&format!("{error:#}")))
+        })
     });
     task.await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
 }

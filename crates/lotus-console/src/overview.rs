@@ -1,19 +1,19 @@
 //! The document that every browser polls. `web/api.js` has its types.
 
 use crate::Console;
+use crate::errors::describe_error;
 use crate::history::History;
+use crate::poller::Symbols;
 use lotus_admin::{ClusterStatus, NodeReport};
 use lotus_transport::{ClusterId, NodeState};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 pub(crate) fn create_overview(
     console: &Console,
     cluster: &ClusterStatus,
-
     history: &History,
-    symbols: &BTreeMap<u16, Vec<String>>,
+    symbols: &Symbols,
 ) -> Value {
     let describe_node = |node: &NodeReport| {
         let status = node.parsed_status.as_ref();
@@ -21,8 +21,9 @@ pub(crate) fn create_overview(
             "id": node.id,
             "zone": node.zone,
             "address": node.admin_address,
-            "error": node.error,
+            "error": node.error.as_deref().map(describe_error),
             "is_draining": node.state == NodeState::Draining,
+            "is_drained": cluster.check_drained(lotus_types::NodeId(node.id)).is_ok(),
             "is_isolated": status.is_some_and(|status| status.membership.is_isolated),
             "session_count": status.and_then(|status| Some(status.gateway?.session_count)),
             "request_rate": history.request_rates.get(&node.id),
@@ -37,8 +38,9 @@ pub(crate) fn create_overview(
         "nodes": members.map(describe_node).collect::<Value>(),
         "partitions": cluster.partitions,
         "control": cluster.control,
+        "allows_faults": console.config.settings.fault_injection,
         "markets": history.markets,
-        "symbol_count": symbols.values().map(Vec::len).sum::<usize>(),
+        "symbol_count": symbols.by_partition.values().map(Vec::len).sum::<usize>(),
         "points": history.points,
         "events": history.events,
         "demo": console.demo.as_ref().map(|demo| demo.poll_status()),

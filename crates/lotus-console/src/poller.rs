@@ -6,6 +6,7 @@ use crate::{Console, lock_mutex};
 use axum::body::Bytes;
 use lotus_admin::{AdminClient, ClusterStatus, NodeSample};
 use lotus_node::NodeStatus;
+use lotus_types::Symbol;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -18,8 +19,13 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Polling stops this long after the last request of a browser.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(2);
 
-/// Symbols by partition.
-type Symbols = BTreeMap<u16, Vec<String>>;
+#[derive(Clone, Default)]
+pub(crate) struct Symbols {
+    /// Without the symbols that are reserved for probes.
+    pub by_partition: BTreeMap<u16, Vec<String>>,
+    /// Each partition's count of all instruments when its symbols were fetched.
+    instrument_counts: BTreeMap<u16, usize>,
+}
 
 /// The result of one round.
 pub(crate) struct Snapshot {
@@ -117,9 +123,12 @@ fn refresh_symbols(
 ) -> anyhow::Result<()> {
     for replica in &status.partitions {
         let id = replica.partition.0;
-        if is_led(id) && symbols.get(&id).map_or(0, Vec::len) != replica.instrument_count {
-            let listed = client.get_json(&format!("/partitions/{id}/symbols"))?;
-            Arc::make_mut(symbols).insert(id, listed);
+        if is_led(id) && symbols.instrument_counts.get(&id) != Some(&replica.instrument_count) {
+            let mut listed: Vec<String> = client.get_json(&format!("/partitions/{id}/symbols"))?;
+            let symbols = Arc::make_mut(symbols);
+            symbols.instrument_counts.insert(id, listed.len());
+            listed.retain(|text| text.parse().is_ok_and(|symbol: Symbol| !symbol.is_reserved()));
+            symbols.by_partition.insert(id, listed);
         }
     }
     Ok(())

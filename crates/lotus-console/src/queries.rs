@@ -41,7 +41,7 @@ async fn get_overview(State(console): State<Arc<Console>>) -> impl IntoResponse 
 }
 
 async fn list_symbols(State(console): State<Arc<Console>>) -> impl IntoResponse {
-    Json(&*console.wait_for_snapshot().await.symbols).into_response()
+    Json(&console.wait_for_snapshot().await.symbols.by_partition).into_response()
 }
 
 async fn list_children(

@@ -7,6 +7,7 @@
  * @property {string} address
  * @property {string | null} error Why it did not answer.
  * @property {boolean} is_draining
+ * @property {boolean} is_drained
  * @property {boolean} is_isolated
  * @property {number | null} session_count
  * @property {number | null} request_rate
@@ -39,9 +40,10 @@
  * @property {Partition} control
  * @property {Record<number, Market>} markets
  * @property {number} symbol_count
+ * @property {boolean} allows_faults
  * @property {Point[]} points
  * @property {NodeEvent[]} events
- * @property {{faults: Partial<Record<number, Fault>>, reports: string[]} | null} demo
+ * @property {{faults: Partial<Record<number, Fault>>, reports: string[], late_outcome: string | null} | null} demo
  */
 
 const TOKEN_KEY = "lotus-token";
@@ -49,6 +51,9 @@ const QUERY_TIMEOUT_MS = 5000;
 const ACTION_TIMEOUT_MS = 70000;
 
 export class AuthenticationError extends Error {}
+
+/** The server did not answer, so it may or may not have received the request. */
+export class ConnectionError extends Error {}
 
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY) ?? "";
@@ -66,15 +71,20 @@ export function setToken(token) {
  * @returns {Promise<any>}
  */
 export async function callApi(name, body, token = getToken()) {
+  const throwConnectionError = () => {
+    throw new ConnectionError("The console's server does not answer.");
+  };
   const response = await fetch(`api/${name}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(name === "action" ? ACTION_TIMEOUT_MS : QUERY_TIMEOUT_MS),
-  });
-  if (response.ok) return response.json();
-  const message = await response.text();
-  throw response.status === 401 ? new AuthenticationError(message) : new Error(message);
+  }).catch(throwConnectionError);
+  const text = await response.text().catch(throwConnectionError);
+  if (response.ok) return JSON.parse(text);
+  // The body of such a response may be the error page of a proxy.
+  if (response.status >= 500) throwConnectionError();
+  throw response.status === 401 ? new AuthenticationError(text) : new Error(text);
 }
 
 /** @param {unknown} error */

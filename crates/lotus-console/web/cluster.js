@@ -28,6 +28,12 @@ function describeCluster({ nodes, partitions, control }) {
     : ["warning", "Low disk space"];
 }
 
+/** Replaces the summary, which is no longer known to be true. */
+export function renderUnknownHealth() {
+  document.title = "Not live · Lotus Exchange";
+  renderChildren("summary", [createElement("span.badge.dot.muted", "State unknown")]);
+}
+
 /** @param {Overview} overview */
 function renderSummary(overview) {
   const [tone, label] = describeCluster(overview);
@@ -64,7 +70,7 @@ function describeNode(node, { demo, partitions }) {
   if (fault) return ["bad", FAULT_STATES[fault]];
   if (node.error) return ["bad", "Unreachable"];
   if (node.is_isolated) return ["bad", "Isolated"];
-  if (node.is_draining) return ["info", "Draining"];
+  if (node.is_draining) return ["info", node.is_drained ? "Drained" : "Draining"];
   return replicas.every(isHealthy) ? ["good", "Up"] : ["warning", "Recovering"];
 }
 

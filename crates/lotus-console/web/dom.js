@@ -110,11 +110,12 @@ export function createActionButton(label, action, question = "") {
 /**
  * Handles clicks on every present and future element that has `attribute`.
  * @param {string} attribute
- * @param {(value: string, element: Element) => void} handle
+ * @param {(value: string, element: Element, isRepeated: boolean) => void} handle
+ *   `isRepeated` is true from the second click of a double click.
  */
 export function handleClicks(attribute, handle) {
-  document.addEventListener("click", ({ target }) => {
+  document.addEventListener("click", ({ target, detail }) => {
     const element = target instanceof Element && target.closest(`[${attribute}]`);
-    if (element) handle(element.getAttribute(attribute) ?? "", element);
+    if (element) handle(element.getAttribute(attribute) ?? "", element, detail > 1);
   });
 }

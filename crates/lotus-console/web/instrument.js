@@ -5,6 +5,7 @@ import { callApi, describeError } from "./api.js";
 import { createActionButton, createElement, createTable } from "./dom.js";
 import { getField, handleClicks, renderChildren } from "./dom.js";
 import { formatCount, formatName, formatTime } from "./format.js";
+import { setTicketSymbol } from "./ticket.js";
 
 /**
  * @typedef {[price: string, quantity: string]} Level
@@ -18,6 +19,7 @@ import { formatCount, formatName, formatTime } from "./format.js";
  * @property {{time_ms: number, price: string, quantity: string}[]} trades
  */
 
+const SYMBOL_KEY = "lotus-symbol";
 const LEVEL_COUNT = 8;
 const MAX_SUGGESTION_COUNT = 50;
 
@@ -25,20 +27,28 @@ const MAX_SUGGESTION_COUNT = 50;
 let partitionsBySymbol = new Map();
 let selectedSymbol = "";
 let refreshCount = 0;
+/** @type {Overview["markets"]} */
+let marketsByPartition = {};
 
-export function getSelectedSymbol() {
-  return selectedSymbol;
+/** Text in the symbol field shows that the user means another instrument than the selected one. */
+function updateTicketSymbol() {
+  setTicketSymbol(getField("symbol").value.trim() ? "" : selectedSymbol);
 }
 
 /** @param {string} symbol */
 function selectSymbol(symbol) {
   selectedSymbol = symbol;
+  sessionStorage.setItem(SYMBOL_KEY, symbol);
+  getField("symbol").value = "";
+  renderSuggestions();
+  updateTicketSymbol();
   renderPlaceholder("Loading…");
   refreshInstrument();
 }
 
 /** @param {Overview} overview */
-export async function refreshSymbols({ symbol_count }) {
+export async function refreshSymbols({ symbol_count, markets }) {
+  marketsByPartition = markets;
   if (symbol_count === partitionsBySymbol.size) return;
   /** @type {Record<string, string[]>} */
   const symbols = await callApi("symbols");
@@ -47,7 +57,8 @@ export async function refreshSymbols({ symbol_count }) {
   for (const id in symbols) symbols[id].forEach((symbol) => entries.push([symbol, id]));
   partitionsBySymbol = new Map(entries.sort());
   renderSuggestions();
-  if (!selectedSymbol && entries.length) selectSymbol(entries[0][0]);
+  if (!selectedSymbol && entries.length)
+    selectSymbol(sessionStorage.getItem(SYMBOL_KEY) ?? entries[0][0]);
 }
 
 function listMatchingSymbols() {
@@ -106,9 +117,15 @@ function renderInstrument(symbol, instrument) {
       title: `${formatCount(order_count)} resting orders`,
     }),
   ]);
+  const marketPhase =
+    marketsByPartition[Number(partitionsBySymbol.get(symbol))]?.phase ?? "unknown";
+  const effect =
+    marketPhase === "continuous"
+      ? "It reopens through an auction."
+      : `It joins the market phase: ${formatName(marketPhase)}.`;
   const question =
     phase === "halted"
-      ? `Resume ${symbol}? It reopens through an auction.`
+      ? `Resume ${symbol}? ${effect}`
       : `Halt ${symbol}? It accepts only cancels until it is resumed.`;
   const type = phase === "halted" ? "resume" : "halt";
   renderChildren("instrument-actions", [
@@ -139,6 +156,7 @@ export async function refreshInstrument() {
 const symbolField = getField("symbol");
 symbolField.addEventListener("input", () => {
   symbolField.setCustomValidity("");
+  updateTicketSymbol();
   renderSuggestions();
 });
 symbolField.addEventListener("change", () => {
@@ -147,8 +165,6 @@ symbolField.addEventListener("change", () => {
   const symbol = partitionsBySymbol.has(text) ? text : listMatchingSymbols().at(0);
   symbolField.setCustomValidity(symbol ? "" : `No listed symbol starts with ${text}.`);
   if (!symbol) return void symbolField.reportValidity();
-  symbolField.value = "";
-  renderSuggestions();
   selectSymbol(symbol);
 });
 handleClicks("data-symbol", selectSymbol);

@@ -2,12 +2,13 @@
 
 /** @import { Overview } from "./api.js" */
 import { AuthenticationError, callApi, describeError, getToken, setToken } from "./api.js";
-import { renderCluster } from "./cluster.js";
-import { createElement, getElement, getField, handleClicks, renderChildren } from "./dom.js";
+import { renderCluster, renderUnknownHealth } from "./cluster.js";
+import { getElement, getField } from "./dom.js";
 import { formatTime } from "./format.js";
-import { getSelectedSymbol, refreshInstrument, refreshSymbols } from "./instrument.js";
+import { refreshInstrument, refreshSymbols } from "./instrument.js";
 import { renderMetrics } from "./metrics.js";
 import { refreshProcesses, renderNodeOptions } from "./processes.js";
+import { renderReports } from "./ticket.js";
 import { renderTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -17,7 +18,6 @@ const STALE_TIMEOUT_MS = 10_000;
 /** @type {Overview | undefined} */
 let lastOverview;
 let lastUpdateTime = 0;
-let noticeTimer = 0;
 
 /**
  * @param {string} token Empty to show the login form.
@@ -29,7 +29,9 @@ function setSession(token, message = "") {
   getElement("login").hidden = Boolean(token);
   getElement("login-error").textContent = message;
   showConnectionError("");
-  if (!token) getField("secret").focus();
+  if (token) return;
+  document.title = "Lotus Exchange";
+  getField("secret").focus();
 }
 
 /** @param {string} cause Empty if the page is current. */
@@ -37,6 +39,7 @@ function showConnectionError(cause) {
   getElement("dashboard").classList.toggle("stale", Boolean(cause));
   getElement("connection").hidden = !cause;
   getElement("connection").textContent = cause && `Not live: ${cause}`;
+  if (cause) renderUnknownHealth();
 }
 
 /** @param {Overview} overview */
@@ -45,9 +48,7 @@ function renderOverview(overview) {
   for (const id of ["ticket", "demo-hint"]) getElement(id).hidden = !overview.demo;
   // Without the admin secret, a visitor of the demo could not log in again.
   getElement("logout").hidden = Boolean(overview.demo) || !getToken();
-  const reports = overview.demo?.reports.map((text) => createElement("li", text)) ?? [];
-  const hint = createElement("li", "Trade with the simulated members. Your reports appear here.");
-  renderChildren("reports", reports.length ? reports : [hint]);
+  renderReports(overview);
   renderCluster(overview);
   renderMetrics(overview);
   renderTimeline(overview);
@@ -62,8 +63,8 @@ async function refreshOverview() {
     if (overview.time_ms !== lastOverview?.time_ms) lastUpdateTime = performance.now();
     lastOverview = overview;
     const isStale = performance.now() - lastUpdateTime > STALE_TIMEOUT_MS;
-    showConnectionError(isStale ? "the server has no new data" : "");
     renderOverview(overview);
+    showConnectionError(isStale ? "The console's server has no new data." : "");
     await refreshSymbols(overview);
   } catch (error) {
     if (token !== getToken()) return;
@@ -81,43 +82,6 @@ async function pollForever(refresh) {
   }
 }
 
-/**
- * @param {string} text
- * @param {"good" | "bad" | "muted"} tone
- */
-function showNotice(text, tone) {
-  const notice = getElement("notice");
-  Object.assign(notice, { textContent: text, className: tone, hidden: false });
-  clearTimeout(noticeTimer);
-  noticeTimer = window.setTimeout(() => (notice.hidden = true), tone === "good" ? 4000 : 15_000);
-}
-
-/** @param {object} action */
-async function executeAction(action) {
-  showNotice("Waiting for the cluster…", "muted");
-  try {
-    showNotice(await callApi("action", action), "good");
-  } catch (error) {
-    const isUnanswered = error instanceof TypeError || error instanceof DOMException;
-    const suffix = isUnanswered ? ". The action may still have taken effect." : "";
-    showNotice(describeError(error) + suffix, "bad");
-  }
-}
-
-/**
- * @param {string} question
- * @returns {Promise<boolean>}
- */
-function requestConfirmation(question) {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
-  getElement("question").textContent = question;
-  dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => resolve(dialog.returnValue === "confirm");
-  });
-}
-
 /** Takes the token from a link, and removes it from the address bar. */
 function adoptLinkToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -125,23 +89,6 @@ function adoptLinkToken() {
   setSession(token?.match(/^[0-9a-f]{64}$/) ? token : getToken());
 }
 
-handleClicks("data-action", async (action, button) => {
-  const question = button.getAttribute("data-question");
-  if (!question || (await requestConfirmation(question))) await executeAction(JSON.parse(action));
-});
-for (const side of ["Buy", "Sell"]) {
-  const button = getElement(side.toLowerCase());
-  button.addEventListener("click", async () => {
-    const [quantity, price] = [getField("quantity").value, getField("price").value];
-    const ticket = { symbol: getSelectedSymbol(), side, quantity, price };
-    button.toggleAttribute("disabled", true);
-    await executeAction({ type: "submit_order", ticket });
-    button.toggleAttribute("disabled", false);
-  });
-}
-getElement("cancel").addEventListener("click", () =>
-  executeAction({ type: "cancel_orders", symbol: getSelectedSymbol() }),
-);
 getElement("login").addEventListener("submit", async (event) => {
   event.preventDefault();
   const secret = getField("secret").value.trim();

@@ -3,7 +3,14 @@
 /** @import { Overview } from "./api.js" */
 /** @import { Content } from "./dom.js" */
 import { callApi, describeError } from "./api.js";
-import { createElement, createTable, getField, handleClicks, renderChildren } from "./dom.js";
+import {
+  createActionButton,
+  createElement,
+  createTable,
+  getField,
+  handleClicks,
+  renderChildren,
+} from "./dom.js";
 import { formatCount } from "./format.js";
 
 /**
@@ -16,6 +23,7 @@ import { formatCount } from "./format.js";
  * @property {number} mailbox_depth
  * @property {string | null} strategy
  * @property {number} child_count
+ * @property {number} descendant_restart_count
  */
 
 /**
@@ -24,6 +32,7 @@ import { formatCount } from "./format.js";
  */
 const pageKeys = new Map();
 let refreshCount = 0;
+let allowsFaults = false;
 
 /** @param {number} depth */
 function createIndentation(depth) {
@@ -31,16 +40,22 @@ function createIndentation(depth) {
 }
 
 /**
+ * @param {number} node
  * @param {Child} child
  * @param {string} id
  * @param {number} depth
  */
-function createChildRow(child, id, depth) {
+function createChildRow(node, child, id, depth) {
   const { name, strategy, restart, restart_count, mailbox_depth } = child;
   const attributes = { "data-supervisor": id, "aria-expanded": String(pageKeys.has(id)) };
   const label = strategy ? createElement("button", name, attributes) : name;
   let detail = restart === "permanent" ? "" : restart;
   if (strategy) detail = `${strategy} · ${formatCount(child.child_count)}`;
+  const hiddenCount = pageKeys.has(id) ? 0 : child.descendant_restart_count;
+  const restarts =
+    formatCount(restart_count) + (hiddenCount ? ` + ${formatCount(hiddenCount)} below` : "");
+  const crash = createActionButton("Crash", { type: "crash_process", node, name });
+  crash.setAttribute("aria-label", `Crash ${name}`);
   return [
     [
       ...createIndentation(strategy ? depth : depth + 1),
@@ -49,8 +64,9 @@ function createChildRow(child, id, depth) {
         ? createElement("small.muted", detail)
         : createElement("small.bad", "stopped"),
     ],
-    createElement(restart_count ? "b.warning" : "span.muted", formatCount(restart_count)),
+    createElement(restart_count + hiddenCount ? "b.warning" : "span.muted", restarts),
     createElement(mailbox_depth ? "b" : "span.muted", formatCount(mailbox_depth)),
+    allowsFaults && child.is_running ? crash : "",
   ];
 }
 
@@ -67,7 +83,7 @@ async function fetchRows(node, path) {
   const subtrees = children.map(async (child) => {
     const childId = `${id}/${child.key}`;
     const descendants = pageKeys.has(childId) ? await fetchRows(node, [...path, child.key]) : [];
-    return [createChildRow(child, childId, path.length), ...descendants];
+    return [createChildRow(node, child, childId, path.length), ...descendants];
   });
   const rows = (await Promise.all(subtrees)).flat();
   const buttons = [];
@@ -76,21 +92,22 @@ async function fetchRows(node, path) {
     const attributes = { "data-next": id, "data-key": children[children.length - 1].key };
     buttons.push(createElement("button.info", "Next ›", attributes));
   }
-  if (buttons.length) rows.push([[...createIndentation(path.length + 1), ...buttons], "", ""]);
+  if (buttons.length) rows.push([[...createIndentation(path.length + 1), ...buttons], "", "", ""]);
   return rows;
 }
 
 export async function refreshProcesses() {
   const refreshNumber = ++refreshCount;
   const content = await fetchRows(Number(getField("process-node").value), []).then(
-    (rows) => createTable(["Process", ">Restarts", ">Mailbox"], rows),
+    (rows) => createTable(["Process", ">Restarts", ">Mailbox", ">"], rows),
     (error) => createElement("p.empty", describeError(error)),
   );
   if (refreshNumber === refreshCount) renderChildren("processes", [content]);
 }
 
 /** @param {Overview} overview */
-export function renderNodeOptions({ nodes }) {
+export function renderNodeOptions({ nodes, allows_faults }) {
+  allowsFaults = allows_faults;
   const options = nodes.map(({ id }) => createElement("option", `Node ${id}`, { value: id }));
   renderChildren("process-node", options);
 }

@@ -13,7 +13,7 @@ pub(super) struct ElectionLog {
     peers: Peers,
     group_name: String,
     last_leader: Option<NodeId>,
-    /// When and why this replica lost `last_leader`, while it has no other.
+    /// When and why `last_leader` failed, while this replica has no other.
     loss: Option<(Time, String)>,
     startup_count: Counter,
     handover_count: Counter,
@@ -42,7 +42,7 @@ impl ElectionLog {
     pub fn handle_leader_change(&mut self, leader: Option<NodeId>, is_handover: bool) {
         let (now, local_node) = (self.system.get_time(), self.peers.get_local_node());
         let previous = self.last_leader;
-        let loss = self.loss.take().or_else(|| Some((now, self.describe_loss(previous?))));
+        let loss = self.loss.take().or_else(|| Some(self.describe_loss(previous?, now)));
         let Some(leader) = leader else { return self.loss = loss };
         self.last_leader = Some(leader);
         if leader != local_node {
@@ -54,7 +54,7 @@ impl ElectionLog {
                 (&self.handover_count, "handover", format!("node {previous} handed over"))
             }
             Some((_, (loss_time, cause))) => {
-                let cause = format!("{cause}; elected in {:.1?}", now - loss_time);
+                let cause = format!("{cause}; outage {:.1?}", now - loss_time);
                 (&self.failover_count, "failover", cause)
             }
         };
@@ -63,16 +63,18 @@ impl ElectionLog {
         self.system.record_event(kind, summary, cause);
     }
 
-    fn describe_loss(&self, leader: NodeId) -> String {
+    fn describe_loss(&self, leader: NodeId, now: Time) -> (Time, String) {
         let NodeId(id) = leader;
         if leader == self.peers.get_local_node() {
-            format!("node {id} had lost its quorum")
+            (now, format!("node {id} had lost its quorum"))
         } else if self.peers.is_suspected(leader) {
-            format!("lost node {id}: {}", self.peers.describe_suspicion(leader))
+            let cause = format!("lost node {id}: {}", self.peers.describe_suspicion(leader));
+            (now - self.peers.estimate_detection_delay(leader), cause)
         } else if self.peers.is_late(leader) {
-            format!("node {id} stalled for two order deadlines")
+            let cause = format!("node {id} stalled for two order deadlines");
+            (now - self.peers.estimate_detection_delay(leader), cause)
         } else {
-            format!("node {id} stopped leading")
+            (now, format!("node {id} stopped leading"))
         }
     }
 }

@@ -172,6 +172,19 @@ impl ClusterStatus {
         Ok(())
     }
 
+    /// Fails while `node` leads a partition, or holds a replica that another node can take.
+    pub fn check_drained(&self, node: NodeId) -> Result<()> {
+        let led_count =
+            self.partitions.iter().filter(|partition| partition.leader == Some(node.0)).count();
+        ensure!(led_count == 0, "node {node} leads {led_count} partitions");
+        let replica_count = self.layout.iterate_hosted_groups(node).count();
+        ensure!(
+            replica_count == 0 || !self.layout.placement.is_replaceable(node),
+            "node {node} holds {replica_count} replicas"
+        );
+        Ok(())
+    }
+
     /// Iterates over the partitions and the control group.
     pub fn iterate_groups(&self) -> impl Iterator<Item = &PartitionSummary> {
         self.partitions.iter().chain([&self.control])

@@ -48,6 +48,8 @@ pub struct ChildStatus {
     pub strategy: Option<Strategy>,
     /// The number of its own children.
     pub child_count: usize,
+    /// The restarts of all processes below it, including processes that have since been removed.
+    pub descendant_restart_count: u64,
 }
 
 /// The status of a process and, for a supervisor, of its descendants.
@@ -119,5 +121,8 @@ fn describe_child(key: u64, Child { process, restart, supervisor, .. }: &Child) 
         mailbox_depth: process.0.count_messages(),
         strategy: state.map(|state| state.options.strategy),
         child_count: state.map_or(0, |state| state.children.borrow().len()),
+        descendant_restart_count: state
+            .and_then(|state| state.restart_counts.last())
+            .map_or(0, |count| count.get()),
     }
 }

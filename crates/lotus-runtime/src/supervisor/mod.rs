@@ -54,6 +54,8 @@ struct SupervisorState {
     /// The exits that await a restart, at most one per child and incarnation.
     failures: RefCell<VecDeque<Failure>>,
     temporary_child_count: Cell<usize>,
+    /// For each supervisor from the root to this one, the restarts of all its descendants.
+    restart_counts: Vec<Rc<Cell<u64>>>,
 }
 
 /// A handle to a supervisor, valid across its restarts.
@@ -61,13 +63,19 @@ struct SupervisorState {
 pub struct Supervisor(Rc<SupervisorState>);
 
 impl Supervisor {
-    fn new(system: &System, name: &str, options: SupervisorOptions) -> Supervisor {
+    fn new(
+        system: &System,
+        name: &str,
+        options: SupervisorOptions,
+        ancestor_restart_counts: &[Rc<Cell<u64>>],
+    ) -> Supervisor {
         Supervisor(Rc::new(SupervisorState {
             address: system.create_address(name, ProcessOptions::with_class(Class::Control)),
             options,
             children: RefCell::default(),
             failures: RefCell::default(),
             temporary_child_count: Cell::new(0),
+            restart_counts: [ancestor_restart_counts, &[Rc::default()]].concat(),
         }))
     }
 
@@ -75,7 +83,7 @@ impl Supervisor {
         for is_panic in [false, true] {
             register_restart_counter(system, is_panic);
         }
-        let root = Supervisor::new(system, "node", options);
+        let root = Supervisor::new(system, "node", options, &[]);
         let system = system.clone();
         let stop_node = move |reason: &ExitReason| system.stop_node(reason.clone());
         root.0.address.cell.header.exit_hook.set(Some(Box::new(stop_node)));
@@ -132,7 +140,8 @@ impl Supervisor {
         name: impl AsRef<str>,
         options: SupervisorOptions,
     ) -> Supervisor {
-        let supervisor = Supervisor::new(self.get_system(), name.as_ref(), options);
+        let supervisor =
+            Supervisor::new(self.get_system(), name.as_ref(), options, &self.0.restart_counts);
         let started = supervisor.clone();
         self.add_child(Child {
             process: supervisor.get_handle(),
@@ -211,6 +220,9 @@ impl Supervisor {
             let supervisor = self.clone();
             let exit_hook = move |reason: &ExitReason| supervisor.handle_child_exit(key, reason);
             child.process.0.get_header().exit_hook.set(Some(Box::new(exit_hook)));
+            if child.process.get_id().incarnation > 0 {
+                self.0.restart_counts.iter().for_each(|total| total.update(|count| count + 1));
+            }
             (child.start.borrow_mut())();
         }
     }

@@ -186,6 +186,15 @@ impl Peers {
         }
     }
 
+    /// Returns how long `node` had been failing when it became suspected or late.
+    pub fn estimate_detection_delay(&self, node: NodeId) -> std::time::Duration {
+        if !self.is_suspected(node) {
+            return self.state.detector.get_leader_timeout();
+        }
+        // A closed connection is noticed at once.
+        self.read_link(node, |_| ()).map(|()| self.get_failure_timeout(node)).unwrap_or_default()
+    }
+
     pub(crate) fn wake_suspicion_subscribers(&self) {
         self.state.view.borrow().suspicion_subscribers.iter().for_each(Waker::wake);
     }

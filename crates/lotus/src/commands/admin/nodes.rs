@@ -184,17 +184,7 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     let node = NodeId(arguments.node);
     cluster.set_node_state(node.0, NodeState::Draining)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
-    wait_until(cluster, arguments.timeout_seconds, |status| {
-        let led_count =
-            status.partitions.iter().filter(|partition| partition.leader == Some(node.0)).count();
-        ensure!(led_count == 0, "node {node} leads {led_count} partitions");
-        let replica_count = status.layout.iterate_hosted_groups(node).count();
-        ensure!(
-            replica_count == 0 || !is_replaceable,
-            "node {node} holds {replica_count} replicas"
-        );
-        Ok(())
-    })?;
+    wait_until(cluster, arguments.timeout_seconds, |status| status.check_drained(node))?;
     let remark = match is_replaceable {
         true => "",
         false => " It keeps its replicas, because no other active node is in a suitable zone.",

@@ -3,16 +3,17 @@
 use crate::output::describe_report;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{LocalCluster, NodeFault};
-use lotus_client::{Client, Outcome, SessionEvent};
+use lotus_client::{Client, ClientError, Outcome, SessionEvent};
 use lotus_console::{DemoControls, DemoFault, DemoStatus, OrderTicket};
 use lotus_types::{
     Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Report,
-    ReportKind, Symbol, TimeInForce,
+    ReportKind, RequestId, Symbol, TimeInForce,
 };
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REPORT_COUNT: usize = 20;
 
 pub struct Controls {
@@ -22,12 +23,20 @@ pub struct Controls {
     /// The ticket's session and its last order id.
     ticket: Mutex<(Client, OrderId)>,
     status: Mutex<DemoStatus>,
+    /// The requests whose outcome is unknown.
+    in_doubt: Mutex<BTreeMap<RequestId, Symbol>>,
 }
 
 impl Controls {
     pub fn new(cluster: Arc<LocalCluster>, client: Client) -> Self {
         let ticket = Mutex::new((client, OrderId(0)));
-        Self { cluster, fault_lock: Mutex::default(), ticket, status: Mutex::default() }
+        Self {
+            cluster,
+            fault_lock: Mutex::default(),
+            ticket,
+            status: Mutex::default(),
+            in_doubt: Mutex::default(),
+        }
     }
 
     /// Fails if a node has exited that nobody killed.
@@ -66,16 +75,33 @@ impl Controls {
         }
     }
 
+    fn lock_in_doubt(&self) -> MutexGuard<'_, BTreeMap<RequestId, Symbol>> {
+        self.in_doubt.lock().expect("no holder of the requests panics")
+    }
+
     fn record_report(&self, report: &Report) -> String {
-        let (text, reports) = (describe_report(report).0, &mut self.lock_status().reports);
-        reports.insert(0, format!("{} {text}", report.symbol));
+        self.record_line(format!("{} {}", report.symbol, describe_report(report).0))
+    }
+
+    fn record_line(&self, line: String) -> String {
+        let reports = &mut self.lock_status().reports;
+        reports.insert(0, line);
         reports.truncate(MAX_REPORT_COUNT);
         reports[0].clone()
     }
 
     fn submit_action(&self, client: &mut Client, symbol: Symbol, action: Action) -> Result<String> {
         self.receive_reports(client);
-        match client.submit(symbol, action, ORDER_TIMEOUT)? {
+        let outcome = client.submit(symbol, action, ORDER_TIMEOUT);
+        if let Err(ClientError::InDoubt { request_id, .. }) = outcome {
+            self.lock_in_doubt().insert(request_id, symbol);
+            bail!(self.record_line(format!(
+                "{symbol} request {request_id}: outcome unknown until its partition answers"
+            )));
+        } else if let Err(ClientError::Timeout { .. }) = outcome {
+            bail!("not sent: no gateway answers");
+        }
+        match outcome? {
             Outcome::Report(report) => {
                 let text = self.record_report(&report);
                 ensure!(!matches!(report.kind, ReportKind::Rejected { .. }), "{text}");
@@ -89,8 +115,19 @@ impl Controls {
 
     fn receive_reports(&self, client: &mut Client) {
         while let Ok(Some(event)) = client.receive(Duration::ZERO) {
-            if let SessionEvent::Report { report, .. } = event {
-                self.record_report(&report);
+            let request_id = event.get_resolved_request_id();
+            let resolved = request_id.and_then(|id| self.lock_in_doubt().remove_entry(&id));
+            let outcome = match event {
+                SessionEvent::Report { report, .. } => self.record_report(&report),
+                SessionEvent::Invalid { reason, .. } => format!("rejected: {reason}"),
+                SessionEvent::Refused { reason, .. } => format!("refused: {reason}"),
+                SessionEvent::Voided { .. } => "it had no effect".to_owned(),
+                _ => continue,
+            };
+            if let Some((request_id, symbol)) = resolved {
+                let line = self
+                    .record_line(format!("{symbol} request {request_id} is resolved: {outcome}"));
+                self.lock_status().late_outcome = Some(line);
             }
         }
     }
