@@ -31,6 +31,8 @@ Books forget an order when it ends, and a late cancel was answered with 39=8 and
 
 An entry has 56 bytes, so 128 take 7 KiB for each FIX session and replica in which it has ended that many
 orders: 86 MB for 1,000 such sessions on a node with 12 replicas, and 5 GB for 60,000. Native sessions have no ring.
+That was too much, so a partition now keeps 262,144 entries, and beyond that its sessions lose one each in turn: at most 360 MB for
+12 replicas. Packing an entry would have saved about half, and a smaller ring would have hurt the few busy sessions.
 
 FIX 4.4 has no `OrdStatus` for "unknown", and prescribes 39=8, which an application books as a rejected order.
 Once a ring is incomplete, an unknown id therefore gets a `BusinessMessageReject`, which has no status. The same
