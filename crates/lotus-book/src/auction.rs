@@ -1,12 +1,12 @@
 //! Trading phases, and the uncross that ends an auction.
 
 use crate::event::{Event, EventKind, OrderState};
-use crate::{Book, RestingOrder};
+use crate::{Book, BookHead, OrderPool, Preparation, RestingOrder};
 use lotus_types::{
     Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradingPhase,
 };
 use std::cmp::{Ordering, Reverse};
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 
 /// The extensions that each widen the collar by its initial width. Without a maximum, an erroneous
 /// order that nobody cancels would eventually trade at any price.
@@ -47,44 +47,35 @@ fn saturate_quantity(quantity: u128) -> Quantity {
     Quantity(quantity.try_into().unwrap_or(u64::MAX))
 }
 
-impl Book {
-    /// Applies an operation of the venue and appends its events.
-    pub fn apply_control(&mut self, control: BookControl, events: &mut Vec<Event>) {
-        match control {
-            BookControl::SetRules(rules) => self.state.rules = rules,
-            BookControl::SetPhase(phase) => {
-                let mut change = self.start_phase_change(phase);
-                self.continue_phase_change(&mut change, usize::MAX, events);
-            }
-            BookControl::PublishImbalance => self.publish_imbalance(events),
-            BookControl::StartGeneration(generation) => self.state.last_sequence.0 = generation,
-            BookControl::EndDay => {
-                let event = FeedEvent::DayEnded { closing_price: self.state.last_price };
-                self.emit_event(EventKind::Public(event), events);
-            }
-            BookControl::SetReferencePrice(price) => {
-                (self.state.reference_price, self.state.anchor) = (Some(price), None);
-            }
-            BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
-            BookControl::CancelOffer(session, order_id) => {
-                self.cancel_order(session, order_id, CancelReason::PriceProtection, events);
-            }
+/// Returns the lowest of `values` from which on `is_reached` holds, or else their end.
+pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> bool) -> u64 {
+    let Range { mut start, mut end } = values;
+    while start < end {
+        let middle = start.midpoint(end);
+        match is_reached(middle) {
+            true => end = middle,
+            false => start = middle + 1,
         }
     }
+    start
+}
 
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
-    pub fn is_outside_collar(&mut self, price: Price, extension_count: u8) -> bool {
-        let rules = self.state.rules;
+    pub fn is_outside_collar(&self, price: Price, extension_count: u8) -> bool {
+        let rules = self.head.state.rules;
         if rules.auction_collar_bps == 0 {
             return false;
         }
-        let center = self.state.reference_price.unwrap_or(price);
+        let center = self.head.state.reference_price.unwrap_or(price);
         let factor = u64::from(1 + extension_count.min(MAX_WIDENING_COUNT));
         let mut width = self.get_width(center, rules.auction_collar_bps).saturating_mul(factor);
-        if self.state.phase == TradingPhase::VolatilityAuction && rules.volatility_band_bps != 0 {
+        if self.head.state.phase == TradingPhase::VolatilityAuction
+            && rules.volatility_band_bps != 0
+        {
             width = width.saturating_add(self.get_width(center, rules.volatility_band_bps));
         }
-        if self.state.reference_price.is_some() {
+        if self.head.state.reference_price.is_some() {
             return price.0.abs_diff(center.0) > width;
         }
         // Only the orders' own limits can confirm a first price.
@@ -111,8 +102,8 @@ impl Book {
 
     /// Prepares [`BookControl::SetPhase`] as a series of steps. The book must not change otherwise
     /// until the last of them.
-    pub fn start_phase_change(&mut self, phase: TradingPhase) -> PhaseChange {
-        let auction = match (self.state.phase.get_auction(), phase) {
+    pub fn start_phase_change(&self, phase: TradingPhase) -> PhaseChange {
+        let auction = match (self.head.state.phase.get_auction(), phase) {
             (Some(Auction::Reopening), TradingPhase::Continuous) => Some(Auction::Reopening),
             (_, TradingPhase::Continuous) => Some(Auction::Opening),
             (Some(Auction::Closing | Auction::Reopening), TradingPhase::Closed) => {
@@ -122,6 +113,85 @@ impl Book {
         };
         let uncross = auction.and_then(|auction| Some((auction, self.find_auction_price()?)));
         PhaseChange { phase, uncross, volume: 0 }
+    }
+
+    fn measure_cross(&self, price: Price) -> Cross {
+        let demand = self.store.sum_crossing_quantity(Side::Sell, Some(price));
+        let supply = self.store.sum_crossing_quantity(Side::Buy, Some(price));
+        Cross { price, demand, supply }
+    }
+
+    /// Returns the lowest of `prices` from which on `is_reached` holds, or else their end.
+    fn find_lowest_price(&self, prices: &Range<u64>, is_reached: impl Fn(Cross) -> bool) -> u64 {
+        find_lowest_value(prices.clone(), |price| is_reached(self.measure_cross(Price(price))))
+    }
+
+    /// Returns the auction price, if the sides cross.
+    ///
+    /// The rank rises with the price while demand covers supply, and falls after that. So the best
+    /// limit prices are among the nearest bid and the nearest offer on each side of that point.
+    fn find_auction_price(&self) -> Option<Price> {
+        let prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
+        if prices.is_empty() {
+            return None;
+        }
+        let turning_price = self.find_lowest_price(&prices, |cross| cross.supply > cross.demand);
+        let supply = self.measure_cross(Price(turning_price - 1)).supply;
+        let demand = self.measure_cross(Price(turning_price)).demand;
+        let candidates = [
+            self.find_lowest_price(&prices, |cross| cross.supply >= supply),
+            self.find_lowest_price(&prices, |cross| cross.supply > supply),
+            self.find_lowest_price(&prices, |cross| cross.demand <= demand) - 1,
+            self.find_lowest_price(&prices, |cross| cross.demand < demand) - 1,
+        ]
+        .map(|price| self.measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
+        let low = candidates.iter().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
+        let high = candidates.iter().max_by_key(|cross| (cross.get_rank(), cross.price))?;
+        Some(if high.demand > high.supply {
+            high.price
+        } else if low.supply > low.demand {
+            low.price
+        } else if let Some(reference_price) = self.head.state.reference_price {
+            reference_price.clamp(low.price, high.price)
+        } else {
+            let half = (high.price.0 - low.price.0) / 2;
+            let excess = half.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);
+            Price(low.price.0 + half - excess)
+        })
+    }
+}
+
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Applies an operation of the venue and appends its events.
+    pub fn apply_control(&mut self, control: BookControl, events: &mut Vec<Event>) {
+        if matches!(
+            control,
+            BookControl::SetPhase(TradingPhase::Continuous) | BookControl::PublishImbalance
+        ) {
+            while !self.prepare(&Preparation::Auction) {}
+        }
+        match control {
+            BookControl::SetRules(rules) => self.head.state.rules = rules,
+            BookControl::SetPhase(phase) => {
+                let mut change = self.start_phase_change(phase);
+                self.continue_phase_change(&mut change, usize::MAX, events);
+            }
+            BookControl::PublishImbalance => self.publish_imbalance(events),
+            BookControl::StartGeneration(generation) => {
+                self.head.state.last_sequence.0 = generation
+            }
+            BookControl::EndDay => {
+                let event = FeedEvent::DayEnded { closing_price: self.head.state.last_price };
+                self.emit_event(EventKind::Public(event), events);
+            }
+            BookControl::SetReferencePrice(price) => {
+                (self.head.state.reference_price, self.head.state.anchor) = (Some(price), None);
+            }
+            BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
+            BookControl::CancelOffer(session, order_id) => {
+                self.cancel_order(session, order_id, CancelReason::PriceProtection, events);
+            }
+        }
     }
 
     /// Makes up to `max_trade_count` trades of the uncross. Returns whether `change` is complete.
@@ -148,21 +218,20 @@ impl Book {
                 EventKind::Public(FeedEvent::Uncrossed { auction, price, quantity }),
                 events,
             );
-            self.store.shrink_if_sparse();
         }
-        if change.phase != self.state.phase {
+        if change.phase != self.head.state.phase {
             self.enter_phase(change.phase, events);
         }
         true
     }
 
     pub(crate) fn enter_phase(&mut self, phase: TradingPhase, events: &mut Vec<Event>) {
-        (self.state.phase, self.state.anchor) = (phase, None);
+        (self.head.state.phase, self.head.state.anchor) = (phase, None);
         self.emit_event(EventKind::Public(FeedEvent::PhaseChanged { phase }), events);
     }
 
     fn publish_imbalance(&mut self, events: &mut Vec<Event>) {
-        let Some(auction) = self.state.phase.get_auction() else { return };
+        let Some(auction) = self.head.state.phase.get_auction() else { return };
         let Cross { price, demand, supply } =
             self.find_auction_price().map(|price| self.measure_cross(price)).unwrap_or_default();
         let event = FeedEvent::Imbalance {
@@ -177,63 +246,6 @@ impl Book {
             },
         };
         self.emit_event(EventKind::Public(event), events);
-    }
-
-    fn measure_cross(&mut self, price: Price) -> Cross {
-        let demand = self.store.sum_crossing_quantity(Side::Sell, Some(price));
-        let supply = self.store.sum_crossing_quantity(Side::Buy, Some(price));
-        Cross { price, demand, supply }
-    }
-
-    /// Returns the lowest of `prices` from which on `is_reached` holds, or else their end.
-    fn find_lowest_price(
-        &mut self,
-        prices: &Range<u64>,
-        is_reached: impl Fn(Cross) -> bool,
-    ) -> u64 {
-        let Range { mut start, mut end } = *prices;
-        while start < end {
-            let middle = start.midpoint(end);
-            match is_reached(self.measure_cross(Price(middle))) {
-                true => end = middle,
-                false => start = middle + 1,
-            }
-        }
-        start
-    }
-
-    /// Returns the auction price, if the sides cross.
-    ///
-    /// The rank rises with the price while demand covers supply, and falls after that. So the best
-    /// limit prices are among the nearest bid and the nearest offer on each side of that point.
-    fn find_auction_price(&mut self) -> Option<Price> {
-        let prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
-        if prices.is_empty() {
-            return None;
-        }
-        let turning_price = self.find_lowest_price(&prices, |cross| cross.supply > cross.demand);
-        let supply = self.measure_cross(Price(turning_price - 1)).supply;
-        let demand = self.measure_cross(Price(turning_price)).demand;
-        let candidates = [
-            self.find_lowest_price(&prices, |cross| cross.supply >= supply),
-            self.find_lowest_price(&prices, |cross| cross.supply > supply),
-            self.find_lowest_price(&prices, |cross| cross.demand <= demand) - 1,
-            self.find_lowest_price(&prices, |cross| cross.demand < demand) - 1,
-        ]
-        .map(|price| self.measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
-        let low = candidates.iter().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
-        let high = candidates.iter().max_by_key(|cross| (cross.get_rank(), cross.price))?;
-        Some(if high.demand > high.supply {
-            high.price
-        } else if low.supply > low.demand {
-            low.price
-        } else if let Some(reference_price) = self.state.reference_price {
-            reference_price.clamp(low.price, high.price)
-        } else {
-            let half = (high.price.0 - low.price.0) / 2;
-            let excess = half.checked_rem(self.state.instrument.tick_size.0).unwrap_or(0);
-            Price(low.price.0 + half - excess)
-        })
     }
 
     /// Trades a bid with an offer at the auction `price`, and returns the quantity.
@@ -256,7 +268,7 @@ impl Book {
         self.emit_event(EventKind::Public(event), events);
         self.store_traded_order(buy_slot, &buy, events);
         self.store_traded_order(sell_slot, &sell, events);
-        (self.state.last_price, self.state.reference_price) = (Some(price), Some(price));
+        (self.head.state.last_price, self.head.state.reference_price) = (Some(price), Some(price));
         quantity
     }
 }

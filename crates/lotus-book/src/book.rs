@@ -8,22 +8,38 @@
 //! Everything else is behind one test and out of line.
 
 use crate::event::{Event, EventKind, OrderState, ReplaceEffect};
+use crate::fill_check::FillQuery;
 use crate::matching::Match;
 use crate::order::RestingOrder;
+use crate::pool::{BookIndex, OrderPool};
 use crate::price_controls::Anchor;
+use crate::removal::CursorSearch;
 use crate::store::{OrderKey, OrderStore};
 use lotus_types::{
     Action, CancelReason, Instrument, OrderId, OrderOptions, Origin, Price, Quantity, RejectReason,
-    Sequence, SessionId, Side, TimeInForce, TradingPhase, TradingRules,
+    Sequence, SessionId, Side, Symbol, TimeInForce, TradingPhase, TradingRules,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::{Deref, DerefMut};
 
-/// The order book of one instrument. Orders are keyed by session and order id.
-pub struct Book {
+/// The order book of one instrument: a [`BookHead`] together with the pool that stores its orders.
+/// By default it owns both. Orders are keyed by session and order id.
+#[derive(Clone, Copy)]
+pub struct Book<H = Box<BookHead>, P = Box<OrderPool>> {
+    pub(crate) head: H,
+    pub(crate) store: OrderStore<P>,
+}
+
+/// A book that can only be read.
+pub type BookRef<'a> = Book<&'a BookHead, &'a OrderPool>;
+
+/// What the owner of a book holds: its state, and the only access to its orders in a shared pool.
+pub struct BookHead {
     pub(crate) state: BookState,
-    pub(crate) store: OrderStore,
+    index: BookIndex,
     pub(crate) paused_match: Option<Box<Match>>,
+    pub(crate) cursor_search: Option<Box<CursorSearch>>,
 }
 
 /// Everything except the orders. The order of the fields is part of the book's encoding.
@@ -40,11 +56,10 @@ pub(crate) struct BookState {
     pub reference_price: Option<Price>,
 }
 
-impl Book {
-    /// Creates an empty book in continuous trading, with every control of [`TradingRules`] off.
-    /// Members choose order ids, so `hash_seed` should be unpredictable to them. It has no effect
-    /// on events or on the encoding.
-    pub fn new(instrument: Instrument, hash_seed: u64) -> Self {
+impl BookHead {
+    /// Adds an empty book to `pool`, in continuous trading and with every control of
+    /// [`TradingRules`] off. It must be used with no other pool.
+    pub fn new(instrument: Instrument, pool: &mut OrderPool) -> Self {
         let state = BookState {
             instrument,
             last_sequence: Sequence(0),
@@ -54,24 +69,43 @@ impl Book {
             anchor: None,
             reference_price: None,
         };
-        Self { state, store: OrderStore::new(hash_seed), paused_match: None }
+        Self { state, index: pool.add_roots(), paused_match: None, cursor_search: None }
+    }
+
+    /// Returns the position of the book in its pool.
+    pub fn get_index(&self) -> BookIndex {
+        self.index
+    }
+
+    /// Returns the symbol of the book.
+    pub fn get_symbol(&self) -> Symbol {
+        self.state.instrument.symbol
+    }
+}
+
+impl Book {
+    /// Creates a book with a pool of its own. See [`BookHead::new`] and [`OrderPool::new`].
+    pub fn new(instrument: Instrument, hash_seed: u64) -> Self {
+        let mut pool = Box::new(OrderPool::new(hash_seed));
+        Self::open(Box::new(BookHead::new(instrument, &mut pool)), pool)
+    }
+}
+
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    /// Joins `head` with the pool that it was created in.
+    #[inline(always)]
+    pub fn open(head: H, pool: P) -> Self {
+        Self { store: OrderStore { pool, book: head.index }, head }
     }
 
     /// Returns the reference data.
     pub fn get_instrument(&self) -> Instrument {
-        self.state.instrument
-    }
-
-    /// Changes the tick and lot size for later requests. Resting orders stay as they are.
-    pub fn set_instrument(&mut self, instrument: Instrument) {
-        let symbol = self.state.instrument.symbol;
-        assert_eq!(instrument.symbol, symbol, "a book cannot change its symbol");
-        self.state.instrument = instrument;
+        self.head.state.instrument
     }
 
     /// Returns the sequence number of the latest event, or 0 before the first.
     pub fn get_last_sequence(&self) -> Sequence {
-        self.state.last_sequence
+        self.head.state.last_sequence
     }
 
     /// Returns the number of resting orders.
@@ -81,22 +115,22 @@ impl Book {
 
     /// Returns the trading phase.
     pub fn get_phase(&self) -> TradingPhase {
-        self.state.phase
+        self.head.state.phase
     }
 
     /// Returns the price of the latest trade.
     pub fn get_last_price(&self) -> Option<Price> {
-        self.state.last_price
+        self.head.state.last_price
     }
 
     /// Returns the center of the price controls: the last price, or a newer one of the operator.
     pub fn get_reference_price(&self) -> Option<Price> {
-        self.state.reference_price
+        self.head.state.reference_price
     }
 
     /// Returns the rules in effect.
     pub fn get_rules(&self) -> &TradingRules {
-        &self.state.rules
+        &self.head.state.rules
     }
 
     /// Returns the highest bid or the lowest offer.
@@ -122,7 +156,7 @@ impl Book {
 
     /// Returns bids and then offers, best price first, each level in queue order.
     pub fn iterate_orders(&self) -> impl Iterator<Item = RestingOrder> {
-        self.store.iterate_orders()
+        self.store.iterate_orders_from(None)
     }
 
     /// Continues [`iterate_orders`](Self::iterate_orders) at the order `start`, if there is one.
@@ -131,6 +165,19 @@ impl Book {
         start: Option<RestingOrder>,
     ) -> impl Iterator<Item = RestingOrder> {
         self.store.iterate_orders_from(start)
+    }
+
+    pub(crate) fn find_slot(&self, session: SessionId, order_id: OrderId) -> Option<u32> {
+        self.store.find_slot(self.store.create_key(session, order_id))
+    }
+}
+
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Changes the tick and lot size for later requests. Resting orders stay as they are.
+    pub fn set_instrument(&mut self, instrument: Instrument) {
+        let symbol = self.head.state.instrument.symbol;
+        assert_eq!(instrument.symbol, symbol, "a book cannot change its symbol");
+        self.head.state.instrument = instrument;
     }
 
     /// Applies an action and appends its events, the acknowledgement first.
@@ -148,10 +195,8 @@ impl Book {
         Ok(())
     }
 
-    /// Like [`apply`](Self::apply), but an order pauses once its matching has appended
-    /// [`MATCH_STEP_LENGTH`](Self::MATCH_STEP_LENGTH) events. Its match must then be continued or
-    /// abandoned before any other change.
-    pub fn start_action(
+    /// Like [`apply`](Self::apply), but a long match pauses.
+    pub(crate) fn start_action(
         &mut self,
         origin: Origin,
         action: &Action,
@@ -169,7 +214,7 @@ impl Book {
                 quantity,
                 time_in_force: TimeInForce::Day,
                 options: OrderOptions::NONE,
-            } if self.state.phase == TradingPhase::Continuous => {
+            } if self.head.state.phase == TradingPhase::Continuous => {
                 let (price, time_in_force, options) =
                     (Some(price), TimeInForce::Day, OrderOptions::NONE);
                 let action =
@@ -187,7 +232,7 @@ impl Book {
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
-        if self.state.phase != TradingPhase::Continuous {
+        if self.head.state.phase != TradingPhase::Continuous {
             self.check_phase(action)?;
         }
         self.apply_action(origin, action, events)
@@ -237,14 +282,13 @@ impl Book {
                 self.replace_order(origin, slot, new_order_id, (side, price, quantity), events)?;
             }
         }
-        self.store.shrink_if_sparse();
         Ok(())
     }
 
     /// Checks a new order or a replace outside continuous trading.
     #[cold]
     fn check_phase(&self, action: &Action) -> Result<(), RejectReason> {
-        match (*action, self.state.phase) {
+        match (*action, self.head.state.phase) {
             (_, TradingPhase::Halted) => Err(RejectReason::Halted),
             (_, TradingPhase::Closed) => Err(RejectReason::Closed),
             (Action::New { price, time_in_force, .. }, _)
@@ -266,8 +310,8 @@ impl Book {
         let is_valid = |value: u64, maximum: u64, step: u64| {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
         };
-        let Instrument { tick_size, lot_size, .. } = self.state.instrument;
-        let (max_price, max_quantity) = self.state.rules.get_order_maximums();
+        let Instrument { tick_size, lot_size, .. } = self.head.state.instrument;
+        let (max_price, max_quantity) = self.head.state.rules.get_order_maximums();
         if !is_valid(quantity.0, max_quantity.0, lot_size.0) {
             return Err(RejectReason::InvalidQuantity);
         }
@@ -290,7 +334,7 @@ impl Book {
     ) -> Result<(), RejectReason> {
         let display_quantity = u64::from(options.display_quantity);
         let is_display_valid = display_quantity == 0
-            || display_quantity.is_multiple_of(self.state.instrument.lot_size.0)
+            || display_quantity.is_multiple_of(self.head.state.instrument.lot_size.0)
                 && quantity.0 <= display_quantity * OrderOptions::MAX_ICEBERG_RATIO;
         if can_rest && is_display_valid { Ok(()) } else { Err(RejectReason::InvalidOptions) }
     }
@@ -314,7 +358,7 @@ impl Book {
 
     #[inline(always)]
     fn is_marketable(&self, side: Side, limit: Option<Price>) -> bool {
-        self.store.is_crossing(side, limit) && self.state.phase == TradingPhase::Continuous
+        self.store.is_crossing(side, limit) && self.head.state.phase == TradingPhase::Continuous
     }
 
     #[inline(always)]
@@ -329,13 +373,16 @@ impl Book {
         let RestingOrder { session, order_id, side, time_in_force, options, .. } = order;
         let is_resting =
             limit.is_some() && time_in_force.can_rest() && !self.is_marketable(side, limit);
+        let quantity = order.open_quantity;
+        let is_killed = time_in_force == TimeInForce::FillOrKill
+            && !self.can_fill(FillQuery { origin, side, limit, quantity, options });
         order.refresh_display();
         let kind = EventKind::Accepted {
             session,
             order_id,
             side,
             price: limit,
-            quantity: order.open_quantity,
+            quantity,
             displayed_quantity: order.get_displayed_quantity(),
             time_in_force,
             options,
@@ -344,6 +391,8 @@ impl Book {
         order.reference = self.emit_event(kind, events);
         if is_resting {
             self.store.insert_order(key, order);
+        } else if is_killed {
+            self.drop_remainder(&order, CancelReason::Unfilled, events);
         } else {
             // The copy keeps `order` in registers on the other path.
             self.match_order(key, RestingOrder { ..order }, limit, origin.timestamp, events);
@@ -373,7 +422,7 @@ impl Book {
         let key = self.store.create_key(origin.session, order_id);
         // The order's price and display quantity can predate a change of tick or lot size.
         let is_reduction =
-            previous.is_reduced_by(price, total_quantity) && !self.state.rules.is_format_1;
+            previous.is_reduced_by(price, total_quantity) && !self.head.state.rules.is_format_1;
         let keeps_price = is_reduction && price == previous.price;
         self.validate_order(key, Some(price).filter(|_| !keeps_price), total_quantity)?;
         if previous.options.display_quantity != 0 && !is_reduction {
@@ -422,25 +471,21 @@ impl Book {
         Ok(())
     }
 
-    pub(crate) fn find_slot(&self, session: SessionId, order_id: OrderId) -> Option<u32> {
-        self.store.find_slot(self.store.create_key(session, order_id))
-    }
-
     /// Appends an event and returns its sequence number.
     #[inline(always)]
     pub(crate) fn emit_event(&mut self, kind: EventKind, events: &mut Vec<Event>) -> Sequence {
-        self.state.last_sequence.0 += 1;
-        let sequence = self.state.last_sequence;
+        self.head.state.last_sequence.0 += 1;
+        let sequence = self.head.state.last_sequence;
         events.push(Event { sequence, kind });
         sequence
     }
 }
 
-impl fmt::Debug for Book {
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> fmt::Debug for Book<H, P> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("Book")
-            .field("state", &self.state)
+            .field("state", &self.head.state)
             .field("order_count", &self.get_order_count())
             .finish()
     }

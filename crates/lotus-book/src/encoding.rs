@@ -4,13 +4,12 @@
 //! enclosing snapshot supplies the format version and the checksum.
 
 use crate::book::BookState;
-use crate::store::OrderStore;
-use crate::{Book, RestingOrder, format1};
+use crate::{Book, BookHead, OrderPool, RestingOrder, format1};
 use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 
 /// The version of the snapshots that contain what [`Book::encode`] writes.
 pub const SNAPSHOT_VERSION: u16 = 2;
@@ -55,26 +54,36 @@ pub enum DecodeError {
     DuplicateReference(Sequence),
 }
 
-impl Book {
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Appends the canonical encoding of the book to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let order_count = self.get_order_count() as u64;
-        append_value(&Header { state: self.state, order_count }, output);
+        append_value(&Header { state: self.head.state, order_count }, output);
         self.iterate_orders().for_each(|order| append_value(&order, output));
     }
+}
 
-    /// Restores a book from exactly the bytes of one [`encode`](Self::encode) call in a snapshot of
-    /// `version`, and checks every invariant that matching relies on. See [`new`](Self::new) for
-    /// `hash_seed`.
+impl Book {
+    /// Restores a book with a pool of its own. See [`BookHead::decode`] and [`OrderPool::new`].
     pub fn decode(bytes: &[u8], version: u16, hash_seed: u64) -> Result<Self, DecodeError> {
+        let mut pool = Box::new(OrderPool::new(hash_seed));
+        Ok(Self::open(Box::new(BookHead::decode(bytes, version, &mut pool)?), pool))
+    }
+}
+
+impl BookHead {
+    /// Adds a book to `pool` from exactly the bytes of one [`Book::encode`] call in a snapshot of
+    /// `version`, and checks every invariant that matching relies on. After an error, `pool` must be
+    /// discarded.
+    pub fn decode(bytes: &[u8], version: u16, pool: &mut OrderPool) -> Result<Self, DecodeError> {
         match version {
-            1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(bytes, hash_seed),
-            SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, hash_seed),
+            1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(bytes, pool),
+            SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, pool),
             _ => Err(DecodeError::UnsupportedVersion(version)),
         }
     }
 
-    fn decode_layout<State, Order>(bytes: &[u8], hash_seed: u64) -> Result<Self, DecodeError>
+    fn decode_layout<State, Order>(bytes: &[u8], pool: &mut OrderPool) -> Result<Self, DecodeError>
     where
         State: DeserializeOwned + Into<BookState>,
         Order: DeserializeOwned + Into<RestingOrder>,
@@ -91,35 +100,46 @@ impl Book {
         if let Some(price) = prices.find(|price| !VALID_PRICES.contains(price)) {
             return Err(DecodeError::InvalidPrice(price));
         }
-        let mut book = Self { state, store: OrderStore::new(hash_seed), paused_match: None };
-        let mut previous = None;
-        let mut references = Vec::new();
+        let mut orders = Vec::new();
         for _ in 0..header.order_count {
             let order: Order;
             (order, remainder) = postcard::take_from_bytes(remainder)?;
             let order: RestingOrder = order.into();
-            if let Some(cause) = book.find_violation(&order, previous.replace(order)) {
+            if let Some(cause) = state.find_violation(&order, &orders) {
                 return Err(DecodeError::InvalidOrder { order, cause });
             }
-            book.store.insert_order(book.store.create_key(order.session, order.order_id), order);
-            references.push(order.reference);
+            orders.push(order);
         }
-        references.sort_unstable();
-        if let Some(pair) = references.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(DecodeError::DuplicateReference(pair[0]));
+        orders.sort_unstable_by_key(|order| order.reference);
+        if let Some(pair) = orders.windows(2).find(|pair| pair[0].reference == pair[1].reference) {
+            return Err(DecodeError::DuplicateReference(pair[0].reference));
+        }
+        let mut head = Self::new(state.instrument, pool);
+        head.state = state;
+        let Book { mut store, .. } = Book::open(&mut head, pool);
+        for order in orders {
+            let key = store.create_key(order.session, order.order_id);
+            if store.find_slot(key).is_some() {
+                let cause = "repeats a session and order id";
+                return Err(DecodeError::InvalidOrder { order, cause });
+            }
+            store.insert_order(key, order);
         }
         match remainder.len() {
-            0 => Ok(book),
+            0 => Ok(head),
             length => Err(DecodeError::TrailingBytes(length)),
         }
     }
+}
 
+impl BookState {
     /// Tick and lot size are not checked, because they can change while an order rests.
     fn find_violation(
         &self,
         order: &RestingOrder,
-        previous: Option<RestingOrder>,
+        earlier_orders: &[RestingOrder],
     ) -> Option<&'static str> {
+        let best_bid = earlier_orders.first().filter(|first| first.side == Side::Buy);
         let total_quantity = order.open_quantity.0.saturating_add(order.executed_quantity.0);
         let max_traded_value = u128::from(order.executed_quantity.0) * u128::from(Price::MAX.0);
         if !VALID_PRICES.contains(&order.price) {
@@ -132,16 +152,18 @@ impl Book {
             Some("has a hidden quantity that does not fit its display quantity")
         } else if !order.time_in_force.can_rest() {
             Some("has a time in force that cannot rest")
-        } else if !(Sequence(1)..=self.state.last_sequence).contains(&order.reference) {
+        } else if !(Sequence(1)..=self.last_sequence).contains(&order.reference) {
             Some("has a reference outside 1..=last_sequence")
-        } else if previous.is_some_and(|previous| get_rank(&previous) >= get_rank(order)) {
+        } else if earlier_orders
+            .last()
+            .is_some_and(|previous| get_rank(previous) >= get_rank(order))
+        {
             Some("is out of priority order")
-        } else if self.state.phase == TradingPhase::Continuous
-            && self.store.is_crossing(order.side, Some(order.price))
+        } else if self.phase == TradingPhase::Continuous
+            && order.side == Side::Sell
+            && best_bid.is_some_and(|bid| bid.price >= order.price)
         {
             Some("crosses the opposite side")
-        } else if self.contains_order(order.session, order.order_id) {
-            Some("repeats a session and order id")
         } else {
             None
         }
@@ -193,7 +215,8 @@ mod tests {
             time_in_force: TimeInForce::Day,
             options: OrderOptions::NONE,
         });
-        let state = BookState { last_sequence: Sequence(10), ..Book::new(instrument, 1).state };
+        let state =
+            BookState { last_sequence: Sequence(10), ..Book::new(instrument, 1).head.state };
         (Header { state, order_count: 3 }, orders)
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A level's key is its price, inverted for bids, so the lowest key is the best on both sides.
 //! The depth is at most 13 (one branch per hexadecimal digit of a price), however many levels
-//! exist and however far apart they are. Removing a level changes at most two branches.
+//! exist and however far apart they are. Removing a level changes at most two branches. A hash
+//! index finds an existing level without the trie.
 //!
 //! Invariants:
 //! - Every branch has at least two children, so there are fewer branches than levels.
@@ -10,19 +11,22 @@
 //!   Only fill-or-kill orders and auctions compute sums, so other orders pay one flag test.
 
 use crate::arena::{Arena, INDEX_LIMIT, NIL, Slot};
-use lotus_types::{Price, Side, prefetch};
+use crate::hash_index::HashIndex;
+use crate::pool::{BookIndex, VISITS_PER_STEP};
+use lotus_types::{FirmId, Price, Side, charge_reductions};
 
 /// Set in a link to a level (and in [`NIL`]), clear in a link to a branch.
 const LEVEL_TAG: u32 = INDEX_LIMIT;
-const RECENT_LEVEL_BITS: u32 = 6;
-/// 2^64 divided by the golden ratio, which spreads the multiples of a tick size evenly.
-const FIBONACCI_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The orders at one price.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
 pub struct Level {
     /// 2^31 orders of `Quantity::MAX` exceed 64 bits.
     pub quantity: u128,
     key: u64,
+    ladder_id: u64,
+    hash: u32,
     /// Oldest order.
     pub head: u32,
     /// Newest order.
@@ -31,6 +35,15 @@ pub struct Level {
     is_summed: bool,
 }
 
+impl Level {
+    #[inline(always)]
+    pub fn get_price(&self) -> Price {
+        Price(self.key ^ get_key_mask(self.ladder_id))
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(32))]
 struct Branch {
     quantity: u128,
     /// Equals every key below this branch in the bits above its digit.
@@ -70,37 +83,53 @@ impl Branch {
     }
 }
 
+/// XOR with the result converts between prices and keys.
+#[inline(always)]
+fn get_key_mask(ladder_id: u64) -> u64 {
+    const { assert!(Side::Buy as u64 == 0) };
+    (ladder_id & 1).wrapping_sub(1)
+}
+
+/// The root of one trie in a [`LevelPool`].
+#[derive(Clone, Copy)]
 pub struct Ladder {
-    levels: Arena<Level>,
-    branches: Arena<Branch>,
-    /// XOR with this converts between prices and keys.
-    key_mask: u64,
+    pub id: u64,
     root: u32,
     best_level: u32,
     /// Meaningless while `best_level` is [`NIL`].
     best_key: u64,
-    /// Direct-mapped by price. An entry is a hint: its level may have been removed or reused.
-    recent_levels: Box<[u32; 1 << RECENT_LEVEL_BITS]>,
 }
 
 impl Ladder {
-    pub fn new(side: Side) -> Self {
-        let key_mask = if side == Side::Buy { u64::MAX } else { 0 };
-        let (levels, branches) = (Arena::new(), Arena::new());
-        Self {
-            levels,
-            branches,
-            key_mask,
-            root: NIL,
-            best_level: NIL,
-            best_key: 0,
-            recent_levels: Box::new([NIL; _]),
-        }
+    /// Returns the id of a side of `book`, or of one firm's part of it.
+    #[inline(always)]
+    pub fn create_id(book: BookIndex, side: Side, firm: Option<FirmId>) -> u64 {
+        let firm_bits = firm.map_or(0, |firm| u64::from(firm.0) << 32 | 2);
+        firm_bits | u64::from(book) << 2 | side as u64
+    }
+
+    pub fn new(id: u64) -> Self {
+        Self { id, root: NIL, best_level: NIL, best_key: 0 }
     }
 
     #[inline(always)]
-    pub fn get_level(&self, level: u32) -> &Level {
-        &self.levels[level]
+    pub fn get_key(&self, price: Price) -> u64 {
+        price.0 ^ get_key_mask(self.id)
+    }
+
+    #[inline(always)]
+    pub fn get_price(&self, key: u64) -> Price {
+        Price(key ^ get_key_mask(self.id))
+    }
+
+    #[inline(always)]
+    fn get_limit_key(&self, limit: Option<Price>) -> u64 {
+        limit.map_or(u64::MAX, |price| self.get_key(price))
+    }
+
+    #[inline(always)]
+    pub fn get_best_price(&self) -> Option<Price> {
+        (self.best_level != NIL).then_some(self.get_price(self.best_key))
     }
 
     /// Returns the best level if an incoming order with `limit` (`None`: market) can trade there.
@@ -108,6 +137,25 @@ impl Ladder {
     pub fn find_crossing_level(&self, limit: Option<Price>) -> Option<u32> {
         (self.best_key <= self.get_limit_key(limit) && self.best_level != NIL)
             .then_some(self.best_level)
+    }
+}
+
+/// The levels and branches of many ladders.
+pub struct LevelPool {
+    levels: Arena<Level>,
+    branches: Arena<Branch>,
+    /// By ladder id and price.
+    index: HashIndex,
+}
+
+impl LevelPool {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { levels: Arena::new(), branches: Arena::new(), index: HashIndex::new(hash_seed) }
+    }
+
+    #[inline(always)]
+    pub fn get_level(&self, level: u32) -> &Level {
+        &self.levels[level]
     }
 
     /// Changes the quantity of `level` by `delta` and returns the level.
@@ -122,65 +170,98 @@ impl Ladder {
         level
     }
 
-    /// Returns a level that is likely to be at `price`. It may be vacant.
     #[inline(always)]
-    pub fn guess_level(&self, price: Price) -> Option<&Level> {
-        let level = self.recent_levels[compute_recent_index(price.0 ^ self.key_mask)];
-        (level != NIL).then(|| &self.levels[level])
+    pub fn prefetch_slot(&self, level: u32) {
+        self.levels.prefetch_slot(level);
     }
 
-    /// Prefetches what a new level near the best one touches.
+    /// Prefetches the index bucket of a level, and returns the level's hash.
     #[inline(always)]
-    pub fn prefetch_insertion(&self, price: Price) {
-        prefetch(&self.recent_levels[compute_recent_index(price.0 ^ self.key_mask)]);
-        self.levels.prefetch_vacant_slot();
-        self.branches.prefetch_slot(self.root);
+    pub fn prefetch_index(&self, ladder_id: u64, price: Price) -> u32 {
+        let hash = self.index.compute_hash(price.0, ladder_id);
+        self.index.prefetch_bucket(hash);
+        hash
+    }
+
+    /// Prefetches the level with `hash`, or else the root of `ladder`, and returns the link to it.
+    #[inline(always)]
+    pub fn prefetch_level(&self, ladder: &Ladder, hash: u32) -> u32 {
+        let level = self.index.guess_slot(hash);
+        if level == NIL {
+            self.branches.prefetch_slot(ladder.root);
+            return ladder.root;
+        }
+        self.levels.prefetch_slot(level);
+        level | LEVEL_TAG
+    }
+
+    /// Returns the target of `link` if that is a level.
+    #[inline(always)]
+    pub fn follow_link(&self, link: u32) -> Option<&Level> {
+        (LEVEL_TAG..NIL).contains(&link).then(|| &self.levels[link ^ LEVEL_TAG])
+    }
+
+    /// Moves a `link` to a branch one step towards `price`, and prefetches its new target. Returns
+    /// whether that is another branch.
+    #[inline(always)]
+    pub fn prefetch_child(&self, link: &mut u32, side: Side, price: Price) -> bool {
+        if *link < LEVEL_TAG {
+            let branch = &self.branches[*link];
+            *link = branch.children[branch.get_digit(price.0 ^ get_key_mask(side as u64))];
+            self.branches.prefetch_slot(*link);
+            self.levels.prefetch_slot(*link ^ LEVEL_TAG);
+        }
+        *link < LEVEL_TAG
     }
 
     #[inline(always)]
-    pub fn prefetch_parent(&self, level: &Level) {
-        self.branches.prefetch_slot(level.parent);
+    pub fn prefetch_level_removal(&self, level: u32) {
+        self.branches.prefetch_slot(self.levels[level].parent);
+        self.index.prefetch_bucket(self.levels[level].hash);
+    }
+
+    #[inline(always)]
+    fn find_slot(&self, ladder: &Ladder, price: Price) -> Option<u32> {
+        self.index.find_slot(self.index.compute_hash(price.0, ladder.id), |level| {
+            let level = &self.levels[level];
+            level.key == ladder.get_key(price) && level.ladder_id == ladder.id
+        })
+    }
+
+    pub fn find_level(&self, ladder: &Ladder, price: Price) -> Option<&Level> {
+        self.find_slot(ladder, price).map(|level| &self.levels[level])
     }
 
     /// Returns the level at `price`, which is created empty if it does not exist.
     #[inline(always)]
-    pub fn find_or_insert_level(&mut self, price: Price) -> u32 {
-        let key = price.0 ^ self.key_mask;
-        let index = compute_recent_index(key);
-        // A vacant slot keeps its key, but has quantity zero.
-        let is_at_key = |level: &Level| (level.key == key) & (level.quantity != 0);
-        if self.recent_levels[index] == NIL || !is_at_key(&self.levels[self.recent_levels[index]]) {
-            self.recent_levels[index] = self.descend_to_level(key);
+    pub fn find_or_insert_level(&mut self, ladder: &mut Ladder, price: Price) -> u32 {
+        match self.find_slot(ladder, price) {
+            Some(level) => level,
+            None => self.create_level(ladder, ladder.get_key(price)),
         }
-        self.recent_levels[index]
     }
 
-    #[inline(always)]
-    fn descend_to_level(&mut self, key: u64) -> u32 {
-        let (mut parent, mut link) = (NIL, self.root);
+    fn create_level(&mut self, ladder: &mut Ladder, key: u64) -> u32 {
+        let (mut parent, mut link) = (NIL, ladder.root);
         while link < LEVEL_TAG {
             let branch = &self.branches[link];
             if !branch.covers_key(key) {
-                return self.insert_level(key, parent, Some((link, branch.prefix)));
+                return self.insert_level(ladder, key, parent, Some((link, branch.prefix)));
             }
             (parent, link) = (link, branch.children[branch.get_digit(key)]);
         }
-        if link == NIL {
-            return self.insert_level(key, parent, None);
-        }
-        match self.levels[link ^ LEVEL_TAG].key {
-            found_key if found_key == key => link ^ LEVEL_TAG,
-            found_key => self.insert_level(key, parent, Some((link, found_key))),
-        }
+        let occupant = self.follow_link(link).map(|level| (link, level.key));
+        self.insert_level(ladder, key, parent, occupant)
     }
 
     /// Removes `level`, whose quantity must be zero.
-    pub fn remove_level(&mut self, level: u32) {
-        let Level { quantity, key, parent, .. } = self.levels[level];
+    pub fn remove_level(&mut self, ladder: &mut Ladder, level: u32) {
+        let Level { quantity, key, parent, hash, .. } = self.levels[level];
         assert_eq!(quantity, 0, "level with key {key:#x} is not empty");
         self.levels.remove(level);
+        self.index.remove_slot(hash, level);
         if parent == NIL {
-            (self.root, self.best_level) = (NIL, NIL);
+            (ladder.root, ladder.best_level) = (NIL, NIL);
             return;
         }
         let branch = &mut self.branches[parent];
@@ -191,25 +272,27 @@ impl Ladder {
         if branch.occupancy.is_power_of_two() {
             let grandparent = branch.parent;
             self.branches.remove(parent);
-            self.attach_child(grandparent, first_sibling, key);
+            self.attach_child(ladder, grandparent, first_sibling, key);
         }
-        if level == self.best_level {
-            self.best_level = self.find_first_level(first_sibling);
-            self.best_key = self.levels[self.best_level].key;
+        if level == ladder.best_level {
+            ladder.best_level = self.find_first_level(first_sibling);
+            ladder.best_key = self.levels[ladder.best_level].key;
         }
     }
 
     /// Returns the quantity that an incoming order with `limit` could trade. It visits one path
-    /// of the trie, and the branches that changed since the previous call.
-    pub fn sum_crossing_quantity(&mut self, limit: Option<Price>) -> u128 {
-        let key = self.get_limit_key(limit);
-        let (mut sum, mut link) = (0, self.root);
+    /// of the trie, and what has changed since [`refresh_sums`](Self::refresh_sums).
+    pub fn sum_crossing_quantity(&self, ladder: &Ladder, limit: Option<Price>) -> u128 {
+        let key = ladder.get_limit_key(limit);
+        let (mut sum, mut link, mut depth) = (0, ladder.root, 0);
         while link < LEVEL_TAG && self.branches[link].covers_key(key) {
-            let digit = self.branches[link].get_digit(key);
-            let children = self.branches[link].children;
-            sum += self.sum_subtrees(&children[..digit]);
-            link = children[digit];
+            let branch = &self.branches[link];
+            let digit = branch.get_digit(key);
+            sum += self.sum_subtrees(&branch.children[..digit]);
+            (link, depth) = (branch.children[digit], depth + 1);
         }
+        // Searches repeat nearly the same path, which is then cached.
+        charge_reductions(1 + depth / 4);
         let is_crossing = match link {
             NIL => false,
             LEVEL_TAG.. => self.levels[link ^ LEVEL_TAG].key <= key,
@@ -218,27 +301,53 @@ impl Ladder {
         if is_crossing { sum + self.sum_subtrees(&[link]) } else { sum }
     }
 
-    #[inline(always)]
-    pub fn get_best_price(&self) -> Option<Price> {
-        (self.best_level != NIL).then_some(Price(self.best_key ^ self.key_mask))
+    /// Takes one step in updating the sums of `ladder`. Returns whether they are current.
+    pub fn refresh_sums(&mut self, ladder: &Ladder) -> bool {
+        let mut visit_count = 0;
+        let is_complete = self.refresh_subtree(ladder.root, &mut visit_count);
+        charge_reductions(1 + 2 * visit_count);
+        is_complete
+    }
+
+    fn refresh_subtree(&mut self, link: u32, visit_count: &mut usize) -> bool {
+        match link {
+            NIL => {}
+            LEVEL_TAG.. => {
+                let is_summed = &mut self.levels[link ^ LEVEL_TAG].is_summed;
+                *visit_count += usize::from(!std::mem::replace(is_summed, true));
+            }
+            _ if self.branches[link].is_summed => {}
+            _ if *visit_count >= VISITS_PER_STEP => return false,
+            _ => {
+                let children = self.branches[link].children;
+                if !children.iter().all(|&child| self.refresh_subtree(child, visit_count)) {
+                    return false;
+                }
+                self.branches[link].quantity = self.sum_subtrees(&children);
+                self.branches[link].is_summed = true;
+                *visit_count += 1;
+            }
+        }
+        true
     }
 
     /// Returns the levels from the price `first` to the price `last`, best first. `None` is the
     /// respective end of the ladder.
     pub fn iterate_levels(
         &self,
+        ladder: &Ladder,
         first: Option<Price>,
         last: Option<Price>,
-    ) -> impl Iterator<Item = (Price, &Level)> {
+    ) -> impl Iterator<Item = &Level> {
         let first_level = match first {
-            Some(price) => self.find_level_from(self.root, price.0 ^ self.key_mask),
-            None => self.find_crossing_level(None),
+            Some(price) => self.find_level_from(ladder.root, ladder.get_key(price)),
+            None => ladder.find_crossing_level(None),
         };
-        let last_key = self.get_limit_key(last);
+        let last_key = ladder.get_limit_key(last);
         std::iter::successors(first_level, |&level| self.find_next_level(level))
             .map(|level| &self.levels[level])
             .take_while(move |level| level.key <= last_key)
-            .map(|level| (Price(level.key ^ self.key_mask), level))
+            .inspect(|_| charge_reductions(1))
     }
 
     /// Returns the first level below `link` whose key is at least `key`.
@@ -255,13 +364,15 @@ impl Ladder {
         }
     }
 
-    fn get_limit_key(&self, limit: Option<Price>) -> u64 {
-        limit.map_or(u64::MAX, |price| price.0 ^ self.key_mask)
-    }
-
     /// Creates a level below `parent`. `occupant` is the link and key of the subtree that holds
     /// that position, which then shares a new branch with the level.
-    fn insert_level(&mut self, key: u64, mut parent: u32, occupant: Option<(u32, u64)>) -> u32 {
+    fn insert_level(
+        &mut self,
+        ladder: &mut Ladder,
+        key: u64,
+        mut parent: u32,
+        occupant: Option<(u32, u64)>,
+    ) -> u32 {
         invalidate_sums(&mut self.branches, parent);
         if let Some((occupant_link, occupant_key)) = occupant {
             let branch = self.branches.insert(Branch {
@@ -273,29 +384,40 @@ impl Ladder {
                 is_summed: false,
                 children: [NIL; 16],
             });
-            self.attach_child(parent, branch, key);
-            self.attach_child(branch, occupant_link, occupant_key);
+            self.attach_child(ladder, parent, branch, key);
+            self.attach_child(ladder, branch, occupant_link, occupant_key);
             parent = branch;
         }
-        let level = Level { quantity: 0, key, head: NIL, tail: NIL, parent, is_summed: false };
+        let hash = self.index.compute_hash(ladder.get_price(key).0, ladder.id);
+        let level = Level {
+            quantity: 0,
+            key,
+            ladder_id: ladder.id,
+            hash,
+            head: NIL,
+            tail: NIL,
+            parent,
+            is_summed: false,
+        };
         let level = self.levels.insert(level);
-        self.attach_child(parent, level | LEVEL_TAG, key);
-        if key < self.best_key || self.best_level == NIL {
-            (self.best_level, self.best_key) = (level, key);
+        self.index.insert_slot(hash, level);
+        self.attach_child(ladder, parent, level | LEVEL_TAG, key);
+        if key < ladder.best_key || ladder.best_level == NIL {
+            (ladder.best_level, ladder.best_key) = (level, key);
         }
         level
     }
 
     /// Makes `link` the child of `parent` (or the root) at the position of `key`.
     #[inline(always)]
-    fn attach_child(&mut self, parent: u32, link: u32, key: u64) {
+    fn attach_child(&mut self, ladder: &mut Ladder, parent: u32, link: u32, key: u64) {
         if link < LEVEL_TAG {
             self.branches[link].parent = parent;
         } else {
             self.levels[link ^ LEVEL_TAG].parent = parent;
         }
         if parent == NIL {
-            self.root = link;
+            ladder.root = link;
         } else {
             let branch = &mut self.branches[parent];
             let digit = branch.get_digit(key);
@@ -324,29 +446,18 @@ impl Ladder {
         None
     }
 
-    fn sum_subtrees(&mut self, links: &[u32]) -> u128 {
-        let mut sum = 0;
-        for &link in links.iter().filter(|&&link| link != NIL) {
-            if link >= LEVEL_TAG {
-                let level = &mut self.levels[link ^ LEVEL_TAG];
-                level.is_summed = true;
-                sum += level.quantity;
-                continue;
+    fn sum_subtrees(&self, links: &[u32]) -> u128 {
+        let sum_subtree = |&link: &u32| match link {
+            NIL => 0,
+            LEVEL_TAG.. => self.levels[link ^ LEVEL_TAG].quantity,
+            _ if self.branches[link].is_summed => self.branches[link].quantity,
+            _ => {
+                charge_reductions(self.branches[link].occupancy.count_ones() as usize);
+                self.sum_subtrees(&self.branches[link].children)
             }
-            if !self.branches[link].is_summed {
-                let children = self.branches[link].children;
-                self.branches[link].quantity = self.sum_subtrees(&children);
-                self.branches[link].is_summed = true;
-            }
-            sum += self.branches[link].quantity;
-        }
-        sum
+        };
+        links.iter().map(sum_subtree).sum()
     }
-}
-
-#[inline(always)]
-fn compute_recent_index(key: u64) -> usize {
-    (key.wrapping_mul(FIBONACCI_MULTIPLIER) >> (64 - RECENT_LEVEL_BITS)) as usize
 }
 
 /// Discards the sums of the branch `index` and its ancestors.

@@ -1,7 +1,8 @@
 //! Price-time order book of one instrument. `docs/rule-book.md` is its rule book.
 //!
 //! A [`Book`] is a pure state machine: the same actions give the same [`Event`]s and the same
-//! encoding, whatever the hash seed.
+//! encoding, whatever the hash seed. The books of a partition share one [`OrderPool`]: the owner of
+//! each holds its [`BookHead`], and borrows the pool to handle a [`BookCommand`].
 //!
 //! ```
 //! use lotus_book::Book;
@@ -24,22 +25,32 @@
 mod arena;
 mod auction;
 mod book;
+mod command;
 mod encoding;
 mod event;
+mod fill_check;
 pub mod format1;
+mod hash_index;
 mod ladder;
 mod matching;
 mod order;
-mod order_index;
+mod owners;
+mod pool;
 mod prefetch;
 mod price_controls;
 mod removal;
+mod selection;
 mod store;
 
 pub use auction::PhaseChange;
-pub use book::Book;
+pub use book::{Book, BookHead, BookRef};
+pub use command::{BookCommand, BookReply, Preparation};
 pub use encoding::{DecodeError, SNAPSHOT_VERSION};
 pub use event::Event;
+pub use matching::MATCH_STEP_LENGTH;
 pub use order::RestingOrder;
-pub use prefetch::{PREFETCH_BATCH_LENGTH, prefetch_actions};
+pub use owners::Owner;
+pub use pool::{BookIndex, OrderPool};
+pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 pub use removal::ExpiryCursor;
+pub use selection::{OrderFilter, SelectedOrder, Selection};

@@ -1,13 +1,15 @@
 //! Continuous matching of an incoming order, with self-trade prevention and volatility halts.
 
-use crate::Book;
+use crate::arena::NIL;
 use crate::event::{Event, EventKind, OrderState};
 use crate::order::RestingOrder;
 use crate::price_controls::Anchor;
 use crate::store::OrderKey;
+use crate::{Book, BookHead, OrderPool};
 use lotus_types::{
-    CancelReason, FeedEvent, Price, SelfTradePrevention, TimeInForce, Timestamp, TradingPhase,
+    CancelReason, FeedEvent, OrderOptions, Price, SelfTradePrevention, Timestamp, TradingPhase,
 };
+use std::ops::DerefMut;
 
 /// An incoming order while it trades.
 pub(crate) struct Match {
@@ -20,26 +22,29 @@ pub(crate) struct Match {
     now: Timestamp,
 }
 
-impl Book {
-    /// The events after which a match pauses. It is part of the journal format.
-    pub const MATCH_STEP_LENGTH: usize = 128;
+/// The events after which a match pauses. It is part of the journal format.
+pub const MATCH_STEP_LENGTH: usize = 128;
+
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    pub(crate) fn get_prevention(&self, options: OrderOptions) -> SelfTradePrevention {
+        options.self_trade_prevention.unwrap_or(self.head.state.rules.self_trade_prevention)
+    }
 
     /// Returns whether an order waits for [`continue_match`](Self::continue_match).
-    pub fn has_paused_match(&self) -> bool {
-        self.paused_match.is_some()
+    pub(crate) fn has_paused_match(&self) -> bool {
+        self.head.paused_match.is_some()
     }
 
     /// Trades the paused order, if there is one, until it is complete or pauses again.
-    pub fn continue_match(&mut self, events: &mut Vec<Event>) {
-        if let Some(paused) = self.paused_match.take() {
+    pub(crate) fn continue_match(&mut self, events: &mut Vec<Event>) {
+        if let Some(paused) = self.head.paused_match.take() {
             self.run_match(*paused, events);
-            self.store.shrink_if_sparse();
         }
     }
 
     /// Cancels the remainder of the paused order, if there is one.
-    pub fn abandon_match(&mut self, events: &mut Vec<Event>) {
-        if let Some(paused) = self.paused_match.take() {
+    pub(crate) fn abandon_match(&mut self, events: &mut Vec<Event>) {
+        if let Some(paused) = self.head.paused_match.take() {
             self.drop_remainder(&paused.taker, CancelReason::Unfilled, events);
         }
     }
@@ -56,15 +61,9 @@ impl Book {
         events: &mut Vec<Event>,
     ) {
         let side = taker.side;
-        let default_prevention = self.state.rules.self_trade_prevention;
-        let prevention = taker.options.self_trade_prevention.unwrap_or(default_prevention);
+        let prevention = self.get_prevention(taker.options);
         let protected_limit = limit.or_else(|| self.get_protection_price(side));
         let anchor = self.select_anchor(side, now);
-        if taker.time_in_force == TimeInForce::FillOrKill
-            && !self.can_fill(&taker, protected_limit, prevention, anchor)
-        {
-            return self.drop_remainder(&taker, CancelReason::Unfilled, events);
-        }
         self.run_match(
             Match { key, taker, limit, protected_limit, prevention, anchor, now },
             events,
@@ -74,12 +73,16 @@ impl Book {
     #[inline(always)]
     fn run_match(&mut self, state: Match, events: &mut Vec<Event>) {
         let Match { key, mut taker, limit, protected_limit, prevention, mut anchor, now } = state;
-        let (side, pause_length) = (taker.side, events.len() + Self::MATCH_STEP_LENGTH);
+        let (side, pause_length) = (taker.side, events.len() + MATCH_STEP_LENGTH);
         while let Some(slot) = self.store.find_maker(side, protected_limit) {
             if events.len() >= pause_length {
-                return self.paused_match = Some(Box::new(Match { taker, anchor, ..state }));
+                return self.head.paused_match = Some(Box::new(Match { taker, anchor, ..state }));
             }
             let mut maker = self.store.get_order(slot);
+            let next_slot = self.store.pool.orders[slot].next;
+            if next_slot != NIL && taker.open_quantity > maker.get_displayed_quantity() {
+                self.store.pool.prefetch_removal(next_slot);
+            }
             if maker.firm == taker.firm && prevention != SelfTradePrevention::Off {
                 if prevention != SelfTradePrevention::CancelIncoming {
                     self.cancel_slot(slot, CancelReason::SelfTrade, events);
@@ -90,7 +93,7 @@ impl Book {
                 continue;
             }
             let RestingOrder { reference, price, .. } = maker;
-            if self.state.reference_price.is_none() {
+            if self.head.state.reference_price.is_none() {
                 // Self-trade prevention may have canceled the order that was the best on arrival.
                 anchor = self.select_anchor(side, now);
             }
@@ -101,8 +104,8 @@ impl Book {
             let quantity = maker.get_displayed_quantity().min(taker.open_quantity);
             maker.record_trade(price, quantity);
             taker.record_trade(price, quantity);
-            (self.state.last_price, self.state.anchor) = (Some(price), anchor);
-            self.state.reference_price = Some(price);
+            (self.head.state.last_price, self.head.state.anchor) = (Some(price), anchor);
+            self.head.state.reference_price = Some(price);
             let orders = [OrderState::new(&maker), OrderState::new(&taker)];
             let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: false };
             self.emit_event(kind, events);
@@ -118,52 +121,6 @@ impl Book {
         } else {
             self.drop_remainder(&taker, CancelReason::Unfilled, events);
         }
-    }
-
-    /// Returns whether [`match_order`](Self::match_order) would fill all of `taker`.
-    fn can_fill(
-        &mut self,
-        taker: &RestingOrder,
-        limit: Option<Price>,
-        prevention: SelfTradePrevention,
-        mut anchor: Option<Anchor>,
-    ) -> bool {
-        let required_quantity = u128::from(taker.open_quantity.0);
-        let has_quantity = self.store.sum_crossing_quantity(taker.side, limit) >= required_quantity;
-        if !has_quantity || prevention == SelfTradePrevention::Off && anchor.is_none() {
-            return has_quantity;
-        }
-        // Hidden quantity is displayed behind the whole level, so an order of the taker's firm
-        // anywhere in the level comes before it.
-        let mut available_quantity = 0;
-        for level in self.store.iterate_crossing_levels(taker.side, limit) {
-            let mut hidden_quantity = 0;
-            for maker in self.store.iterate_queue(level.head) {
-                if maker.firm == taker.firm {
-                    match prevention {
-                        SelfTradePrevention::Off => {}
-                        SelfTradePrevention::CancelResting => continue,
-                        _ => return false,
-                    }
-                }
-                if self.state.reference_price.is_none() && available_quantity == 0 {
-                    anchor = anchor.map(|anchor| Anchor { price: level.price, ..anchor });
-                }
-                if self.is_outside_volatility_band(anchor, level.price) {
-                    return false;
-                }
-                hidden_quantity += u128::from(maker.hidden_quantity.0);
-                available_quantity += u128::from(maker.get_displayed_quantity().0);
-                if available_quantity >= required_quantity {
-                    return true;
-                }
-            }
-            available_quantity += hidden_quantity;
-            if available_quantity >= required_quantity {
-                return true;
-            }
-        }
-        false
     }
 
     /// Writes back `order`, the copy of the order in `slot` that has just traded. An iceberg order
@@ -192,7 +149,7 @@ impl Book {
         self.store.insert_order(key, order);
     }
 
-    fn drop_remainder(
+    pub(crate) fn drop_remainder(
         &mut self,
         order: &RestingOrder,
         reason: CancelReason,

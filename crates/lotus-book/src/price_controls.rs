@@ -1,8 +1,9 @@
 //! The price band, the protection price of market orders, and the volatility band.
 
-use crate::Book;
+use crate::{Book, BookHead, OrderPool};
 use lotus_types::{Price, Quantity, Side, Timestamp, TradingPhase};
 use serde::{Deserialize, Serialize};
+use std::ops::Deref;
 
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
@@ -27,12 +28,15 @@ fn is_beyond(side: Side, price: Price, limit: Price) -> bool {
     if side == Side::Buy { price > limit } else { price < limit }
 }
 
-impl Book {
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns the width of a control around `price`. Below one tick the price could never move.
     #[inline(always)]
     pub(crate) fn get_width(&self, price: Price, basis_points: u16) -> u64 {
-        let minimum =
-            if self.state.rules.is_format_1 { 0 } else { self.state.instrument.tick_size.0 };
+        let minimum = if self.head.state.rules.is_format_1 {
+            0
+        } else {
+            self.head.state.instrument.tick_size.0
+        };
         get_distance(price, basis_points).max(minimum)
     }
 
@@ -48,10 +52,10 @@ impl Book {
     pub(crate) fn is_outside_price_band(&self, side: Side, price: Price) -> bool {
         // Most prices are within the band's width of the reference price. That test does not
         // branch on the side, which is unpredictable.
-        let basis_points = self.state.rules.price_band_bps;
+        let basis_points = self.head.state.rules.price_band_bps;
         let is_far = |last: Price| price.0.abs_diff(last.0) > get_distance(last, basis_points);
         basis_points != 0
-            && self.state.reference_price.is_some_and(is_far)
+            && self.head.state.reference_price.is_some_and(is_far)
             && self.get_band_limit(side).is_some_and(|limit| is_beyond(side, price, limit))
     }
 
@@ -60,9 +64,9 @@ impl Book {
     /// The band follows the best price on the order's own side once that has passed the
     /// reference price. Otherwise a market that moved without trading could never trade again.
     fn get_band_limit(&self, side: Side) -> Option<Price> {
-        let basis_points = self.state.rules.price_band_bps;
-        let has_band = basis_points != 0 && self.state.phase == TradingPhase::Continuous;
-        let reference_price = self.state.reference_price.filter(|_| has_band)?;
+        let basis_points = self.head.state.rules.price_band_bps;
+        let has_band = basis_points != 0 && self.head.state.phase == TradingPhase::Continuous;
+        let reference_price = self.head.state.reference_price.filter(|_| has_band)?;
         let best_price =
             self.get_best_price(side).filter(|&best| is_beyond(side, best, reference_price));
         Some(self.extend_price(best_price.unwrap_or(reference_price), side, basis_points))
@@ -70,7 +74,7 @@ impl Book {
 
     /// Returns the worst price at which a market order on `side` may trade, if it is limited.
     pub(crate) fn get_protection_price(&self, side: Side) -> Option<Price> {
-        let basis_points = self.state.rules.market_protection_bps;
+        let basis_points = self.head.state.rules.market_protection_bps;
         let best_price = self.get_best_price(side.get_opposite()).filter(|_| basis_points != 0);
         let protection = best_price.map(|price| self.extend_price(price, side, basis_points));
         let limits = protection.into_iter().chain(self.get_band_limit(side));
@@ -78,7 +82,7 @@ impl Book {
     }
 
     /// Returns whether a market purchase of `quantity` reaches an offer above `price`.
-    pub fn can_buy_above(&mut self, price: Price, quantity: Quantity) -> bool {
+    pub fn can_buy_above(&self, price: Price, quantity: Quantity) -> bool {
         let limit = self.get_protection_price(Side::Buy);
         if limit.unwrap_or(Price::MAX) <= price {
             return false;
@@ -91,23 +95,26 @@ impl Book {
     /// Returns the anchor for an incoming order on `side`, or `None` without a volatility band.
     #[inline(always)]
     pub(crate) fn select_anchor(&self, side: Side, now: Timestamp) -> Option<Anchor> {
-        if self.state.rules.volatility_band_bps == 0 {
+        if self.head.state.rules.volatility_band_bps == 0 {
             return None;
         }
-        let window = u64::from(self.state.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
-        self.state.anchor.filter(|anchor| now.0.saturating_sub(anchor.since.0) < window).or_else(
-            || {
+        let window =
+            u64::from(self.head.state.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
+        self.head
+            .state
+            .anchor
+            .filter(|anchor| now.0.saturating_sub(anchor.since.0) < window)
+            .or_else(|| {
                 let price =
-                    self.state.reference_price.or(self.get_best_price(side.get_opposite()))?;
+                    self.head.state.reference_price.or(self.get_best_price(side.get_opposite()))?;
                 Some(Anchor { price, since: now })
-            },
-        )
+            })
     }
 
     #[inline(always)]
     pub(crate) fn is_outside_volatility_band(&self, anchor: Option<Anchor>, price: Price) -> bool {
         anchor.is_some_and(|anchor| {
-            let width = self.get_width(anchor.price, self.state.rules.volatility_band_bps);
+            let width = self.get_width(anchor.price, self.head.state.rules.volatility_band_bps);
             price.0.abs_diff(anchor.price.0) > width
         })
     }

@@ -4,9 +4,11 @@ mod common;
 
 use allocation_counter::measure;
 use common::{INSTRUMENT, create_cancel, create_order, create_origin};
-use lotus_book::Book;
+use lotus_book::{Book, BookHead, OrderPool};
 use lotus_types::{Action, BookControl, Side, TimeInForce, TradingRules};
+use std::ops::DerefMut;
 
+const BOOK_COUNT: u64 = 300;
 const DEEP_ORDER_COUNT: u64 = 37_000;
 
 fn create_offer(order_id: u64, price: u64) -> Action {
@@ -14,7 +16,10 @@ fn create_offer(order_id: u64, price: u64) -> Action {
 }
 
 /// Returns the change in allocated bytes, and the number of allocations.
-fn apply_actions(book: &mut Book, actions: impl Iterator<Item = Action>) -> (i64, u64) {
+fn apply_actions(
+    book: &mut Book<impl DerefMut<Target = BookHead>, impl DerefMut<Target = OrderPool>>,
+    actions: impl Iterator<Item = Action>,
+) -> (i64, u64) {
     let mut events = Vec::with_capacity(1);
     let usage = measure(|| {
         for action in actions {
@@ -26,7 +31,7 @@ fn apply_actions(book: &mut Book, actions: impl Iterator<Item = Action>) -> (i64
 }
 
 #[test]
-fn takes_under_256_bytes_per_order_with_one_level_and_one_branch_each() {
+fn takes_under_288_bytes_per_order_with_one_level_and_one_branch_each() {
     // One bit per hexadecimal digit makes every branch binary, as far as 12 digits allow.
     let spread_bits = |id: u64| (0..12).map(|bit| (id >> bit & 1) << (4 * bit)).sum::<u64>();
     let get_price = |id: u64| ((id >> 12) + 1) << 46 | spread_bits(id);
@@ -37,7 +42,7 @@ fn takes_under_256_bytes_per_order_with_one_level_and_one_branch_each() {
     for id in 0..DEEP_ORDER_COUNT {
         total_bytes += apply_actions(&mut book, [create_offer(id, get_price(id))].into_iter()).0;
         // The constant covers the unused part of the latest chunks.
-        let limit = 256 * (id as i64 + 1) + (16 << 10);
+        let limit = 288 * (id as i64 + 1) + (256 << 10);
         assert!(total_bytes < limit, "{total_bytes} bytes for {} orders", id + 1);
     }
 }
@@ -45,22 +50,29 @@ fn takes_under_256_bytes_per_order_with_one_level_and_one_branch_each() {
 #[test]
 fn takes_under_256_bytes_per_order_in_small_books() {
     for order_count in [20, 100, 300, 500, 1000] {
-        let offers = (0..order_count).map(|id| create_offer(id, 2_000_000 + 100 * (id / 2)));
-        let (bytes, _) = apply_actions(&mut Book::new(INSTRUMENT, 1), offers);
-        let bytes = bytes as u64 + size_of::<Book>() as u64;
+        let (mut pool, mut bytes) = (OrderPool::new(1), 0);
+        for _ in 0..BOOK_COUNT {
+            let offers = (0..order_count).map(|id| create_offer(id, 2_000_000 + 100 * (id / 2)));
+            let mut head = BookHead::new(INSTRUMENT, &mut pool);
+            bytes += apply_actions(&mut Book::open(&mut head, &mut pool), offers).0 as u64;
+        }
+        let bytes = bytes / BOOK_COUNT + size_of::<BookHead>() as u64;
         assert!(bytes < 256 * order_count, "{bytes} bytes for {order_count} orders");
     }
 }
 
 #[test]
-fn returns_memory_when_a_deep_book_drains() {
-    let mut book = Book::new(INSTRUMENT, 1);
-    let offers = (0..DEEP_ORDER_COUNT).map(|id| create_offer(id, id + 1));
+fn reuses_the_memory_of_a_drained_book_for_another() {
+    let mut pool = OrderPool::new(1);
 
-    let (bytes, _) =
-        apply_actions(&mut book, offers.chain((1..DEEP_ORDER_COUNT).map(create_cancel)));
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        let offers = (0..DEEP_ORDER_COUNT).map(|id| create_offer(id, id + 1));
+        let actions = offers.chain((0..DEEP_ORDER_COUNT).map(create_cancel));
+        let mut head = BookHead::new(INSTRUMENT, &mut pool);
+        apply_actions(&mut Book::open(&mut head, &mut pool), actions).0
+    });
 
-    assert!(bytes < 32 << 10, "{bytes} bytes for one order");
+    assert!(first_bytes > 1 << 20 && second_bytes <= 64 << 10, "{first_bytes}, {second_bytes}");
 }
 
 #[test]

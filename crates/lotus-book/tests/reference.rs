@@ -125,9 +125,6 @@ impl BookPair {
         let expected: Vec<_> = self.reference.iterate_orders().map(convert_order).collect();
         assert_eq!(self.book.iterate_orders().collect::<Vec<_>>(), expected);
         assert_eq!(self.book.get_order_count(), expected.len());
-        let mut scanned_count = 0;
-        assert_eq!(self.book.scan_orders(0, usize::MAX, |_| scanned_count += 1), None);
-        assert_eq!(scanned_count, expected.len());
         if self.book.get_phase() == TradingPhase::Continuous {
             assert_eq!(self.book.count_crossing_orders(1), 0);
         }
@@ -244,7 +241,7 @@ proptest! {
 }
 
 /// Covers what short sequences cannot: index splits, several arena chunks, cached sums in a deep
-/// trie, and the rebuild of a drained book.
+/// trie, and the reuse of vacated slots.
 #[test]
 fn matches_the_reference_book_while_a_deep_book_fills_and_drains() {
     let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(1);

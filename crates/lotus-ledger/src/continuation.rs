@@ -1,50 +1,84 @@
-//! Commands whose cost grows with the number of resting orders, applied a slice at a time.
+//! Commands whose cost grows with the partition's state, applied a step at a time.
 //!
-//! No other command of the partition is applied between two slices, so the result does not depend
-//! on where they end, and no snapshot holds a continuation.
+//! No other command of the partition is applied between two steps, so the result does not depend
+//! on where a slice ends, and no snapshot holds a continuation.
 
-use super::itch::Restatement;
+use super::day_end::DayEnd;
 use super::protection::Sweep;
 use super::uncross::Uncross;
-use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_types::RequestId;
+use super::{
+    ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
+};
+use lotus_book::{BookCommand, BookReply, Preparation};
+use lotus_types::{FirmId, RequestId};
 
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
     Sweep(Sweep),
     Uncross(Uncross),
-    Restatement(Restatement),
+    DayEnd(DayEnd),
     /// An incoming order with many trades.
     Match(InstrumentIndex, RequestId),
+    /// The first instrument that does not have the new rules.
+    Rules(InstrumentIndex),
+    /// An admitted request whose book is not prepared, with its firm and the session's order count.
+    UnpreparedRequest(RequestCommand, FirmId, u32),
+    /// A market command whose book is not prepared.
+    UnpreparedMarket(MarketCommand),
 }
 
 impl Ledger {
-    /// Continues the current command until it ends or `cost`, counted in commands, is `max_cost`.
+    /// Takes at least one step of the current command, and more until it ends or `should_yield`.
     #[cold]
     pub(super) fn continue_command(
         &mut self,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
-        max_cost: u32,
+        should_yield: &impl Fn() -> bool,
     ) -> Result<(), ApplyError> {
         let Some(mut continuation) = self.continuation.take() else { return Ok(()) };
-        while *cost < max_cost {
-            let is_complete = match &mut *continuation {
-                Continuation::Sweep(sweep) => self.continue_sweep(sweep, step, cost)?,
-                Continuation::Uncross(uncross) => self.continue_uncross(uncross, step, cost)?,
-                Continuation::Restatement(restatement) => {
-                    self.continue_day_end(restatement, step, cost)?
-                }
-                &mut Continuation::Match(instrument, request_id) => {
-                    self.continue_match(instrument, request_id, step, cost)?
-                }
-            };
-            if is_complete {
-                return Ok(());
+        while !self.apply_step(&mut continuation, step)? {
+            if should_yield() {
+                self.continuation = Some(continuation);
+                break;
             }
         }
-        self.continuation = Some(continuation);
         Ok(())
+    }
+
+    /// Returns whether `continuation` is complete. It may then have set another.
+    fn apply_step(
+        &mut self,
+        continuation: &mut Continuation,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        match continuation {
+            Continuation::Sweep(sweep) => self.continue_sweep(sweep, step),
+            Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
+            Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
+            Continuation::Match(instrument, request_id) => {
+                self.continue_match(*instrument, *request_id, step)
+            }
+            Continuation::Rules(instrument) => self.continue_rules(instrument, step),
+            Continuation::UnpreparedRequest(command, firm, order_count) => {
+                step.repeat_command(|step| self.apply_action(command, *firm, *order_count, step))
+            }
+            Continuation::UnpreparedMarket(command) => {
+                step.repeat_command(|step| self.apply_market_command(*command, step))
+            }
+        }
+    }
+
+    /// Takes one step of `preparation`, and returns whether the current command can be applied.
+    #[cold]
+    pub(super) fn prepare_book(
+        &mut self,
+        instrument: InstrumentIndex,
+        preparation: &Preparation,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let command = BookCommand::Prepare(preparation);
+        Ok(self.pending_skips.contains(&step.position)
+            || self.send_command(instrument, command, step)? == BookReply::Complete)
     }
 
     /// Takes the next step, and returns whether it was the last. Each step has its own
@@ -54,28 +88,35 @@ impl Ledger {
         instrument: InstrumentIndex,
         request_id: RequestId,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
     ) -> Result<bool, ApplyError> {
-        let is_skipped = self.pending_skips.contains(&step.position);
-        self.events.clear();
-        let is_paused = step.access_book(instrument, |book| {
-            match is_skipped {
-                true => book.abandon_match(&mut self.events),
-                false => book.continue_match(&mut self.events),
-            }
-            book.has_paused_match()
-        })?;
-        *cost += self.events.len() as u32;
+        let command = match self.pending_skips.contains(&step.position) {
+            true => BookCommand::AbandonMatch,
+            false => BookCommand::ContinueMatch,
+        };
+        let reply = self.send_command(instrument, command, step)?;
         self.publish_events(self.get_symbol(instrument, step.position)?, request_id, step);
         self.detect_volatility_halt(instrument, step.timestamp);
         self.skip_if_declared(instrument, step)?;
         step.position.offset += 1;
-        Ok(!is_paused)
+        Ok(reply == BookReply::Complete)
     }
 
     #[cold]
     pub(super) fn set_continuation(&mut self, continuation: Continuation) {
         assert!(self.continuation.is_none(), "a command has at most one continuation");
         self.continuation = Some(Box::new(continuation));
+    }
+}
+
+impl<B, S> Step<'_, B, S> {
+    /// Runs `apply` at the position of the previous command, which has had no effect yet.
+    fn repeat_command(
+        &mut self,
+        apply: impl FnOnce(&mut Self) -> Result<(), ApplyError>,
+    ) -> Result<bool, ApplyError> {
+        self.position.offset -= 1;
+        apply(self)?;
+        self.position.offset += 1;
+        Ok(true)
     }
 }

@@ -39,11 +39,6 @@ impl<'a, T> Items<'a, T> {
     pub(crate) fn get_remaining_length(&self) -> usize {
         self.remaining.len()
     }
-
-    /// Skips to where [`get_remaining_length`](Self::get_remaining_length) was `length`.
-    pub(crate) fn set_remaining_length(&mut self, length: usize) {
-        self.remaining = &self.remaining[self.remaining.len() - length..];
-    }
 }
 
 impl<T: Item> Items<'_, T> {

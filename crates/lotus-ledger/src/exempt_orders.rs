@@ -1,7 +1,7 @@
 //! The orders that a pending cancel on disconnect must leave, because an auxiliary login entered them.
 
 use crate::sessions::SessionRecord;
-use lotus_book::RestingOrder;
+use lotus_book::SelectedOrder;
 use lotus_types::{OrderId, Quantity, ReportKind, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct ExemptOrders(BTreeMap<SessionId, BTreeSet<(Symbol, OrderId)>>);
 
 impl ExemptOrders {
-    pub fn contains_order(&self, symbol: Symbol, order: &RestingOrder) -> bool {
+    pub fn contains_order(&self, symbol: Symbol, order: &SelectedOrder) -> bool {
         self.0.get(&order.session).is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
     }
 

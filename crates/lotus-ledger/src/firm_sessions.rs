@@ -78,12 +78,6 @@ impl FirmSessions {
         }
         counts
     }
-
-    pub(crate) fn end_day(&mut self, get_last_number: impl Fn(SessionId) -> u64) {
-        for firm in self.0.values_mut() {
-            firm.earlier_report_count = firm.count_reports(&get_last_number);
-        }
-    }
 }
 
 #[cfg(test)]

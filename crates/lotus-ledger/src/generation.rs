@@ -111,7 +111,7 @@ impl Ledger {
         let timestamp = step.timestamp;
         let mut restatement = self.itch.start_generation(number, timestamp);
         while let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
-            step.access_book(instrument, |book| {
+            step.read_book(instrument, |book| {
                 restatement.apply_step(&mut self.itch, book, timestamp)
             })?;
         }

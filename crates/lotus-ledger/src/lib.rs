@@ -4,9 +4,11 @@
 //! scheduler, where each book belongs to an instrument process, and in background jobs and offline
 //! tools, where the books are a plain vector.
 
+mod books;
 mod checkpoints;
 mod command;
 mod continuation;
+mod day_end;
 pub mod encoding;
 mod entries;
 mod epoch_bugs;
@@ -29,50 +31,36 @@ mod tests;
 mod trading_day;
 mod uncross;
 
+pub use books::{Books, PlainBooks};
 pub use checkpoints::{
     CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint, UsedPartitions,
 };
 pub use command::{
     Attach, Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
 };
+pub use entries::SliceEnd;
 pub use generation::{GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use sessions::SessionRecord;
-pub use snapshot::{PlainBooks, Replay};
+pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
 use continuation::Continuation;
-use lotus_book::{Book, Event};
+use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
-    Action, AppliedRequest, FeedMessage, Instrument, Origin, RejectReason, ReportKind, Request,
-    RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
+    Action, AppliedRequest, FeedMessage, FirmId, Instrument, Origin, RejectReason, ReportKind,
+    Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase, charge_reductions,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::SessionTable;
 
-/// The books of one partition, by [`InstrumentIndex`].
-pub trait Books {
-    /// Adds an empty book with the next index.
-    fn add_book(&mut self, instrument: Instrument);
-
-    /// Starts loading a book's own fields into the CPU cache.
-    fn prefetch_book(&self, index: InstrumentIndex);
-
-    /// Runs [`lotus_book::prefetch_actions`] for `requests`.
-    fn prefetch_orders(&self, requests: &[&RequestCommand]);
-
-    /// Runs `operation` on a book. Returns `None` if it panicked or the book's owner is down.
-    fn access_book<R>(
-        &mut self,
-        index: InstrumentIndex,
-        operation: impl FnOnce(&mut Book) -> R,
-    ) -> Option<R>;
-}
+/// One for the change of the book, and one for the reports and the feed message.
+const REDUCTIONS_PER_EVENT: usize = 2;
 
 /// Why an entry was not applied completely. The ledger and its books must be discarded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,7 +107,10 @@ pub struct Ledger {
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
-    entry_cursor: Option<entries::EntryCursor>,
+    log_cursor: Option<Box<entries::LogCursor>>,
+    /// Whether a resting order may have been entered for a firm that its session has left.
+    #[serde(skip)]
+    has_moved_sessions: bool,
     instruments: Vec<Instrument>,
     #[serde(skip)]
     instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
@@ -130,8 +121,6 @@ pub struct Ledger {
     pending_skips: Vec<CommandPosition>,
     #[serde(skip)]
     events: Vec<Event>,
-    #[serde(skip)]
-    decoded_commands: Vec<Command>,
 }
 
 impl Ledger {
@@ -193,6 +182,7 @@ impl Ledger {
         match *command {
             Command::Request(ref request) => return self.apply_request(request, step),
             Command::Format1Attach(attach) => {
+                self.record_attach(attach.session, attach.firm);
                 self.sessions.apply_attach(attach.into(), step.timestamp, step.sink)
             }
             Command::Attach(attach) => {
@@ -218,7 +208,7 @@ impl Ledger {
             Command::List(listing) => self.apply_listing(listing, step)?,
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {
-                    step.access_book(index, |_| panic!("fault injection: poisoned command"))?;
+                    self.send_command(index, BookCommand::Poison, step)?;
                 }
             }
         }
@@ -247,7 +237,7 @@ impl Ledger {
             step.books.add_book(instrument);
         } else {
             self.instruments[index as usize] = instrument;
-            step.access_book(index, |book| book.set_instrument(instrument))?;
+            self.send_command(index, BookCommand::SetInstrument(&instrument), step)?;
         }
         step.sink.handle_listing(instrument);
         self.announce_listing(index, index == next_index, step)?;
@@ -268,20 +258,43 @@ impl Ledger {
         if let Action::Protection(action) = command.action {
             return self.apply_protection_request(command, firm, action, step);
         }
+        self.apply_action(command, firm, open_order_count, step)
+    }
+
+    /// Applies an admitted order, cancel or replace.
+    #[inline]
+    fn apply_action(
+        &mut self,
+        command: &RequestCommand,
+        firm: FirmId,
+        open_order_count: u32,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
         let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
         let symbol = self.get_symbol(instrument, step.position)?;
-        self.follow_market_phase(instrument, step)?;
         let origin = Origin { session, firm, timestamp: step.timestamp };
+        if Preparation::is_required(&action)
+            && !self.prepare_book(instrument, &Preparation::Action(origin, action), step)?
+        {
+            let command = command.clone();
+            self.set_continuation(Continuation::UnpreparedRequest(command, firm, open_order_count));
+            return Ok(());
+        }
+        self.follow_market_phase(instrument, step)?;
         let is_skipped = self.pending_skips.contains(&step.position);
         let restated_terms = command.label.as_ref().and_then(|label| match label.kind {
             RequestKind::Replace(terms) => Some(terms),
             _ => None,
         });
-        self.events.clear();
-        let result = if is_skipped {
-            Err(RejectReason::InternalError)
-        } else {
-            step.access_book(instrument, |book| {
+        let has_risk_rules = self.protection.risk.has_rules();
+        let mut result = Ok(());
+        if is_skipped {
+            result = Err(RejectReason::InternalError);
+        } else if has_risk_rules
+            || restated_terms.is_some()
+            || !command.previous_order_ids.is_empty()
+        {
+            result = step.read_book(instrument, |book| {
                 if let Action::Cancel { order_id, .. } = &mut action
                     && !command.previous_order_ids.is_empty()
                 {
@@ -290,8 +303,9 @@ impl Ledger {
                     *order_id = candidates
                         .find(|&candidate| book.contains_order(session, candidate))
                         .unwrap_or(*order_id);
+                    charge_reductions(command.previous_order_ids.len());
                 }
-                if self.protection.risk.has_rules() {
+                if has_risk_rules {
                     self.protection.risk.check_order(origin, open_order_count, &action, book)?;
                 }
                 if let Some(terms) = restated_terms
@@ -300,9 +314,16 @@ impl Ledger {
                 {
                     return Err(RejectReason::InvalidOptions);
                 }
-                book.start_action(origin, &action, &mut self.events)
-            })?
-        };
+                Ok(())
+            })?;
+        }
+        self.events.clear();
+        if result.is_ok()
+            && let BookReply::Rejected(reason) =
+                self.send_command(instrument, BookCommand::Apply(&origin, &action), step)?
+        {
+            result = Err(reason);
+        }
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,
             session,
@@ -317,7 +338,7 @@ impl Ledger {
             step.sink.handle_report(&report);
         }
         self.publish_events(symbol, request_id, step);
-        if self.events.len() > Book::MATCH_STEP_LENGTH {
+        if self.events.len() > lotus_book::MATCH_STEP_LENGTH {
             self.set_continuation(Continuation::Match(instrument, request_id));
         }
         self.detect_volatility_halt(instrument, step.timestamp);
@@ -353,6 +374,19 @@ impl Ledger {
         Ok(instrument.ok_or(ApplyError::Malformed(position.index))?.symbol)
     }
 
+    /// Has the owner of a book handle `command`, and replaces `events` with those of the command.
+    #[inline(always)]
+    fn send_command(
+        &mut self,
+        instrument: InstrumentIndex,
+        command: BookCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<BookReply, ApplyError> {
+        self.events.clear();
+        let reply = step.books.send_command(instrument, command, &mut self.events);
+        reply.ok_or(ApplyError::BookFailed(step.position))
+    }
+
     fn publish_events(
         &mut self,
         symbol: Symbol,
@@ -360,6 +394,7 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
         let timestamp = step.timestamp;
+        charge_reductions(REDUCTIONS_PER_EVENT * self.events.len());
         for event in &self.events {
             event.for_each_report(request_id, |session, kind| {
                 if let ReportKind::Executed { price, quantity, .. } = kind
@@ -398,11 +433,11 @@ struct Step<'a, B, S> {
 
 impl<B: Books, S> Step<'_, B, S> {
     #[inline]
-    fn access_book<R>(
-        &mut self,
+    fn read_book<R>(
+        &self,
         index: InstrumentIndex,
-        operation: impl FnOnce(&mut Book) -> R,
+        read: impl FnOnce(BookRef) -> R,
     ) -> Result<R, ApplyError> {
-        self.books.access_book(index, operation).ok_or(ApplyError::BookFailed(self.position))
+        self.books.read_book(index, read).ok_or(ApplyError::BookFailed(self.position))
     }
 }

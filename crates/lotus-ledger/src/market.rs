@@ -1,12 +1,12 @@
 //! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
 
-use super::itch::Restatement;
+use super::day_end::DayEnd;
 use super::trading_day::{DayEnding, InstrumentStep, TradingDay};
 use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::{ExpiryCursor, format1};
+use lotus_book::{BookCommand, BookReply, ExpiryCursor, Preparation, format1};
 use lotus_types::{
-    BookControl, DayBoundary, FeedEvent, Price, RequestId, Symbol, Timestamp, TradingPhase,
-    TradingRules,
+    BookControl, FeedEvent, Price, RequestId, Symbol, Timestamp, TradingPhase, TradingRules,
+    charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,12 +78,18 @@ impl Ledger {
             self.finish_market_command(self.trading_day.get_market_phase(), step);
             return Ok(());
         }
+        if let Some((instrument, preparation)) = self.find_preparation(command, step.timestamp)
+            && !self.prepare_book(instrument, &preparation, step)?
+        {
+            self.set_continuation(Continuation::UnpreparedMarket(command));
+            return Ok(());
+        }
         let previous_phase = self.trading_day.get_market_phase();
         // A day on which this partition is held closed counts, as it does in the other partitions.
         let opens_day = matches!(command, MarketCommand::SetPhase { phase, .. } if phase != TradingPhase::Closed);
         match self.generations.restrict_command(command) {
-            MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into(), step)?,
-            MarketCommand::SetRules(rules) => self.set_rules(rules, step)?,
+            MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),
+            MarketCommand::SetRules(rules) => self.set_rules(rules),
             MarketCommand::ContinueDay { phase, scheduled_time } => {
                 if phase.is_market_phase()
                     && self.advance_schedule(Some(scheduled_time))
@@ -104,7 +110,7 @@ impl Ledger {
             MarketCommand::FinishDay => {
                 if self.trading_day.can_finish_day() {
                     let restatement = self.itch.start_next_session(step.timestamp);
-                    self.set_continuation(Continuation::Restatement(restatement));
+                    self.set_continuation(Continuation::DayEnd(DayEnd::new(restatement)));
                 }
             }
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
@@ -123,6 +129,24 @@ impl Ledger {
             self.finish_market_command(previous_phase, step);
         }
         Ok(())
+    }
+
+    fn find_preparation(
+        &self,
+        command: MarketCommand,
+        now: Timestamp,
+    ) -> Option<(InstrumentIndex, Preparation)> {
+        let day = &self.trading_day;
+        Some(match command {
+            MarketCommand::PublishImbalance(instrument) => (instrument, Preparation::Auction),
+            MarketCommand::Advance(instrument) => match day.find_step(instrument, now)? {
+                InstrumentStep::EnterPhase(_) => (instrument, Preparation::Auction),
+                InstrumentStep::ExpireOrders => {
+                    (instrument, Preparation::Expiry(day.ending?.cursor))
+                }
+            },
+            _ => return None,
+        })
     }
 
     pub(super) fn finish_market_command(
@@ -147,18 +171,28 @@ impl Ledger {
         if is_first { rules } else { TradingRules { has_extended_range, ..rules } }
     }
 
-    fn set_rules(
-        &mut self,
-        rules: TradingRules,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
+    fn set_rules(&mut self, rules: TradingRules) {
         let rules = self.restrict_rules(rules);
         self.trading_day.rules = rules;
         if rules.has_extended_range {
             self.itch.stop_recording();
         }
-        (0..self.instruments.len() as InstrumentIndex)
-            .try_for_each(|index| self.apply_control(index, BookControl::SetRules(rules), step))
+        self.set_continuation(Continuation::Rules(0));
+    }
+
+    /// Gives the rules to the next `instrument`, and returns whether all have them.
+    pub(super) fn continue_rules(
+        &mut self,
+        instrument: &mut InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        if *instrument as usize == self.instruments.len() {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
+            return Ok(true);
+        }
+        self.apply_control(*instrument, BookControl::SetRules(self.trading_day.rules), step)?;
+        *instrument += 1;
+        Ok(false)
     }
 
     pub(super) fn set_initial_price(
@@ -170,7 +204,7 @@ impl Ledger {
         if let Some(index) = self.find_instrument(symbol)
             && self.trading_day.instruments[index as usize].initial_price.replace(price)
                 != Some(price)
-            && step.access_book(index, |book| book.get_last_price())?.is_none()
+            && step.read_book(index, |book| book.get_last_price())?.is_none()
             && !self.set_reference_price(symbol, price, step)?
         {
             tracing::error!(%symbol, %price, "ignoring a reference_price that no order can have");
@@ -270,8 +304,8 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let symbol = self.get_symbol(instrument, step.position)?;
-        self.events.clear();
-        step.access_book(instrument, |book| book.apply_control(control, &mut self.events))?;
+        charge_reductions(2);
+        self.send_command(instrument, BookCommand::Control(&control), step)?;
         step.sink.handle_control(step.timestamp, symbol, control);
         self.publish_events(symbol, RequestId(0), step);
         Ok(())
@@ -315,36 +349,6 @@ impl Ledger {
         }
     }
 
-    /// Takes one step of `restatement`. After the last it marks the day boundary and returns true.
-    pub(super) fn continue_day_end(
-        &mut self,
-        restatement: &mut Restatement,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
-    ) -> Result<bool, ApplyError> {
-        if let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
-            let timestamp = step.timestamp;
-            *cost += step.access_book(instrument, |book| {
-                restatement.apply_step(&mut self.itch, book, timestamp)
-            })?;
-            return Ok(false);
-        }
-        let ending = self.trading_day.ending.take().expect("only a day's end has a restatement");
-        let boundary = DayBoundary {
-            day_number: ending.day_number,
-            index: step.position.index,
-            timestamp: step.timestamp,
-            feed_number: self.feed_number,
-            report_count: self.sessions.get_report_count(),
-        };
-        self.trading_day.boundaries.push(boundary);
-        self.protection.risk.reset_traded_notionals();
-        self.sessions.end_day();
-        step.sink.handle_day_end(&boundary);
-        self.finish_market_command(TradingPhase::Closed, step);
-        Ok(true)
-    }
-
     fn advance_instrument(
         &mut self,
         instrument: InstrumentIndex,
@@ -371,15 +375,13 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let symbol = self.get_symbol(instrument, step.position)?;
-        if let Some(DayEnding { cursor, .. }) = self.trading_day.ending
+        if let Some(DayEnding { mut cursor, .. }) = self.trading_day.ending
             && !symbol.is_reserved()
         {
-            self.events.clear();
-            let next_cursor = step.access_book(instrument, |book| {
-                book.expire_orders(cursor, EXPIRIES_PER_COMMAND, &mut self.events)
-            })?;
+            let command = BookCommand::Expire(&mut cursor, EXPIRIES_PER_COMMAND);
+            let reply = self.send_command(instrument, command, step)?;
             self.publish_events(symbol, RequestId(0), step);
-            if let Some(cursor) = next_cursor {
+            if reply == BookReply::Paused {
                 self.set_expiry_position(instrument, cursor);
                 return Ok(());
             }

@@ -119,10 +119,6 @@ impl SessionTable {
         self.get(session).map_or(0, |record| record.last_report_number)
     }
 
-    pub(crate) fn get_open_order_count(&self, session: SessionId) -> u32 {
-        self.get(session).map_or(0, |record| record.open_order_count)
-    }
-
     /// Returns the firm of a session that has attached at some time.
     #[inline]
     pub fn get_firm(&self, session: SessionId) -> FirmId {
@@ -187,12 +183,6 @@ impl SessionTable {
         self.generation = generation;
         let firm_numbers = self.firms.start_generation(generation, |session| numbers[&session]);
         (numbers, firm_numbers)
-    }
-
-    pub(crate) fn end_day(&mut self) {
-        self.firms.end_day(|session| {
-            self.records.get(session).map_or(0, |record| record.last_report_number)
-        });
     }
 
     #[inline]

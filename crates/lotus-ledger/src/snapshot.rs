@@ -1,41 +1,8 @@
 //! A partition's whole state as one value, and its snapshot format.
 
 use crate::encoding::append_encoded;
-use crate::{Books, InstrumentIndex, Ledger, RequestCommand, format1};
-use lotus_book::{Book, SNAPSHOT_VERSION};
-use lotus_types::Instrument;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-/// Books that no process owns.
-pub struct PlainBooks {
-    /// Indexed by [`InstrumentIndex`].
-    pub books: Vec<Book>,
-    hash_seed: u64,
-}
-
-impl Books for PlainBooks {
-    fn add_book(&mut self, instrument: Instrument) {
-        self.books.push(Book::new(instrument, self.hash_seed));
-    }
-
-    fn prefetch_book(&self, index: InstrumentIndex) {
-        lotus_types::prefetch(&self.books[index as usize]);
-    }
-
-    fn prefetch_orders(&self, requests: &[&RequestCommand]) {
-        lotus_book::prefetch_actions(requests.iter().map(|request| {
-            (&self.books[request.instrument as usize], request.session, &request.action)
-        }));
-    }
-
-    fn access_book<R>(
-        &mut self,
-        index: InstrumentIndex,
-        operation: impl FnOnce(&mut Book) -> R,
-    ) -> Option<R> {
-        catch_unwind(AssertUnwindSafe(|| operation(&mut self.books[index as usize]))).ok()
-    }
-}
+use crate::{Ledger, PlainBooks, format1};
+use lotus_book::{BookHead, OrderPool, SNAPSHOT_VERSION};
 
 /// The state after some prefix of the log.
 pub struct Replay {
@@ -50,7 +17,7 @@ pub struct Replay {
 impl Replay {
     /// Returns the state before the first entry.
     pub fn new(hash_seed: u64) -> Self {
-        let books = PlainBooks { books: Vec::new(), hash_seed };
+        let books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         Self { ledger: Ledger::default(), books, snapshot_length: 0 }
     }
 
@@ -58,7 +25,7 @@ impl Replay {
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let (mut output, mut book_bytes) = (Vec::new(), Vec::new());
         append_encoded(&mut output, &(SNAPSHOT_VERSION, &self.ledger));
-        for book in &self.books.books {
+        for book in self.books.iterate_books() {
             book_bytes.clear();
             book.encode(&mut book_bytes);
             append_encoded(&mut output, &book_bytes.len());
@@ -91,13 +58,16 @@ impl Replay {
         };
         let (mut ledger, mut remaining) = decoded.map_err(describe)?;
         ledger.rebuild_indexes();
-        let mut books = PlainBooks { books: Vec::new(), hash_seed };
+        let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) = postcard::take_from_bytes(remaining).map_err(describe)?;
-            let book = Book::decode(book_bytes, version, hash_seed);
-            books.books.push(book.map_err(|error| error.to_string())?);
+            let head = BookHead::decode(book_bytes, version, &mut books.pool);
+            books.heads.push(head.map_err(|error| error.to_string())?);
         }
+        ledger.has_moved_sessions = books.iterate_books().any(|book| {
+            book.iterate_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
+        });
         Ok(Self { ledger, books, snapshot_length: bytes.len() })
     }
 }

@@ -1,5 +1,9 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
+mod bounded_work;
+mod sweep_positions;
+mod venue;
+
 use super::*;
 use crate::encoding::append_encoded;
 use lotus_itch::Body;
@@ -7,7 +11,7 @@ use lotus_types::NodeId;
 use lotus_types::*;
 
 const ORDER_COUNT: u64 = 37_000;
-const SLICE_COST: u32 = 256;
+const SLICE_REDUCTIONS: u64 = 256;
 const SESSION: SessionId = SessionId(1);
 const CHANNEL: ItchChannel = ItchChannel { partition: PartitionId(0), partition_count: 1024 };
 
@@ -48,7 +52,9 @@ fn apply_in_slices(replay: &mut Replay, commands: &[Command]) -> Output {
     let Replay { ledger, books, .. } = replay;
     while ledger.applied_index < index {
         let position = ledger.itch.get_next_position();
-        ledger.apply_entry_slice(index, &data, books, &mut output, SLICE_COST).unwrap();
+        let start = get_reduction_count();
+        let should_yield = || get_reduction_count() >= start + SLICE_REDUCTIONS;
+        ledger.apply_entry_slice(index, &data, books, &mut output, should_yield).unwrap();
         let message_count = ledger.itch.get_next_position() - position;
         assert!(message_count <= 400, "one slice has {message_count} messages");
     }
@@ -135,7 +141,7 @@ fn keeps_the_released_trades_and_halts_when_a_step_of_an_uncross_is_skipped() {
     let output = apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
 
     assert_eq!(output.reports.len(), 256);
-    assert_eq!(replay.books.books[0].get_phase(), TradingPhase::Halted);
+    assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Halted);
 }
 
 #[test]
@@ -164,7 +170,7 @@ fn cancels_the_remainder_and_halts_when_a_step_of_a_match_is_skipped() {
         matches!(last_kind, ReportKind::Canceled { canceled_quantity: Quantity(72), .. }),
         "{last_kind:?}"
     );
-    assert_eq!(replay.books.books[0].get_phase(), TradingPhase::Halted);
+    assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Halted);
 }
 
 #[test]
@@ -202,7 +208,8 @@ fn restates_the_resting_orders_in_slices_and_in_priority_order() {
             _ => None,
         });
     // The first order has sequence number 2.
-    let orders = replay.books.books[0].iterate_orders();
+    let book = replay.books.get_book(0);
+    let orders = book.iterate_orders();
     assert!(actual.eq(orders.map(|order| ((order.reference.0 - 2) * 1024 + 1, order.price))));
 }
 
@@ -313,6 +320,6 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
     ] {
         apply_commands(&mut replay, commands);
 
-        assert_eq!(replay.books.books[0].get_reference_price(), expected.map(Price));
+        assert_eq!(replay.books.get_book(0).get_reference_price(), expected.map(Price));
     }
 }

@@ -3,7 +3,7 @@
 use crate::market::add_milliseconds;
 use crate::trading_day::AuctionExtension;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::{PhaseChange, RestingOrder};
+use lotus_book::{BookCommand, BookReply, PhaseChange, Preparation, RestingOrder};
 use lotus_types::{Auction, BookControl, Price, RequestId, TradingPhase};
 
 /// The most trades in one step. It is part of the journal format.
@@ -47,12 +47,10 @@ impl Ledger {
         &mut self,
         uncross: &mut Uncross,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
     ) -> Result<bool, ApplyError> {
         let is_complete = self.skip_if_declared(uncross.instrument, step)?
             || self.apply_uncross_step(uncross, step)?;
         step.position.offset += 1;
-        *cost += if uncross.change.is_some() { self.events.len() } else { OFFERS_PER_STEP } as u32;
         if is_complete {
             self.finish_market_command(self.trading_day.get_market_phase(), step);
         }
@@ -69,7 +67,11 @@ impl Ledger {
             (self.get_symbol(instrument, step.position)?, uncross.change.is_none());
         let change = match uncross.change.take() {
             Some(change) => change,
-            None => step.access_book(instrument, |book| book.start_phase_change(phase))?,
+            None => {
+                // The command was prepared, and at most one order was canceled since the last step.
+                while !self.prepare_book(instrument, &Preparation::Auction, step)? {}
+                step.read_book(instrument, |book| book.start_phase_change(phase))?
+            }
         };
         if is_first
             && !self.trading_day.rules.is_format_1
@@ -81,14 +83,8 @@ impl Ledger {
                 return Ok(false);
             }
         }
-        self.events.clear();
-        let is_complete = step.access_book(instrument, |book| {
-            book.continue_phase_change(
-                uncross.change.insert(change),
-                TRADES_PER_STEP,
-                &mut self.events,
-            )
-        })?;
+        let command = BookCommand::ChangePhase(uncross.change.insert(change), TRADES_PER_STEP);
+        let is_complete = self.send_command(instrument, command, step)? == BookReply::Complete;
         if is_first {
             step.sink.handle_control(step.timestamp, symbol, BookControl::SetPhase(phase));
         }
@@ -109,7 +105,7 @@ impl Ledger {
     ) -> Result<bool, ApplyError> {
         let mut state = self.trading_day.instruments[instrument as usize];
         let count = state.extension.map_or(0, |extension| extension.count);
-        if !step.access_book(instrument, |book| book.is_outside_collar(price, count))? {
+        if !step.read_book(instrument, |book| book.is_outside_collar(price, count))? {
             return Ok(false);
         }
         state.phase = match auction {
@@ -140,7 +136,7 @@ impl Ledger {
         price: Price,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        let excessive_offer = step.access_book(uncross.instrument, |book| {
+        let excessive_offer = step.read_book(uncross.instrument, |book| {
             let start = uncross.next_offer.or_else(|| book.get_first_offer());
             let mut offers =
                 book.iterate_orders_from(start).take_while(|offer| offer.price < price).fuse();

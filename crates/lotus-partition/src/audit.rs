@@ -156,8 +156,9 @@ impl ClusterJournals {
         partition: PartitionId,
         symbol: Symbol,
     ) -> Result<Option<Book>, AuditError> {
-        let books = self.load_start(partition)?.books.books;
-        Ok(books.into_iter().find(|book| book.get_instrument().symbol == symbol))
+        let books = self.load_start(partition)?.books;
+        let head = books.heads.into_iter().find(|head| head.get_symbol() == symbol);
+        Ok(head.map(|head| Book::open(Box::new(head), Box::new(books.pool))))
     }
 
     /// Returns the firm of each session that attached before the start of the history.
@@ -242,7 +243,7 @@ impl ClusterJournals {
         if let Some((&index, claims)) = claims.first_key_value() {
             return Err(create_divergence(claims[0].0, "state", index));
         }
-        summary.order_count = replay.books.books.iter().map(|book| book.get_order_count()).sum();
+        summary.order_count = replay.books.iterate_books().map(|book| book.get_order_count()).sum();
         Ok(summary)
     }
 }

@@ -1,10 +1,7 @@
 //! An operator's view of an instrument. Each call does a bounded amount of work.
 
-use super::instrument::OwnedBooks;
 use crate::Partition;
-use lotus_ledger::Books;
 use lotus_types::{Price, Side, Symbol, TradingPhase};
-use std::rc::Rc;
 
 const LEVEL_COUNT: usize = 10;
 const SYMBOL_PAGE_LENGTH: usize = 1024;
@@ -34,12 +31,11 @@ impl Partition {
     }
 
     /// Returns `None` unless this replica has the book of `symbol`.
-    pub fn read_depth(self: &Rc<Self>, symbol: Symbol) -> Option<Depth> {
-        let (index, book_count, feed_number) = self.access_ledger(|ledger| {
-            (ledger.find_instrument(symbol), ledger.get_instruments().len(), ledger.feed_number)
-        })?;
-        OwnedBooks { partition: self, book_count }.access_book(index?, |book| Depth {
-            feed_number,
+    pub fn read_depth(&self, symbol: Symbol) -> Option<Depth> {
+        let applier = self.applier.borrow_state()?;
+        let ledger = applier.get_ledger()?;
+        applier.read_book(ledger.find_instrument(symbol)?, |book| Depth {
+            feed_number: ledger.feed_number,
             phase: book.get_phase(),
             last_price: book.get_last_price(),
             order_count: book.get_order_count(),

@@ -1,25 +1,55 @@
 //! The owner process of one instrument: the only writer of its book.
 //!
 //! Requests queue in its mailbox, cancels in the urgent lane. That is the only queue that reorders
-//! a session's requests for an instrument, and the one where deadlines expire.
+//! a session's requests for an instrument, and the one where deadlines expire. Committed changes
+//! arrive as [`BookCommand`]s, ahead of the mailbox, each with a loan of the partition's pool.
 
 use super::Partition;
 use super::admission::Submission;
-use lotus_book::{Book, PREFETCH_BATCH_LENGTH, prefetch_actions};
-use lotus_ledger::{Books, InstrumentIndex, RequestCommand};
+use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
+use lotus_ledger::{Books, InstrumentIndex};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{
-    Address, Context, ExitReason, Outcome, Process, ProcessOptions, Restart, Supervisor,
+    Address, Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions, Restart, Supervisor,
 };
-use lotus_types::{Instrument, OrderId, SessionId};
-use smallvec::SmallVec;
+use lotus_types::{Instrument, charge_reductions};
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
+
+/// The cost of starting an owner.
+const START_REDUCTIONS: usize = 16;
 
 pub(crate) struct InstrumentOwner {
     partition: Rc<Partition>,
     /// `None` from a restart until the partition is rebuilt.
-    book: Option<Book>,
+    book: Option<BookHead>,
+    /// The incarnation of the sequencer that has queued the requests in the mailbox.
+    sequencer_id: ProcessId,
+}
+
+impl InstrumentOwner {
+    #[inline(always)]
+    fn handle_command(
+        &mut self,
+        command: BookCommand,
+        pool: &mut OrderPool,
+        events: &mut Vec<Event>,
+    ) -> Option<BookReply> {
+        Some(Book::open(self.book.as_mut()?, pool).handle_command(command, events))
+    }
+
+    fn handle_install(&mut self, book: BookHead, context: &mut Context<Self>) {
+        self.book = Some(book);
+        let sequencer_id = self.partition.sequencer.get_id();
+        if std::mem::replace(&mut self.sequencer_id, sequencer_id) != sequencer_id {
+            context.get_address().reset_mailbox();
+        }
+    }
+
+    #[inline]
+    fn open_book<'a>(&'a self, pool: &'a OrderPool) -> Option<BookRef<'a>> {
+        Some(Book::open(self.book.as_ref()?, pool))
+    }
 }
 
 impl Process for InstrumentOwner {
@@ -28,6 +58,10 @@ impl Process for InstrumentOwner {
     fn handle_message(&mut self, submission: Submission, context: &mut Context<Self>) -> Outcome {
         let (now, owner) = (context.get_time(), context.get_address());
         let sequencer = &self.partition.sequencer;
+        if sequencer.get_id() != self.sequencer_id || !sequencer.is_running() {
+            // The restart has closed the request's stream, so its gateway resolves it with a fence.
+            return Ok(());
+        }
         sequencer
             .call(|sequencer, _| sequencer.handle_dequeue(submission, owner, now))
             .map_err(ExitReason::from_error)
@@ -36,6 +70,14 @@ impl Process for InstrumentOwner {
     /// The sequencer checks the deadline itself, and refuses the request.
     fn handle_expired(&mut self, submission: Submission, context: &mut Context<Self>) -> Outcome {
         self.handle_message(submission, context)
+    }
+
+    /// The book is lost, and a panic may have left the pool inconsistent.
+    fn terminate(&mut self, reason: &ExitReason, context: &mut Context<Self>) {
+        if *reason != ExitReason::Shutdown {
+            let cause = format!("{} has exited", context.get_address().get_name());
+            self.partition.applier.exit(ExitReason::Error(cause));
+        }
     }
 }
 
@@ -50,84 +92,84 @@ impl Owners {
         Self { supervisor, addresses: RefCell::default() }
     }
 
-    /// Returns whether the applied state has this live order.
-    pub(super) fn contains_order(
-        &self,
-        index: InstrumentIndex,
-        session: SessionId,
-        order_id: OrderId,
-    ) -> bool {
-        let contains = |book: &Book| book.contains_order(session, order_id);
-        self.get(index)
-            .borrow_state()
-            .is_some_and(|owner| owner.book.as_ref().is_some_and(contains))
-    }
-
     pub(super) fn get(&self, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {
         Ref::map(self.addresses.borrow(), |addresses| &addresses[index as usize])
     }
+
+    /// Reads a book of the installed `pool`. A panic in `read` does not reach the owner.
+    pub(super) fn read_book<R>(
+        &self,
+        pool: &OrderPool,
+        index: InstrumentIndex,
+        read: impl FnOnce(BookRef) -> R,
+    ) -> Option<R> {
+        self.addresses.borrow().get(index as usize)?.borrow_state()?.open_book(pool).map(read)
+    }
 }
 
-/// The books as the live ledger sees them: each access is a call to the book's owner.
-pub(super) struct OwnedBooks<'a> {
-    pub partition: &'a Rc<Partition>,
-    pub book_count: usize,
-}
-
-impl OwnedBooks<'_> {
-    /// Gives `book` to the owner with the next index, and starts that owner if it is new.
-    pub fn install_book(&mut self, book: Book) {
-        let Partition { owners, system, options, .. } = &**self.partition;
-        if owners.addresses.borrow().len() == self.book_count {
+impl Partition {
+    /// Gives `book` to its owner, and starts that owner if it is the next new one.
+    pub(super) fn install_book(self: &Rc<Self>, book: BookHead) {
+        let (Self { owners, system, options, .. }, index) = (&**self, book.get_index());
+        charge_reductions(3);
+        if owners.addresses.borrow().len() == index as usize {
+            charge_reductions(START_REDUCTIONS);
             let address = system.create_address(
-                format!("instrument-{}", book.get_instrument().symbol),
+                format!("instrument-{}", book.get_symbol()),
                 ProcessOptions {
                     normal_capacity: options.mailbox_capacity,
                     urgent_capacity: options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize,
                     ..ProcessOptions::default()
                 },
             );
-            let partition = self.partition.clone();
+            let partition = self.clone();
             owners.supervisor.start_child(&address, Restart::Permanent, move || InstrumentOwner {
                 partition: partition.clone(),
                 book: None,
+                sequencer_id: partition.sequencer.get_id(),
             });
             owners.addresses.borrow_mut().push(address);
         }
-        // If the owner is down, its supervisor is about to restart the whole partition state.
-        let _ =
-            owners.get(self.book_count as InstrumentIndex).call(|owner, _| owner.book = Some(book));
-        self.book_count += 1;
+        // If the owner is down, the applier is about to restart.
+        let _ = owners.get(index).call(|owner, context| owner.handle_install(book, context));
     }
+}
+
+/// The books as the live ledger sees them: each access is a call to the book's owner.
+pub(super) struct OwnedBooks<'a> {
+    pub partition: &'a Rc<Partition>,
+    pub pool: &'a mut OrderPool,
 }
 
 impl Books for OwnedBooks<'_> {
     fn add_book(&mut self, instrument: Instrument) {
-        self.install_book(Book::new(instrument, self.partition.hash_seed));
+        self.partition.install_book(BookHead::new(instrument, self.pool));
+    }
+
+    #[inline]
+    fn get_pool(&mut self) -> &mut OrderPool {
+        self.pool
     }
 
     #[inline]
     fn prefetch_book(&self, index: InstrumentIndex) {
-        lotus_types::prefetch(self.partition.owners.get(index).get_storage());
-    }
-
-    fn prefetch_orders(&self, requests: &[&RequestCommand]) {
-        let addresses = self.partition.owners.addresses.borrow();
-        let owners: SmallVec<[_; PREFETCH_BATCH_LENGTH]> = requests
-            .iter()
-            .map(|request| addresses[request.instrument as usize].borrow_state())
-            .collect();
-        prefetch_actions(owners.iter().zip(requests).filter_map(|(owner, request)| {
-            Some((owner.as_ref()?.book.as_ref()?, request.session, &request.action))
-        }));
+        self.partition.owners.get(index).prefetch_state();
     }
 
     #[inline]
-    fn access_book<R>(
+    fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R> {
+        let owner = self.partition.owners.get(index);
+        owner.call(|owner, _| owner.open_book(self.pool).map(read)).ok()?
+    }
+
+    #[inline(always)]
+    fn send_command(
         &mut self,
         index: InstrumentIndex,
-        operation: impl FnOnce(&mut Book) -> R,
-    ) -> Option<R> {
-        self.partition.owners.get(index).call(|owner, _| owner.book.as_mut().map(operation)).ok()?
+        command: BookCommand,
+        events: &mut Vec<Event>,
+    ) -> Option<BookReply> {
+        let owner = self.partition.owners.get(index);
+        owner.call(|owner, _| owner.handle_command(command, self.pool, events)).ok()?
     }
 }

@@ -2,17 +2,19 @@
 //!
 //! ```text
 //! partition        rest_for_one
+//! ├─ instruments   one_for_one
+//! │  └─ instrument × n owns one book and the mailbox in which its requests queue
 //! ├─ replica       the replicated log
 //! └─ state         one_for_all: everything that is a function of the log
 //!    ├─ sequencer      admits requests and proposes batches (leader only)
 //!    ├─ applier        applies committed entries and delivers reports
-//!    ├─ retention      archives and removes closed days
-//!    └─ instrument × n owns one book and the mailbox in which its requests queue
+//!    └─ retention      archives and removes closed days
 //! ```
 //!
 //! Reports and feed messages are numbered across instruments, so a crash of any `state` process
-//! restarts them all. Nobody waits for that: the restarted applier declares the replica
-//! ineligible, which hands leadership to a standby, and rebuilds in a background job.
+//! restarts them all, and the applier exits with any instrument. Nobody waits for that: the restarted
+//! applier declares the replica ineligible, which hands leadership to a standby, and rebuilds in a
+//! background job.
 //!
 //! [`History`] recomputes past states and output from the log, and [`audit`] does so offline.
 
@@ -126,6 +128,7 @@ impl Partition {
         };
         let supervisor = start_supervisor(parent, "partition", Strategy::RestForOne);
         let supervisor_handle = supervisor.get_handle();
+        let instruments = start_supervisor(&supervisor, "instruments", Strategy::OneForOne);
         let group = replicas.start_group(&supervisor, GroupId(id.0));
         let supervisor = start_supervisor(&supervisor, "state", Strategy::OneForAll);
         let applier_options = ProcessOptions::with_class(Class::Urgent);
@@ -137,7 +140,7 @@ impl Partition {
             feed_queue: options.feed_queue,
             sequencer: system.create_address(format!("sequencer-{id}"), flush_options),
             supervisor: supervisor_handle,
-            owners: Owners::new(supervisor.clone()),
+            owners: Owners::new(instruments),
             system: system.clone(),
             peers: options.peers,
             options: options.venue,
@@ -220,7 +223,7 @@ impl Partition {
 
     /// Reads the ledger, unless the replica is rebuilding.
     pub fn access_ledger<R>(&self, access: impl FnOnce(&Ledger) -> R) -> Option<R> {
-        self.applier.call(|applier, _| applier.get_ledger().map(access)).ok()?
+        self.applier.borrow_state()?.get_ledger().map(access)
     }
 
     /// Captures the applied log for a background query, unless the replica is rebuilding.

@@ -5,16 +5,17 @@
 //! uncrosses of an open. It keeps nothing that a successor needs (`journal/trading-day.md`).
 
 use super::Partition;
-use super::instrument::OwnedBooks;
+use super::state::PartitionState;
 use crate::{Interruption, MarketError, MarketRequest, MarketStatus};
+use lotus_book::BookRef;
 use lotus_ledger::{
-    Books, Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
+    Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
 };
 use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
 use lotus_transport::GroupId;
-use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
+use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition, charge_reductions};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +32,11 @@ const MAX_TIMER: Duration = Duration::from_secs(1);
 const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
 /// The longest local day, including a change of the clocks.
 const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
+
+/// Planning makes a few passes over the array of the instruments' phases.
+const INSTRUMENTS_PER_REDUCTION: usize = 10;
+
+type OrderCounter = fn(BookRef) -> usize;
 
 /// The default is the state at the start of a term.
 #[derive(Default)]
@@ -133,10 +139,16 @@ impl MarketController {
 
     /// Proposes what is due. Returns when to call it again, unless an entry is applied earlier.
     #[inline]
-    pub fn poll(&mut self, ledger: &Ledger, partition: &Rc<Partition>, now: Time) -> Option<Time> {
+    pub fn poll(
+        &mut self,
+        state: &PartitionState,
+        partition: &Partition,
+        now: Time,
+    ) -> Option<Time> {
+        let ledger = &state.ledger;
         if ledger.trading_day.revision != self.revision || now >= self.next_poll_time {
             self.revision = ledger.trading_day.revision;
-            self.next_poll_time = self.propose_due_commands(ledger, partition, now);
+            self.next_poll_time = self.propose_due_commands(state, partition, now);
         }
         (self.next_poll_time != Time::MAX).then_some(self.next_poll_time)
     }
@@ -145,8 +157,8 @@ impl MarketController {
     #[inline(never)]
     fn propose_due_commands(
         &mut self,
-        ledger: &Ledger,
-        partition: &Rc<Partition>,
+        PartitionState { ledger, pool, .. }: &PartitionState,
+        partition: &Partition,
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
@@ -171,12 +183,14 @@ impl MarketController {
             self.next_transition_time =
                 plan_transitions(&**calendar, day, Timestamp(wall_time), &mut batch);
         }
-        let mut books = OwnedBooks { partition, book_count: day.instruments.len() };
+        charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
+        let count_orders =
+            |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
         if batch.is_empty() {
-            batch = plan_steps(day, &mut books, log_time);
+            batch = plan_steps(day, count_orders, log_time);
         }
         if batch.is_empty() {
-            batch = self.plan_imbalances(day, &mut books, now, options.imbalance_interval);
+            batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
         if !batch.is_empty() {
             self.propose_commands(&batch, day, partition);
@@ -199,7 +213,7 @@ impl MarketController {
     fn plan_imbalances(
         &mut self,
         day: &TradingDay,
-        books: &mut impl Books,
+        count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
         now: Time,
         interval: Duration,
     ) -> Vec<MarketCommand> {
@@ -210,7 +224,7 @@ impl MarketController {
         let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
             .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
         let batch = fill_batch(indexes.by_ref(), MarketCommand::PublishImbalance, |index| {
-            books.access_book(index, |book| book.count_crossing_orders(BATCH_COST))
+            count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
         });
         self.imbalance_cursor = indexes.next();
         batch
@@ -291,14 +305,18 @@ fn is_within_day(calendar: &dyn TradingCalendar, time: Timestamp) -> bool {
 }
 
 /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
-fn plan_steps(day: &TradingDay, books: &mut impl Books, now: Timestamp) -> Vec<MarketCommand> {
+fn plan_steps(
+    day: &TradingDay,
+    count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
+    now: Timestamp,
+) -> Vec<MarketCommand> {
     let indexes = 0..day.instruments.len() as InstrumentIndex;
     let changes_phase = |&index: &InstrumentIndex| {
         matches!(day.find_step(index, now), Some(InstrumentStep::EnterPhase(_)))
     };
     let batch =
         fill_batch(indexes.clone().filter(changes_phase), MarketCommand::Advance, |index| {
-            books.access_book(index, |book| book.count_crossing_orders(BATCH_COST))
+            count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
         });
     if !batch.is_empty() {
         return batch;
@@ -309,7 +327,7 @@ fn plan_steps(day: &TradingDay, books: &mut impl Books, now: Timestamp) -> Vec<M
     const _: () = assert!(EXPIRIES_PER_COMMAND >= BATCH_COST);
     let expiring = indexes.skip_while(|&index| day.find_step(index, now).is_none());
     fill_batch(expiring, MarketCommand::Advance, |index| {
-        books.access_book(index, |book| book.get_order_count())
+        count_orders(index, |book| book.get_order_count())
     })
 }
 
@@ -332,6 +350,7 @@ fn fill_batch(
 fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
+    charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
     let interruptions = (indexes.clone().filter(|&index| !ledger.is_delisted(index)))
         .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]))
         .filter(|(state, _)| state.phase == TradingPhase::Halted || state.auction_end.is_some())

@@ -7,22 +7,21 @@ use super::publication::Publisher;
 use super::snapshots::Snapshotter;
 use super::streams::Streams;
 use crate::history::{History, LogView, Rebuilt, Ring};
+use lotus_book::OrderPool;
 use lotus_frames::Downstream;
 use lotus_ledger::{
     ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
+    SliceEnd,
 };
 use lotus_options::PlantedBug;
 use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
 use std::rc::Rc;
 use std::time::Duration;
 
-/// About this many commands are applied before other processes and the sockets get a turn.
-const COMMANDS_PER_SLICE: u32 = 2048;
-/// A mass cancel pauses after work worth this many commands, about 100 µs.
-const MASS_CANCEL_SLICE_COST: u32 = 256;
-
 pub(super) struct PartitionState {
     pub ledger: Ledger,
+    /// The orders of the owners' books.
+    pub pool: OrderPool,
     pub reports: Ring<RoutedReport>,
     pub publisher: Publisher,
     pub snapshotter: Snapshotter,
@@ -36,19 +35,20 @@ pub(super) struct PartitionState {
 pub(super) enum Progress {
     CaughtUp,
     Behind,
+    /// A long command is unfinished.
+    InsideCommand,
     /// The next entry is no longer in memory.
     Trimmed,
 }
 
 impl PartitionState {
-    /// Hands the books to their owners and the feed to the publisher.
-    pub fn install(rebuilt: Rebuilt, partition: &Rc<Partition>) -> Self {
+    /// The owners must already have the books of `rebuilt`.
+    pub fn new(rebuilt: Rebuilt) -> Self {
         let Rebuilt { replay, reports, feed, schedule } = rebuilt;
-        let mut books = OwnedBooks { partition, book_count: 0 };
-        replay.books.books.into_iter().for_each(|book| books.install_book(book));
         let snapshotter = Snapshotter::Idle(schedule);
         Self {
             ledger: replay.ledger,
+            pool: replay.books.pool,
             reports,
             snapshotter,
             meter: Meter::default(),
@@ -86,31 +86,22 @@ impl PartitionState {
         partition: &Rc<Partition>,
         streams: &mut Streams,
     ) -> Result<Progress, ApplyError> {
-        let Self { ledger, reports, feed_messages, meter, .. } = self;
-        let mut books = OwnedBooks { partition, book_count: ledger.get_instruments().len() };
+        let Self { ledger, pool, reports, feed_messages, meter, .. } = self;
+        let mut books = OwnedBooks { partition, pool };
         let mut sink = LiveSink { partition, streams, reports, feed_messages, meter };
-        let (commit_index, mut command_count) = (partition.group.get_commit_index(), 0);
-        let progress = loop {
-            if ledger.applied_index >= commit_index {
-                break Progress::CaughtUp;
-            }
-            if command_count >= COMMANDS_PER_SLICE {
-                break Progress::Behind;
-            }
-            let Some(entry) = partition.group.get_committed_entry(ledger.applied_index + 1) else {
-                break Progress::Trimmed;
-            };
-            let max_cost = MASS_CANCEL_SLICE_COST.saturating_sub(command_count);
-            command_count += 1 + ledger.apply_entry_slice(
-                entry.index,
-                &entry.data,
-                &mut books,
-                &mut sink,
-                max_cost,
-            )?;
-            if ledger.is_paused() {
-                break Progress::Behind;
-            }
+        let Partition { group, system, .. } = &**partition;
+        let commit_index = group.get_commit_index();
+        let get_entry = |index| match index <= commit_index {
+            true => group.get_committed_entry(index).map(|entry| entry.data),
+            false => None,
+        };
+        let slice_end =
+            ledger.apply_entries(get_entry, &mut books, &mut sink, || system.should_yield())?;
+        let progress = match slice_end {
+            SliceEnd::EndOfInput if ledger.applied_index >= commit_index => Progress::CaughtUp,
+            SliceEnd::EndOfInput => Progress::Trimmed,
+            SliceEnd::BetweenCommands => Progress::Behind,
+            SliceEnd::InsideCommand => Progress::InsideCommand,
         };
         streams.flush();
         self.publisher.publish(partition, ledger, reports, feed_messages);

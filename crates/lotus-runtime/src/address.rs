@@ -4,6 +4,8 @@ use std::cell::Ref;
 use std::fmt;
 use std::rc::Rc;
 
+use lotus_types::prefetch;
+
 use crate::cell::ProcessCell;
 use crate::{Context, ExitReason, Lane, Process, ProcessHandle, ProcessId, SendError, Time, Waker};
 
@@ -68,10 +70,17 @@ impl<P: Process> Address<P> {
         self.cell.lanes[lane as usize].get_depth()
     }
 
-    /// Returns the memory of the process's state and mailbox, for prefetching it.
+    /// Drops every queued message and opens both lanes, as a restart does.
+    pub fn reset_mailbox(&self) {
+        self.cell.lanes.iter().for_each(|lane| lane.reset());
+        self.cell.schedule_lanes();
+    }
+
+    /// Starts loading what [`call`](Self::call) touches into the CPU cache.
     #[inline]
-    pub fn get_storage(&self) -> &impl Sized {
-        &*self.cell
+    pub fn prefetch_state(&self) {
+        prefetch(&self.cell.header.is_running);
+        prefetch(&self.cell.state);
     }
 
     /// Borrows the process for reading, unless it is stopped or in a callback. The borrow must end

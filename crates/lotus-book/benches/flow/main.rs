@@ -3,7 +3,7 @@
 
 mod workload;
 
-use lotus_book::{Book, Event, PREFETCH_BATCH_LENGTH, prefetch_actions};
+use lotus_book::{Book, BookHead, Event, OrderPool, PREFETCH_BATCH_LENGTH, PrefetchBatch};
 use lotus_types::*;
 use std::time::{Duration, Instant};
 use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, create_origin, generate_workload};
@@ -17,23 +17,25 @@ const MARKET: Shape = Shape { book_count: 4000, depth: 500, tick_range: 200.0 };
 trait Engine {
     fn new(book_count: usize) -> Self;
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest);
-    fn prefetch_batch(&self, _operations: &[Operation]) {}
+    fn prefetch_batch(&mut self, _operations: &[Operation]) {}
 }
 
 struct Lotus {
-    books: Vec<Book>,
+    pool: OrderPool,
+    books: Vec<BookHead>,
     events: Vec<Event>,
 }
 
 impl Engine for Lotus {
     fn new(book_count: usize) -> Self {
-        let books = (0..book_count).map(|seed| Book::new(INSTRUMENT, seed as u64)).collect();
-        Self { books, events: Vec::new() }
+        let mut pool = OrderPool::new(1);
+        let books = (0..book_count).map(|_| BookHead::new(INSTRUMENT, &mut pool)).collect();
+        Self { pool, books, events: Vec::new() }
     }
 
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest) {
         self.events.clear();
-        let book = &mut self.books[usize::from(operation.book)];
+        let mut book = Book::open(&mut self.books[usize::from(operation.book)], &mut self.pool);
         book.apply(create_origin(operation.session), &operation.action, &mut self.events).unwrap();
         for event in &self.events {
             event.for_each_report(RequestId(1), |_, report| digest.add_report(report));
@@ -42,25 +44,23 @@ impl Engine for Lotus {
 }
 
 /// The book as a replica runs it, which knows the next commands of a log entry.
-struct PrefetchingLotus(Lotus);
+struct PrefetchingLotus(Lotus, PrefetchBatch);
 
 impl Engine for PrefetchingLotus {
     fn new(book_count: usize) -> Self {
-        Self(Lotus::new(book_count))
+        Self(Lotus::new(book_count), PrefetchBatch::default())
     }
 
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest) {
         self.0.apply_operation(operation, digest);
     }
 
-    fn prefetch_batch(&self, operations: &[Operation]) {
-        let get_book = |operation: &Operation| &self.0.books[usize::from(operation.book)];
-        operations.iter().map(get_book).for_each(prefetch);
-        prefetch_actions(
-            operations
-                .iter()
-                .map(|operation| (get_book(operation), operation.session, &operation.action)),
-        );
+    fn prefetch_batch(&mut self, operations: &[Operation]) {
+        for Operation { book, session, action, .. } in operations {
+            prefetch(&self.0.books[usize::from(*book)]);
+            self.1.add_action(&self.0.pool, (*book).into(), *session, action);
+        }
+        self.1.finish(&self.0.pool);
     }
 }
 
@@ -174,7 +174,11 @@ fn measure_stalls(seed: u64) {
         }
         println!("slowest operation, {name}: {:?}", minimums.iter().max().unwrap());
     }
-    assert!(engines.iter().all(|engine| engine.books[0].get_order_count() == 0));
+    assert!(
+        engines
+            .iter()
+            .all(|engine| Book::open(&engine.books[0], &engine.pool).get_order_count() == 0)
+    );
 }
 
 fn main() {

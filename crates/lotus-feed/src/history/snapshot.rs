@@ -65,7 +65,7 @@ impl Snapshot {
     }
 
     fn append_books(&mut self, state: &Replay, partition: PartitionId) {
-        for book in &state.books.books {
+        for book in state.books.iterate_books() {
             let (instrument, first_index) = (book.get_instrument(), self.chunks.len());
             let (last_sequence, phase) = (book.get_last_sequence(), book.get_phase());
             let header = ServerMessage::SnapshotInstrument { instrument, last_sequence, phase };
@@ -90,7 +90,7 @@ impl Snapshot {
         let (timestamp, itch) = (state.ledger.get_log_time(), &mut state.ledger.itch);
         let positions = itch.sessions.find_positions(day).filter(|range| range.end == u64::MAX)?;
         let end = SnapshotEnd { next_sequence: itch.get_next_position() - positions.start + 1 };
-        for message in itch.create_snapshot(channel, &state.books.books, timestamp) {
+        for message in itch.create_snapshot(channel, &state.books, timestamp) {
             self.append_message(|output| append_sequenced(output, |output| message.encode(output)));
         }
         append_sequenced(&mut self.buffer, |output| end.encode(output));

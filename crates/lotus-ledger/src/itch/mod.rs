@@ -15,9 +15,9 @@ pub(super) use restatement::Restatement;
 pub use sessions::ItchSessions;
 pub use translation::ItchChannel;
 
-use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, PlainBooks, Step};
 use identifiers::{BLOCK_ALIGNMENT, Identifiers};
-use lotus_book::{Book, RestingOrder};
+use lotus_book::{BookRef, RestingOrder};
 use lotus_itch::Message;
 use lotus_types::{FeedEvent, FeedMessage, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
 use recorder::Recorder;
@@ -47,7 +47,7 @@ impl ItchState {
     pub fn create_snapshot(
         &mut self,
         channel: ItchChannel,
-        books: &[Book],
+        books: &PlainBooks,
         timestamp: Timestamp,
     ) -> Vec<Message> {
         let codes = [('O', true), ('S', self.is_system_open), ('Q', self.is_market_open)];
@@ -57,10 +57,10 @@ impl ItchState {
             self.emit_system_event(timestamp, code);
         }
         books
-            .iter()
+            .iterate_books()
             .enumerate()
             .for_each(|(index, book)| self.emit_listing(index, book, timestamp));
-        for (index, book) in books.iter().enumerate() {
+        for (index, book) in books.iterate_books().enumerate() {
             self.emit_orders(index, book.get_instrument().symbol, book.iterate_orders(), timestamp);
         }
         self.message_count = message_count;
@@ -113,12 +113,12 @@ impl ItchState {
     }
 
     /// Starts the day of the instrument with the next `index`.
-    fn add_instrument(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
+    fn add_instrument(&mut self, index: usize, book: BookRef, timestamp: Timestamp) {
         self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
         self.emit_listing(index, book, timestamp);
     }
 
-    fn emit_listing(&mut self, index: usize, book: &Book, timestamp: Timestamp) {
+    fn emit_listing(&mut self, index: usize, book: BookRef, timestamp: Timestamp) {
         let instrument @ Instrument { symbol, .. } = book.get_instrument();
         if symbol.is_reserved() {
             return;
@@ -183,7 +183,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         let timestamp = step.timestamp;
         self.itch.handle_market_phase(timestamp, self.trading_day.get_market_phase());
-        step.access_book(index, |book| match is_new {
+        step.read_book(index, |book| match is_new {
             true => self.itch.add_instrument(index as usize, book, timestamp),
             false => self.itch.emit_listing(index as usize, book, timestamp),
         })

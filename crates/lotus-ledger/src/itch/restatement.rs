@@ -2,20 +2,18 @@
 
 use super::{Identifiers, ItchState};
 use crate::InstrumentIndex;
-use lotus_book::{Book, RestingOrder};
-use lotus_types::{Sequence, Timestamp};
+use lotus_book::{BookRef, RestingOrder};
+use lotus_types::{Sequence, Timestamp, charge_reductions};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 const ORDERS_PER_STEP: usize = 16;
-/// The cost of a step, counted in commands.
-const STEP_COST: u32 = 16;
 
 /// What happens next to one instrument. Every instrument is listed before any order is emitted.
 enum Stage {
     List,
-    /// Collects the orders' references, from this cursor of [`Book::scan_orders`].
-    Scan(usize),
+    /// Collects the orders' references, starting with this one.
+    Scan(Option<RestingOrder>),
     /// Gives the references their identifiers in ascending order.
     Number,
     /// Emits the orders, starting with this one.
@@ -63,14 +61,14 @@ impl Restatement {
     /// Returns the instrument of the next step, or `None` after the last step.
     pub fn find_instrument(&mut self, instrument_count: usize) -> Option<InstrumentIndex> {
         if self.instrument_index == instrument_count && matches!(self.stage, Stage::List) {
-            (self.instrument_index, self.stage) = (0, Stage::Scan(0));
+            (self.instrument_index, self.stage) = (0, Stage::Scan(None));
         }
         (self.instrument_index < instrument_count)
             .then_some(self.instrument_index as InstrumentIndex)
     }
 
-    /// Takes the next step, in `book`, and returns its cost.
-    pub fn apply_step(&mut self, itch: &mut ItchState, book: &Book, timestamp: Timestamp) -> u32 {
+    /// Takes the next step, in `book`.
+    pub fn apply_step(&mut self, itch: &mut ItchState, book: BookRef, timestamp: Timestamp) {
         let (index, references) = (self.instrument_index, &mut self.references);
         self.stage = match self.stage {
             Stage::List => {
@@ -79,10 +77,11 @@ impl Restatement {
                 self.instrument_index += 1;
                 Stage::List
             }
-            Stage::Scan(cursor) => {
-                let collect = |order: &RestingOrder| references.push(Reverse(order.reference));
-                book.scan_orders(cursor, ORDERS_PER_STEP, collect)
-                    .map_or(Stage::Number, Stage::Scan)
+            Stage::Scan(start) => {
+                let mut orders = book.iterate_orders_from(start);
+                let next_orders = orders.by_ref().take(ORDERS_PER_STEP);
+                next_orders.for_each(|order| references.push(Reverse(order.reference)));
+                orders.next().map_or(Stage::Number, |order| Stage::Scan(Some(order)))
             }
             Stage::Number => {
                 let lowest = std::iter::from_fn(|| Some(references.pop()?.0)).take(ORDERS_PER_STEP);
@@ -97,10 +96,10 @@ impl Restatement {
                     Stage::Emit(Some(next_order))
                 } else {
                     self.instrument_index += 1;
-                    Stage::Scan(0)
+                    Stage::Scan(None)
                 }
             }
         };
-        STEP_COST
+        charge_reductions(ORDERS_PER_STEP);
     }
 }

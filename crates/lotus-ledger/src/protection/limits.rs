@@ -1,6 +1,6 @@
 //! Kill switches and risk limits: what decides whether a firm's order reaches the book.
 
-use lotus_book::{Book, RestingOrder};
+use lotus_book::{BookRef, RestingOrder};
 use lotus_types::{
     Action, FirmId, Origin, Price, Quantity, RejectReason, RiskLimits, Side, TradingPhase,
 };
@@ -54,7 +54,7 @@ impl RiskTable {
         origin: Origin,
         open_order_count: u32,
         action: &Action,
-        book: &mut Book,
+        book: BookRef,
     ) -> Result<(), RejectReason> {
         match self.check_limits(origin.firm, open_order_count, action, book) {
             Err(reason)
@@ -71,7 +71,7 @@ impl RiskTable {
         firm: FirmId,
         open_order_count: u32,
         action: &Action,
-        book: &mut Book,
+        book: BookRef,
     ) -> Result<(), RejectReason> {
         let (side, price, quantity, can_add_order) = match *action {
             Action::New { side, price, quantity, time_in_force, .. } => {
@@ -149,7 +149,7 @@ fn scale_notional(currency_units: u64) -> u128 {
 }
 
 #[cold]
-fn is_reduction(origin: Origin, action: &Action, book: &Book) -> bool {
+fn is_reduction(origin: Origin, action: &Action, book: BookRef) -> bool {
     let Action::Replace { order_id, price, quantity, .. } = *action else { return false };
     let order = book.get_order(origin.session, order_id);
     !book.get_rules().is_format_1 && order.is_some_and(|order| order.is_reduced_by(price, quantity))
@@ -159,7 +159,7 @@ fn is_reduction(origin: Origin, action: &Action, book: &Book) -> bool {
 /// however low its `limit` is. In an auction the best bid can be far from that price.
 #[inline]
 fn exceeds_notional(
-    book: &mut Book,
+    book: BookRef,
     side: Side,
     limit: Option<Price>,
     quantity: Quantity,

@@ -14,13 +14,12 @@ use limits::RiskTable;
 use lotus_types::{
     AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId, Price,
     ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
-    SessionId, Symbol,
+    SessionId, Symbol, charge_reductions,
 };
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use sweep::{OrderFilter, Requester};
+use sweep::{OrderFilter, Requester, Scope};
 
 /// In a request for every instrument, the instrument index is this plus the partition number.
 const WILDCARD_INDEX_BASE: InstrumentIndex = InstrumentIndex::MAX - u16::MAX as InstrumentIndex;
@@ -132,6 +131,7 @@ impl Ledger {
                 }
             }
             ProtectionCommand::Disconnect(connections) => {
+                charge_reductions(connections.len());
                 let ended = connections
                     .into_iter()
                     .filter(|&(session, epoch)| self.sessions.end_connection(session, epoch));
@@ -139,6 +139,7 @@ impl Ledger {
                 self.end_sessions(ended, false, step);
             }
             ProtectionCommand::Revoke(sessions) => {
+                charge_reductions(sessions.len());
                 let ended = sessions
                     .into_iter()
                     .filter(|&session| self.sessions.fence_session(session))
@@ -174,20 +175,20 @@ impl Ledger {
                 self.finish_kill_switch(firm, is_engaged, requester, step);
             }
             OperatorAction::MassCancel { firm, session, symbol } => {
-                let mut sessions = firm.map(|firm| self.collect_firm_sessions(firm));
-                if let Some(session) = session {
-                    let is_in_firm = sessions.is_none_or(|sessions| sessions.contains(&session));
-                    sessions = Some(is_in_firm.then_some(session).into_iter().collect());
-                }
+                let scope = match (firm, session) {
+                    (None, None) => Scope::AllSessions,
+                    (Some(firm), None) => Scope::Firm(firm),
+                    (Some(firm), Some(session)) if self.has_other_firm(session, firm) => {
+                        Scope::Sessions(Vec::new())
+                    }
+                    (_, Some(session)) => Scope::Sessions(vec![session]),
+                };
                 let instruments = match symbol.map(|symbol| self.find_instrument(symbol)) {
                     None => self.get_instrument_range(),
                     Some(index) => index.map_or(0..0, |index| index..index + 1),
                 };
                 let reason = CancelReason::Operator;
-                self.start_sweep(
-                    OrderFilter { sessions, instruments, side: None, reason },
-                    requester,
-                );
+                self.start_sweep(OrderFilter { scope, instruments, side: None, reason }, requester);
             }
             OperatorAction::SetReferencePrice { symbol, price } => {
                 let is_set = self.set_reference_price(symbol, price, step)?;
@@ -209,7 +210,7 @@ impl Ledger {
             step.sink.handle_protection(step.timestamp, event);
         }
         let filter = OrderFilter {
-            sessions: Some(ended.into_iter().collect()),
+            scope: Scope::Sessions(ended),
             instruments: self.get_instrument_range(),
             side: None,
             reason: if is_revoked { CancelReason::Operator } else { CancelReason::Disconnected },
@@ -251,12 +252,12 @@ impl Ledger {
             }
             ProtectionAction::MassCancel { scope, side } => {
                 step.sink.handle_request(&applied);
-                let sessions = Some(match scope {
-                    CancelScope::Session => FxHashSet::from_iter([session]),
-                    CancelScope::Firm => self.collect_firm_sessions(firm),
-                });
+                let scope = match scope {
+                    CancelScope::Session => Scope::Sessions(vec![session]),
+                    CancelScope::Firm => Scope::Firm(firm),
+                };
                 let reason = CancelReason::MassCancel;
-                self.start_sweep(OrderFilter { sessions, instruments, side, reason }, requester);
+                self.start_sweep(OrderFilter { scope, instruments, side, reason }, requester);
             }
         }
         Ok(())
@@ -273,7 +274,7 @@ impl Ledger {
         let symbol = self.get_symbol(instrument, step.position)?;
         let found = match self.pending_skips.contains(&step.position) {
             true => Err(RejectReason::InternalError),
-            false => (step.access_book(instrument, |book| book.get_order(session, order_id))?)
+            false => (step.read_book(instrument, |book| book.get_order(session, order_id))?)
                 .ok_or(RejectReason::UnknownOrder),
         };
         step.sink
@@ -306,7 +307,7 @@ impl Ledger {
             return self.complete_request(requester, 0, step);
         }
         let filter = OrderFilter {
-            sessions: Some(self.collect_firm_sessions(firm)),
+            scope: Scope::Firm(firm),
             instruments: self.get_instrument_range(),
             side: None,
             reason: CancelReason::KillSwitch,
@@ -323,10 +324,6 @@ impl Ledger {
     ) {
         let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
         step.sink.handle_report(&report);
-    }
-
-    fn collect_firm_sessions(&self, firm: FirmId) -> FxHashSet<SessionId> {
-        self.sessions.firms.get_sessions(firm).iter().copied().collect()
     }
 
     fn get_instrument_range(&self) -> Range<InstrumentIndex> {

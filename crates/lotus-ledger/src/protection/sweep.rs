@@ -1,46 +1,35 @@
-//! Cancels many orders as one atomic command, a slice at a time.
+//! Cancels many orders as one atomic command, a step at a time.
 //!
 //! Orders are canceled by instrument, in order of listing, and within an instrument by ascending
-//! reference.
+//! reference. Only the orders of the selected owners are visited.
 //!
-//! The scan of each book and each cancel takes its own [`CommandPosition`]. If one of them panics
-//! on every replica, only that one is skipped, and the output released before it stays valid.
+//! Each book, visited or not, and each cancel takes its own [`CommandPosition`], until the owners
+//! have no order left. If one of them panics on every replica, only that one is skipped, and the
+//! output released before it stays valid.
 //!
 //! [`CommandPosition`]: crate::CommandPosition
 
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::RestingOrder;
+use lotus_book::{BookCommand, Owner, Selection};
 use lotus_types::{
-    CancelReason, OrderId, ReportKind, RequestId, Sequence, SessionId, Side, Symbol, TimeInForce,
+    CancelReason, FirmId, ReportKind, RequestId, SessionId, Side, Symbol, charge_reductions,
 };
-use rustc_hash::FxHashSet;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
-/// Scanning this many orders costs about [`SCAN_COST`] commands.
-const SCAN_LENGTH: usize = 128;
-const SCAN_COST: u32 = 4;
-/// Looking up this many sessions costs about one command.
-const SESSIONS_PER_COST: u32 = 4;
+/// Whose orders a sweep cancels.
+pub(super) enum Scope {
+    AllSessions,
+    /// The sessions that belong to this firm now.
+    Firm(FirmId),
+    Sessions(Vec<SessionId>),
+}
 
 /// Selects the orders of a sweep.
 pub(super) struct OrderFilter {
-    /// `None` selects every session.
-    pub sessions: Option<FxHashSet<SessionId>>,
+    pub scope: Scope,
     pub instruments: Range<InstrumentIndex>,
     pub side: Option<Side>,
     pub reason: CancelReason,
-}
-
-impl OrderFilter {
-    #[inline]
-    fn is_selected(&self, order: &RestingOrder) -> bool {
-        self.sessions.as_ref().is_none_or(|sessions| sessions.contains(&order.session))
-            && self.side.is_none_or(|side| side == order.side)
-            && !(self.reason == CancelReason::Disconnected
-                && order.time_in_force == TimeInForce::GoodTillCancel)
-    }
 }
 
 /// Who is told that a sweep is complete.
@@ -51,33 +40,56 @@ pub(super) enum Requester {
     Venue,
 }
 
+#[derive(Clone, Copy)]
+enum Stage {
+    /// Selects the orders of the owner with this index.
+    SelectOwner(usize),
+    /// Checks whether the owner with this index has an order left.
+    CheckOwner(usize),
+    FindBook,
+    SelectBook,
+    CancelOrders,
+    /// Discards the selected orders of a book whose position the log skips.
+    SkipOrders,
+    Complete,
+}
+
 pub(crate) struct Sweep {
-    /// Its `instruments` start at the book that is being scanned or emptied.
+    /// Its `instruments` start at the current book.
     filter: OrderFilter,
     requester: Requester,
-    /// The live orders of the selected sessions. The sweep ends early once it has canceled them all.
-    max_count: u64,
+    stage: Stage,
+    selection: Selection,
+    /// Whether the sweep passes every book, because an owner has orders that it leaves.
+    covers_all_books: bool,
     canceled_count: u64,
-    /// The cost of looking up the selected sessions, until a slice is charged for it.
-    setup_cost: u32,
-    /// `None` once the current book is scanned.
-    scan_cursor: Option<usize>,
-    selected: BinaryHeap<Reverse<(Sequence, SessionId, OrderId)>>,
 }
 
 impl Ledger {
     pub(super) fn start_sweep(&mut self, filter: OrderFilter, requester: Requester) {
-        let count_orders = |&session| u64::from(self.sessions.get_open_order_count(session));
-        let sessions = filter.sessions.as_ref();
         self.set_continuation(Continuation::Sweep(Sweep {
-            max_count: sessions.map_or(u64::MAX, |set| set.iter().map(count_orders).sum()),
+            stage: Stage::SelectOwner(0),
+            selection: Selection::default(),
+            covers_all_books: matches!(filter.scope, Scope::AllSessions),
             canceled_count: 0,
-            setup_cost: sessions.map_or(0, |set| set.len() as u32 / SESSIONS_PER_COST),
-            scan_cursor: Some(0),
-            selected: BinaryHeap::new(),
             filter,
             requester,
         }));
+    }
+
+    /// Must precede every attach that may give `session` another firm.
+    pub(crate) fn record_attach(&mut self, session: SessionId, firm: FirmId) {
+        self.has_moved_sessions |= self.has_other_firm(session, firm);
+    }
+
+    fn get_owner(&self, scope: &Scope, index: usize) -> Option<Owner> {
+        let sessions = match *scope {
+            Scope::AllSessions => return None,
+            Scope::Firm(firm) if self.has_moved_sessions => self.sessions.firms.get_sessions(firm),
+            Scope::Firm(firm) => return (index == 0).then_some(Owner::Firm(firm)),
+            Scope::Sessions(ref sessions) => sessions,
+        };
+        sessions.get(index).copied().map(Owner::Session)
     }
 
     /// Takes one step, and returns whether the sweep is complete.
@@ -85,46 +97,83 @@ impl Ledger {
         &mut self,
         sweep: &mut Sweep,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-        cost: &mut u32,
     ) -> Result<bool, ApplyError> {
-        if sweep.setup_cost > 0 {
-            *cost += std::mem::take(&mut sweep.setup_cost);
-        } else if sweep.filter.instruments.is_empty() || sweep.canceled_count >= sweep.max_count {
-            self.complete_request(sweep.requester, sweep.canceled_count, step);
-            return Ok(true);
-        } else if let Some(cursor) = sweep.scan_cursor {
-            self.scan_book(sweep, cursor, step)?;
-            *cost += SCAN_COST;
-        } else {
-            self.cancel_next_order(sweep, step)?;
-            *cost += 1;
-        }
+        let OrderFilter { ref scope, ref mut instruments, side, reason } = sweep.filter;
+        let pool = step.books.get_pool();
+        sweep.stage = match sweep.stage {
+            Stage::SelectOwner(index) => {
+                self.get_owner(scope, index).map_or(Stage::FindBook, |owner| {
+                    let (books, is_day_only) =
+                        (instruments.clone(), reason == CancelReason::Disconnected);
+                    let filter = lotus_book::OrderFilter { books, side, is_day_only };
+                    let is_added = sweep.selection.add_owner(pool, owner, &filter);
+                    Stage::SelectOwner(index + usize::from(is_added))
+                })
+            }
+            Stage::CheckOwner(index) => match self.get_owner(scope, index) {
+                Some(owner) if pool.has_selectable_orders(owner) => {
+                    sweep.covers_all_books = true;
+                    Stage::FindBook
+                }
+                Some(_) => Stage::CheckOwner(index + 1),
+                None => Stage::Complete,
+            },
+            Stage::FindBook => self.find_book(sweep, step)?,
+            Stage::SelectBook => {
+                let is_selected = !matches!(scope, Scope::AllSessions)
+                    || step.read_book(instruments.start, |book| sweep.selection.add_book(book))?;
+                step.position.offset += u32::from(is_selected);
+                if is_selected { Stage::CancelOrders } else { Stage::SelectBook }
+            }
+            Stage::CancelOrders | Stage::SkipOrders
+                if sweep.selection.get_next_book() != Some(instruments.start) =>
+            {
+                instruments.start += 1;
+                Stage::FindBook
+            }
+            Stage::CancelOrders => {
+                self.cancel_next_order(sweep, step)?;
+                Stage::CancelOrders
+            }
+            Stage::SkipOrders => {
+                sweep.selection.take_order(pool);
+                Stage::SkipOrders
+            }
+            Stage::Complete => {
+                self.complete_request(sweep.requester, sweep.canceled_count, step);
+                return Ok(true);
+            }
+        };
         Ok(false)
     }
 
-    fn scan_book(
+    /// Passes the books in which nothing is selected or skipped.
+    fn find_book(
         &mut self,
-        Sweep { filter, scan_cursor, selected, .. }: &mut Sweep,
-        cursor: usize,
+        Sweep { filter, selection, covers_all_books, .. }: &mut Sweep,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let instrument = filter.instruments.start;
-        let symbol = self.get_symbol(instrument, step.position)?;
-        *scan_cursor = None;
-        if !self.skip_if_declared(instrument, step)? {
-            *scan_cursor = step.access_book(instrument, |book| {
-                book.scan_orders(cursor, SCAN_LENGTH, |order| {
-                    if filter.is_selected(order)
-                        && !(filter.reason == CancelReason::Disconnected
-                            && self.sessions.exempt_orders.contains_order(symbol, order))
-                    {
-                        selected.push(Reverse((order.reference, order.session, order.order_id)));
-                    }
-                })
-            })?;
-        }
-        step.position.offset += u32::from(scan_cursor.is_none());
-        Ok(())
+    ) -> Result<Stage, ApplyError> {
+        charge_reductions(1);
+        let Range { start, end } = filter.instruments;
+        let target = match (selection.get_next_book(), &filter.scope) {
+            (Some(instrument), _) => instrument,
+            (None, Scope::AllSessions) => start,
+            (None, _) if *covers_all_books => end,
+            (None, _) => return Ok(Stage::CheckOwner(0)),
+        };
+        let skips = self.pending_skips.iter().filter(|skip| skip.index == step.position.index);
+        let distances = skips.filter_map(|skip| skip.offset.checked_sub(step.position.offset));
+        let distance = distances.fold(target - start, u32::min);
+        step.position.offset += distance;
+        filter.instruments.start += distance;
+        Ok(if filter.instruments.is_empty() {
+            Stage::Complete
+        } else if self.skip_if_declared(filter.instruments.start, step)? {
+            step.position.offset += 1;
+            Stage::SkipOrders
+        } else {
+            Stage::SelectBook
+        })
     }
 
     fn cancel_next_order(
@@ -132,18 +181,16 @@ impl Ledger {
         sweep: &mut Sweep,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let instrument = sweep.filter.instruments.start;
-        let Some(Reverse((_, session, order_id))) = sweep.selected.pop() else {
-            sweep.filter.instruments.start += 1;
-            sweep.scan_cursor = Some(0);
-            return Ok(());
-        };
+        let (instrument, reason) = (sweep.filter.instruments.start, sweep.filter.reason);
+        let symbol = self.get_symbol(instrument, step.position)?;
+        let order = sweep.selection.take_order(step.books.get_pool()).filter(|order| {
+            reason != CancelReason::Disconnected
+                || !self.sessions.exempt_orders.contains_order(symbol, order)
+        });
+        let Some(order) = order else { return Ok(()) };
         if !self.skip_if_declared(instrument, step)? {
-            self.events.clear();
-            step.access_book(instrument, |book| {
-                book.cancel_order(session, order_id, sweep.filter.reason, &mut self.events)
-            })?;
-            self.publish_events(self.get_symbol(instrument, step.position)?, RequestId(0), step);
+            self.send_command(instrument, BookCommand::Cancel(&order, reason), step)?;
+            self.publish_events(symbol, RequestId(0), step);
             sweep.canceled_count += 1;
         }
         step.position.offset += 1;

@@ -99,7 +99,10 @@ impl Applier {
                     live_target: None,
                 },
                 now,
-                |order_id| self.partition.owners.contains_order(instrument, session, order_id),
+                |order_id| {
+                    self.read_book(instrument, |book| book.contains_order(session, order_id))
+                        == Some(true)
+                },
             );
         });
     }

@@ -12,7 +12,8 @@ use super::state::{PartitionState, Progress};
 use super::streams::Streams;
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::status::PartitionPhase;
-use lotus_ledger::{ApplyError, Command, CommandPosition, Ledger};
+use lotus_book::{BookHead, BookRef};
+use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
@@ -28,6 +29,8 @@ enum Phase {
     /// The rebuild found a gap in the history, and is repeated at this time.
     AwaitingHistory(Time),
     AwaitingSkip(SkipWait),
+    /// These books have yet to reach their owners.
+    Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>),
     Running(Box<PartitionState>),
 }
 
@@ -98,6 +101,15 @@ impl Applier {
 
     pub(super) fn get_ledger(&self) -> Option<&Ledger> {
         Some(&self.get_state()?.ledger)
+    }
+
+    #[inline]
+    pub(super) fn read_book<R>(
+        &self,
+        index: InstrumentIndex,
+        read: impl FnOnce(BookRef) -> R,
+    ) -> Option<R> {
+        self.partition.owners.read_book(&self.get_state()?.pool, index, read)
     }
 
     pub(crate) fn capture_history(&self) -> Option<History> {
@@ -219,32 +231,39 @@ impl Applier {
             return None;
         };
         let had_rules = self.market.has_rules();
-        let deadline = self.market.poll(&state.ledger, &self.partition, now);
+        let deadline = self.market.poll(state, &self.partition, now);
         if !had_rules {
             self.propose_fences();
         }
         deadline
     }
 
+    /// Stops, and frees the state in a background job.
+    fn discard_state(&mut self) {
+        let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
+            Phase::Running(state) => Box::new((state.ledger, state.pool, state.reports)),
+            Phase::Installing(rebuilt, books) => Box::new((rebuilt, books)),
+            _ => return,
+        };
+        let Partition { system, id, applier, .. } = &*self.partition;
+        drop(
+            system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), move || drop(discarded)),
+        );
+    }
+
     fn start_rebuild(&mut self) {
         self.stop_serving();
+        self.discard_state();
         self.has_caught_up = false;
         self.replays.reset(&self.partition);
         let Partition { group, system, applier, options, hash_seed, .. } = &*self.partition;
         group.set_eligible(false);
         let log = LogView::capture(group, group.get_commit_index());
         let (last_index, options, hash_seed) = (log.get_last_index(), *options, *hash_seed);
-        let discarded = match std::mem::replace(&mut self.phase, Phase::Stopped) {
-            Phase::Running(state) => Some((state.ledger, state.reports)),
-            _ => None,
-        };
         let job = system.spawn_job(
             JobQueue::Rebuild(self.partition.id.0),
             applier.get_waker(),
-            move || {
-                drop(discarded);
-                rebuild_partition(&log, &options, hash_seed)
-            },
+            move || rebuild_partition(&log, &options, hash_seed),
         );
         self.phase = Phase::Rebuilding(job, last_index);
     }
@@ -254,9 +273,10 @@ impl Applier {
         let Some(result) = job.try_take() else { return Ok(()) };
         let partition = &self.partition;
         match result.map_err(ExitReason::from_error)? {
-            Ok(rebuilt) => {
+            Ok(mut rebuilt) => {
                 partition.last_failure.set(None);
-                self.phase = Phase::Running(Box::new(PartitionState::install(rebuilt, partition)));
+                let books = std::mem::take(&mut rebuilt.replay.books.heads);
+                self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter());
             }
             Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
                 if partition.last_failure.replace(Some(position)) == Some(position) {
@@ -278,7 +298,24 @@ impl Applier {
         Ok(())
     }
 
+    #[cold]
+    fn install_books(&mut self, context: &mut Context<Self>) {
+        let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
+        let Phase::Installing(rebuilt, mut books) = phase else { return self.phase = phase };
+        while !self.partition.system.should_yield() {
+            let Some(book) = books.next() else {
+                return self.phase = Phase::Running(Box::new(PartitionState::new(*rebuilt)));
+            };
+            self.partition.install_book(book);
+        }
+        self.phase = Phase::Installing(rebuilt, books);
+        context.set_timer(context.get_time());
+    }
+
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
+        if matches!(self.phase, Phase::Installing(..)) {
+            self.install_books(context);
+        }
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
         let result = state.apply_slice(partition, &mut self.streams);
@@ -297,6 +334,8 @@ impl Applier {
                     context.set_timer(time);
                 }
                 if progress == Progress::Behind {
+                    context.wake();
+                } else if progress == Progress::InsideCommand {
                     // A timer in the past fires in the next turn, after the sockets were served.
                     context.set_timer(context.get_time());
                 } else if !std::mem::replace(&mut self.has_caught_up, true) {
@@ -308,10 +347,10 @@ impl Applier {
                 }
             }
             Err(ApplyError::BookFailed(position)) => {
-                // The owner has exited, and the supervisor restarts this process with it.
+                // The owner has exited, and this process exits with it.
                 partition.last_failure.set(Some(position));
                 self.stop_serving();
-                self.phase = Phase::Stopped;
+                self.discard_state();
             }
             Err(error @ ApplyError::Malformed(_)) => return Err(partition.stop_node(&error.into())),
         }
@@ -350,5 +389,6 @@ impl Process for Applier {
 
     fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
         self.streams.abort_all();
+        self.discard_state();
     }
 }

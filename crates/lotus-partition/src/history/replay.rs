@@ -3,6 +3,8 @@
 use super::{HistoryError, LogView};
 use lotus_journal::Archive;
 use lotus_ledger::{Ledger, OutputSink, Replay};
+use lotus_runtime::SLICE_REDUCTIONS;
+use lotus_types::get_reduction_count;
 use std::ops::ControlFlow;
 
 /// Loads the latest state that `is_early_enough`, which must be monotonic, among those from which
@@ -69,11 +71,12 @@ pub(crate) fn apply_log_slices<S: OutputSink>(
     sink: &mut S,
     mut should_continue: impl FnMut(&Ledger, &mut S) -> bool,
 ) -> Result<(), HistoryError> {
-    const SLICE_COST: u32 = 1024;
     let Replay { ledger, books, .. } = replay;
     log.visit_entries(ledger.applied_index + 1, |entry| {
         while ledger.applied_index < entry.index {
-            ledger.apply_entry_slice(entry.index, &entry.data, books, sink, SLICE_COST)?;
+            let slice_end = get_reduction_count() + SLICE_REDUCTIONS;
+            let should_yield = || get_reduction_count() >= slice_end;
+            ledger.apply_entry_slice(entry.index, &entry.data, books, sink, should_yield)?;
             if !should_continue(ledger, sink) {
                 return Ok(ControlFlow::Break(()));
             }

@@ -1,11 +1,13 @@
-//! Hash index from an order's key to its slot. A lookup reads one cache line, which can be
+//! Hash index from a key to its slot. A lookup reads one cache line, which can be
 //! prefetched, and growth never rehashes more than one bucket.
 //!
 //! Buckets are added one at a time by linear hashing: with `n` buckets and `2^k` the next power of
 //! two, a hash selects bucket `hash mod 2^k`, or `hash mod 2^(k-1)` if that one does not exist yet.
 
 use crate::arena::{Arena, NIL, Slot};
+use foldhash::quality::FixedState;
 use lotus_types::prefetch;
+use std::hash::BuildHasher;
 use wide::u32x8;
 
 const LANE_COUNT: usize = 7;
@@ -68,7 +70,7 @@ impl Slot for Bucket {
     }
 }
 
-pub struct OrderIndex {
+pub struct HashIndex {
     /// The first bucket of each chain. None is ever removed.
     buckets: Arena<Bucket>,
     /// None of those in a chain is empty.
@@ -76,17 +78,33 @@ pub struct OrderIndex {
     /// `2^k - 1`.
     bucket_mask: u32,
     entry_count: usize,
+    hasher: FixedState,
 }
 
-impl OrderIndex {
-    pub fn new() -> Self {
+impl HashIndex {
+    pub fn new(hash_seed: u64) -> Self {
         let mut buckets = Arena::new();
         buckets.insert(Bucket::EMPTY);
-        Self { buckets, overflow_buckets: Arena::new(), bucket_mask: 0, entry_count: 0 }
+        Self {
+            buckets,
+            overflow_buckets: Arena::new(),
+            bucket_mask: 0,
+            entry_count: 0,
+            hasher: FixedState::with_seed(hash_seed),
+        }
     }
 
-    pub fn get_entry_count(&self) -> usize {
-        self.entry_count
+    #[inline(always)]
+    pub fn compute_hash(&self, low: u64, high: u64) -> u32 {
+        self.hasher.hash_one(u128::from(high) << 64 | u128::from(low)) as u32
+    }
+
+    /// Returns a slot that is likely to be the one with `hash`, or [`NIL`].
+    #[inline(always)]
+    pub fn guess_slot(&self, hash: u32) -> u32 {
+        let bucket = &self.buckets[self.select_bucket(hash)];
+        let lane = bucket.match_lanes(hash | OCCUPIED_BIT).trailing_zeros();
+        bucket.slots.get(lane as usize).copied().unwrap_or(NIL)
     }
 
     #[inline(always)]
@@ -206,7 +224,7 @@ mod tests {
     #[test]
     fn finds_colliding_entries_through_splits_and_removals() {
         let compute_hash = |slot: u32| slot % 5 * 12;
-        let mut index = OrderIndex::new();
+        let mut index = HashIndex::new(0);
         (0..500).for_each(|slot| index.insert_slot(compute_hash(slot), slot));
         (100..400).for_each(|slot| index.remove_slot(compute_hash(slot), slot));
 

@@ -1,0 +1,131 @@
+//! The messages through which a book's owner changes it. Each does a bounded amount of work, if
+//! its [`Preparation`] has run.
+
+use crate::fill_check::FillQuery;
+use crate::{Book, BookHead, Event, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder};
+use lotus_types::{
+    Action, BookControl, CancelReason, Instrument, Origin, RejectReason, Side, TimeInForce,
+    TradingPhase, charge_reductions,
+};
+use std::ops::DerefMut;
+
+/// One change of a book.
+#[derive(Debug)]
+pub enum BookCommand<'a> {
+    /// Applies a member's action. An order pauses after [`MATCH_STEP_LENGTH`](crate::MATCH_STEP_LENGTH)
+    /// events. Its match must then be continued or abandoned before any other change.
+    Apply(&'a Origin, &'a Action),
+    /// Trades the paused order until it is complete or pauses again.
+    ContinueMatch,
+    /// Cancels the remainder of the paused order.
+    AbandonMatch,
+    /// Applies an operation of the venue.
+    Control(&'a BookControl),
+    /// Changes the tick and lot size.
+    SetInstrument(&'a Instrument),
+    /// Cancels an order for the venue.
+    Cancel(&'a SelectedOrder, CancelReason),
+    /// Cancels up to this many day orders, and advances the cursor.
+    Expire(&'a mut ExpiryCursor, usize),
+    /// Makes up to this many trades of an uncross, and changes the phase after the last.
+    ChangePhase(&'a mut PhaseChange, usize),
+    /// Takes one step of a preparation, which must be completed before any change in the pool.
+    Prepare(&'a Preparation),
+    /// Fault injection: panics.
+    Poison,
+}
+
+/// Work that a command would otherwise have to do at once. It only fills caches, so it changes
+/// neither the book nor the outcome of any command.
+#[derive(Clone, Copy, Debug)]
+pub enum Preparation {
+    /// For an action for which [`is_required`](Self::is_required) holds.
+    Action(Origin, Action),
+    /// For an auction price.
+    Auction,
+    /// For the expiry from this cursor.
+    Expiry(ExpiryCursor),
+}
+
+impl Preparation {
+    /// Returns whether `action`, or its risk check, may read level totals.
+    #[inline]
+    pub fn is_required(action: &Action) -> bool {
+        matches!(
+            action,
+            Action::New { time_in_force: TimeInForce::FillOrKill, .. }
+                | Action::New { price: None, side: Side::Buy, .. }
+        )
+    }
+}
+
+/// The outcome of a [`BookCommand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BookReply {
+    /// Nothing is left to do.
+    Complete,
+    /// The operation needs another step.
+    Paused,
+    /// The action changed nothing.
+    Rejected(RejectReason),
+}
+
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Applies `command` and appends its events.
+    #[inline(always)]
+    pub fn handle_command(&mut self, command: BookCommand, events: &mut Vec<Event>) -> BookReply {
+        let mut is_complete = true;
+        match command {
+            BookCommand::Apply(origin, action) => {
+                if let Err(reason) = self.start_action(*origin, action, events) {
+                    return BookReply::Rejected(reason);
+                }
+                is_complete = !self.has_paused_match();
+            }
+            BookCommand::ContinueMatch => {
+                self.continue_match(events);
+                is_complete = !self.has_paused_match();
+            }
+            BookCommand::AbandonMatch => self.abandon_match(events),
+            BookCommand::Control(control) => self.apply_control(*control, events),
+            BookCommand::SetInstrument(instrument) => self.set_instrument(*instrument),
+            BookCommand::Cancel(order, reason) => self.cancel_selected_order(order, reason, events),
+            BookCommand::Expire(cursor, limit) => {
+                let next_cursor = self.expire_orders(*cursor, limit, events);
+                (*cursor, is_complete) = (next_cursor.unwrap_or_default(), next_cursor.is_none());
+            }
+            BookCommand::ChangePhase(change, max_trade_count) => {
+                is_complete = self.continue_phase_change(change, max_trade_count, events);
+            }
+            BookCommand::Prepare(preparation) => is_complete = self.prepare(preparation),
+            BookCommand::Poison => panic!("fault injection: poisoned command"),
+        }
+        if is_complete { BookReply::Complete } else { BookReply::Paused }
+    }
+
+    /// Takes one step, and returns whether `preparation` is complete.
+    #[inline(never)]
+    pub(crate) fn prepare(&mut self, preparation: &Preparation) -> bool {
+        charge_reductions(1);
+        match *preparation {
+            Preparation::Action(
+                origin,
+                Action::New { side, price: limit, quantity, time_in_force, options, .. },
+            ) => {
+                let needs_check = time_in_force == TimeInForce::FillOrKill
+                    && self.get_phase() == TradingPhase::Continuous;
+                let query = FillQuery { origin, side, limit, quantity, options };
+                (limit.is_some() || side == Side::Sell || self.store.refresh_sums(Side::Sell))
+                    && (!needs_check || self.check_fill(query).is_some())
+            }
+            Preparation::Action(..) => true,
+            Preparation::Auction => {
+                let best_bid = self.get_best_price(Side::Buy);
+                let is_crossed = best_bid.is_some() && self.store.is_crossing(Side::Buy, best_bid);
+                !is_crossed
+                    || self.store.refresh_sums(Side::Buy) && self.store.refresh_sums(Side::Sell)
+            }
+            Preparation::Expiry(cursor) => self.seek_cursor(cursor).is_some(),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Yields chosen orders by book and ascending reference, in steps of bounded cost.
+
+use crate::owners::{GroupKey, LIST_TAG, Owner, create_group_key};
+use crate::pool::{BookIndex, OrderPool, VISITS_PER_STEP};
+use crate::{BookRef, RestingOrder};
+use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// Which of an owner's orders to select.
+#[derive(Clone, Debug)]
+pub struct OrderFilter {
+    /// The books.
+    pub books: Range<BookIndex>,
+    /// `None` selects both sides.
+    pub side: Option<Side>,
+    /// Whether good-till-cancel orders are left out.
+    pub is_day_only: bool,
+}
+
+/// A resting order. It is valid until that order changes.
+#[derive(Clone, Copy, Debug)]
+pub struct SelectedOrder {
+    /// The order's owner.
+    pub session: SessionId,
+    /// The owner's name for it.
+    pub order_id: OrderId,
+    pub(crate) slot: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Run {
+    book: BookIndex,
+    reference: Sequence,
+    slot: u32,
+    /// Whether the rest of the order's group is selected too.
+    is_group: bool,
+}
+
+impl Run {
+    #[inline]
+    fn new(pool: &OrderPool, slot: u32, is_group: bool) -> Self {
+        let order = &pool.orders[slot];
+        Self { book: order.book, reference: order.reference, slot, is_group }
+    }
+}
+
+/// A set of orders. While it is in use, only orders that it has yielded may change.
+#[derive(Default)]
+pub struct Selection {
+    runs: BTreeSet<Run>,
+    /// The groups that the unfinished [`add_owner`](Self::add_owner) has yet to add.
+    key_ranges: Vec<Range<GroupKey>>,
+    /// Where the unfinished [`add_book`](Self::add_book) continues.
+    next_order: Option<RestingOrder>,
+}
+
+impl Selection {
+    /// Takes one step in adding orders of `owner`. It must be repeated until it returns true.
+    pub fn add_owner(&mut self, pool: &mut OrderPool, owner: Owner, filter: &OrderFilter) -> bool {
+        if self.key_ranges.is_empty() {
+            if !pool.owners.group_orders(&mut pool.orders, owner) {
+                return false;
+            }
+            let classes = [Side::Buy, Side::Sell].map(|side| [(side, true), (side, false)]);
+            for &class @ (side, is_day) in classes.as_flattened() {
+                if filter.side.unwrap_or(side) == side && (is_day || !filter.is_day_only) {
+                    let get_key = |book| create_group_key(owner, class, book);
+                    self.key_ranges.push(get_key(filter.books.start)..get_key(filter.books.end));
+                }
+            }
+        }
+        let keys = self.key_ranges.pop().expect("every filter selects a class");
+        let mut groups = pool.owners.iterate_groups(keys.clone());
+        let first_groups = groups.by_ref().take(VISITS_PER_STEP);
+        self.runs.extend(first_groups.map(|(_, slot)| Run::new(pool, slot, true)));
+        self.key_ranges.extend(groups.next().map(|(key, _)| key..keys.end));
+        self.key_ranges.is_empty()
+    }
+
+    /// Takes one step in adding every order of `book`. It must be repeated until it returns true.
+    pub fn add_book(&mut self, book: BookRef<'_>) -> bool {
+        let mut orders = book.iterate_orders_from(self.next_order).fuse();
+        for order in orders.by_ref().take(VISITS_PER_STEP) {
+            charge_reductions(3);
+            let slot = book.store.find_position(&order).expect("the order rests");
+            self.runs.insert(Run::new(book.store.pool, slot, false));
+        }
+        self.next_order = orders.next();
+        self.next_order.is_none()
+    }
+
+    /// Returns the book of the next order.
+    #[inline]
+    pub fn get_next_book(&self) -> Option<BookIndex> {
+        self.runs.first().map(|run| run.book)
+    }
+
+    /// Removes the next order from the selection.
+    #[inline]
+    pub fn take_order(&mut self, pool: &OrderPool) -> Option<SelectedOrder> {
+        charge_reductions(1);
+        let Run { slot, is_group, .. } = self.runs.pop_first()?;
+        let order = &pool.orders[slot];
+        if is_group && order.owner_next < LIST_TAG {
+            self.runs.insert(Run::new(pool, order.owner_next, true));
+            pool.prefetch_removal(order.owner_next);
+        }
+        Some(SelectedOrder { session: order.session, order_id: order.order_id, slot })
+    }
+}
+
+impl OrderPool {
+    /// Returns whether `owner` has an order that rested when a [`Selection`] last added `owner`.
+    pub fn has_selectable_orders(&self, owner: Owner) -> bool {
+        self.owners.has_orders(owner)
+    }
+}

@@ -1,0 +1,154 @@
+//! Times a ledger on the book benchmark's flow, over 4,000 books with 2 million resting orders, and
+//! on its longest commands. Run it with `cargo bench -p lotus-ledger [-- flow,sweeps]`.
+
+#[allow(dead_code, reason = "the book benchmark uses the rest")]
+#[path = "../../lotus-book/benches/flow/workload.rs"]
+mod workload;
+
+use lotus_ledger::encoding::Item;
+use lotus_ledger::*;
+use lotus_types::*;
+use std::hint::black_box;
+use std::time::Instant;
+use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, generate_workload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MARKET: Shape = Shape { book_count: 4000, depth: 500, tick_range: 200.0 };
+const OPERATION_COUNT: usize = 2_000_000;
+const SESSION_COUNT: u32 = 1000;
+const RUN_COUNT: usize = 3;
+
+#[derive(Default)]
+struct Sink {
+    digest: Digest,
+    event_count: u64,
+}
+
+impl OutputSink for Sink {
+    #[inline(always)]
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.digest.add_report(black_box(routed).report.kind);
+    }
+
+    #[inline(always)]
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        black_box(message);
+        self.event_count += 1;
+    }
+}
+
+fn create_request(session: SessionId, instrument: InstrumentIndex, action: Action) -> Command {
+    Command::Request(RequestCommand {
+        session,
+        session_epoch: 1,
+        gateway_epoch: 1,
+        request_id: RequestId(1 << 20),
+        instrument,
+        action,
+        previous_order_ids: Box::default(),
+        label: None,
+    })
+}
+
+fn encode_entry(commands: impl IntoIterator<Item = Command>) -> Vec<u8> {
+    let mut data =
+        postcard::to_stdvec(&EntryHeader::Commands { timestamp: Timestamp(1 << 60) }).unwrap();
+    commands.into_iter().for_each(|command| command.append_to(&mut data));
+    data
+}
+
+fn encode_operations(operations: &[Operation]) -> Vec<u8> {
+    encode_entry(operations.iter().map(|operation| {
+        create_request(operation.session, operation.book.into(), operation.action)
+    }))
+}
+
+/// Returns nanoseconds. Each entry is committed only after the previous one is applied.
+#[inline(never)]
+fn apply_entries(replay: &mut Replay, sink: &mut Sink, entries: &[Vec<u8>]) -> f64 {
+    let (Replay { ledger, books, .. }, start) = (replay, Instant::now());
+    for entry in entries {
+        ledger.apply_entry(ledger.applied_index + 1, entry, books, sink).unwrap();
+    }
+    start.elapsed().as_nanos() as f64
+}
+
+fn create_replay() -> Replay {
+    let listings = (0..MARKET.book_count).map(|index| {
+        let instrument = Instrument { symbol: format!("S{index}").parse().unwrap(), ..INSTRUMENT };
+        Command::List(Listing { instrument, partition_count: 1 })
+    });
+    let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
+    let attaches = (0..SESSION_COUNT).map(|id| {
+        let (session, firm) = (SessionId(id), FirmId(id));
+        Command::Format1Attach(Attach { session, firm, gateway, login, policy: false })
+    });
+    let setup = listings.chain([Command::Fence { gateway, nonce: 1 }]).chain(attaches);
+    apply_entries(&mut replay, &mut Sink::default(), &[encode_entry(setup)]);
+    replay
+}
+
+/// Returns nanoseconds per request. `callgrind --toggle-collect='*time_requests'` counts only this.
+#[inline(never)]
+fn time_requests(replay: &mut Replay, sink: &mut Sink, entries: &[Vec<u8>]) -> f64 {
+    apply_entries(replay, sink, entries) / OPERATION_COUNT as f64
+}
+
+fn time_flow(workload: &Workload, entry_length: usize) -> f64 {
+    let (mut replay, mut sink) = (create_replay(), Sink::default());
+    apply_entries(&mut replay, &mut sink, &[encode_operations(&workload.preload)]);
+    let entries: Vec<_> = workload.operations.chunks(entry_length).map(encode_operations).collect();
+    let duration = time_requests(&mut replay, &mut sink, &entries);
+    assert_eq!(sink.digest, workload.expected, "the ledger gave wrong answers");
+    duration
+}
+
+fn create_order(id: u64, side: Side, price: u64, quantity: u64, display_quantity: u32) -> Action {
+    Action::New {
+        order_id: OrderId(id),
+        side,
+        price: Some(Price(price * INSTRUMENT.tick_size.0)),
+        quantity: Quantity(quantity),
+        time_in_force: TimeInForce::Day,
+        options: OrderOptions { display_quantity, ..OrderOptions::NONE },
+    }
+}
+
+/// Returns the nanoseconds per event of `action` after `orders`.
+fn time_sweep(orders: impl Iterator<Item = Action>, action: Action, event_count: u64) -> f64 {
+    let (mut replay, mut sink) = (create_replay(), Sink::default());
+    let create_command = |action| create_request(SessionId(0), 0, action);
+    apply_entries(&mut replay, &mut Sink::default(), &[encode_entry(orders.map(create_command))]);
+    let duration = apply_entries(&mut replay, &mut sink, &[encode_entry([create_command(action)])]);
+    assert_eq!(sink.event_count, event_count);
+    duration / event_count as f64
+}
+
+fn print_runs(name: &str, time_run: impl Fn() -> f64) {
+    println!("{name}: {:.0?}", [(); RUN_COUNT].map(|()| time_run()));
+}
+
+fn main() {
+    let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let is_selected = |name| filter.as_ref().is_none_or(|filter| filter.contains(name));
+    if is_selected("flow") {
+        let workload = generate_workload(MARKET, OPERATION_COUNT, 1);
+        for length in [1, 4, 64] {
+            let name = format!("ns per request, entries of {length}");
+            print_runs(&name, || time_flow(&workload, length));
+        }
+    }
+    if is_selected("sweeps") {
+        print_runs("ns per event, mass cancel of 1,000,000 orders", || {
+            let create_offer = |id| create_order(id, Side::Sell, 1 + id * 7919 % 5000, 1, 0);
+            let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
+            time_sweep((0..1_000_000).map(create_offer), Action::Protection(action), 1_000_000)
+        });
+        print_runs("ns per event, sweep of 100,000 icebergs", || {
+            let icebergs = (1..=100_000).map(|id| create_order(id, Side::Sell, 1, 100, 1));
+            time_sweep(icebergs, create_order(0, Side::Buy, 1, 10_000_000, 0), 19_900_001)
+        });
+    }
+}

@@ -1,0 +1,80 @@
+//! How a ledger reaches the books of its instruments.
+
+use crate::InstrumentIndex;
+use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
+use lotus_types::Instrument;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// The books of one partition, by [`InstrumentIndex`].
+pub trait Books {
+    /// Adds an empty book with the next index.
+    fn add_book(&mut self, instrument: Instrument);
+
+    /// Returns the memory that the books share. No book can be changed through it.
+    fn get_pool(&mut self) -> &mut OrderPool;
+
+    /// Starts loading a book's own fields into the CPU cache.
+    fn prefetch_book(&self, index: InstrumentIndex);
+
+    /// Reads a book. Returns `None` if `read` panicked or the book's owner is down.
+    fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R>;
+
+    /// Has a book's owner handle `command`. Returns `None` if it panicked or is down.
+    fn send_command(
+        &mut self,
+        index: InstrumentIndex,
+        command: BookCommand,
+        events: &mut Vec<Event>,
+    ) -> Option<BookReply>;
+}
+
+/// Books that no process owns.
+pub struct PlainBooks {
+    /// Indexed by [`InstrumentIndex`].
+    pub heads: Vec<BookHead>,
+    /// Their orders.
+    pub pool: OrderPool,
+}
+
+impl PlainBooks {
+    /// Returns the book of a listed instrument.
+    pub fn get_book(&self, index: InstrumentIndex) -> BookRef<'_> {
+        Book::open(&self.heads[index as usize], &self.pool)
+    }
+
+    /// Returns the books in order of listing.
+    pub fn iterate_books(&self) -> impl Iterator<Item = BookRef<'_>> {
+        self.heads.iter().map(|head| Book::open(head, &self.pool))
+    }
+}
+
+impl Books for PlainBooks {
+    fn add_book(&mut self, instrument: Instrument) {
+        self.heads.push(BookHead::new(instrument, &mut self.pool));
+    }
+
+    #[inline]
+    fn get_pool(&mut self) -> &mut OrderPool {
+        &mut self.pool
+    }
+
+    #[inline]
+    fn prefetch_book(&self, index: InstrumentIndex) {
+        lotus_types::prefetch(&self.heads[index as usize]);
+    }
+
+    fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R> {
+        catch_unwind(AssertUnwindSafe(|| read(self.get_book(index)))).ok()
+    }
+
+    #[inline(always)]
+    fn send_command(
+        &mut self,
+        index: InstrumentIndex,
+        command: BookCommand,
+        events: &mut Vec<Event>,
+    ) -> Option<BookReply> {
+        let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
+        catch_unwind(AssertUnwindSafe(|| book.handle_command(command, events))).ok()
+    }
+}

@@ -1,0 +1,85 @@
+//! The last command of a trading day, in steps of bounded cost.
+
+use crate::itch::Restatement;
+use crate::{ApplyError, Books, Ledger, OutputSink, Step};
+use lotus_types::{DayBoundary, FirmId, TradingPhase, charge_reductions};
+use std::ops::Bound;
+
+const SESSIONS_PER_STEP: usize = 64;
+
+pub(crate) struct DayEnd {
+    restatement: Restatement,
+    /// The last firm in `report_counts`.
+    counted_firm: Bound<FirmId>,
+    /// The number of each firm's last drop copy, in order of firm id.
+    report_counts: Vec<u64>,
+    /// How many sessions of the next firm are in `report_number_sum`.
+    session_count: usize,
+    report_number_sum: u64,
+}
+
+impl DayEnd {
+    pub fn new(restatement: Restatement) -> Self {
+        Self {
+            restatement,
+            counted_firm: Bound::Unbounded,
+            report_counts: Vec::new(),
+            session_count: 0,
+            report_number_sum: 0,
+        }
+    }
+}
+
+impl Ledger {
+    /// Takes one step. After the last it marks the day boundary and returns true.
+    pub(crate) fn continue_day_end(
+        &mut self,
+        day_end: &mut DayEnd,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        if let Some(instrument) = day_end.restatement.find_instrument(self.instruments.len()) {
+            step.read_book(instrument, |book| {
+                day_end.restatement.apply_step(&mut self.itch, book, step.timestamp)
+            })?;
+            return Ok(false);
+        } else if !self.count_firm_reports(day_end) {
+            return Ok(false);
+        }
+        let ending = self.trading_day.ending.take().expect("only a day's end has a restatement");
+        let boundary = DayBoundary {
+            day_number: ending.day_number,
+            index: step.position.index,
+            timestamp: step.timestamp,
+            feed_number: self.feed_number,
+            report_count: self.sessions.get_report_count(),
+        };
+        self.trading_day.boundaries.push(boundary);
+        self.protection.risk.reset_traded_notionals();
+        charge_reductions(day_end.report_counts.len() / 2);
+        for (firm, &count) in self.sessions.firms.0.values_mut().zip(&day_end.report_counts) {
+            firm.earlier_report_count = count;
+        }
+        step.sink.handle_day_end(&boundary);
+        self.finish_market_command(TradingPhase::Closed, step);
+        Ok(true)
+    }
+
+    /// Takes one step in filling `report_counts`, and returns whether it has every firm.
+    fn count_firm_reports(&self, day_end: &mut DayEnd) -> bool {
+        let mut firms = self.sessions.firms.0.range((day_end.counted_firm, Bound::Unbounded));
+        let Some((&firm_id, firm)) = firms.next() else { return true };
+        for &session in firm.sessions[day_end.session_count..].iter().take(SESSIONS_PER_STEP) {
+            charge_reductions(1);
+            let number = self.sessions.get_last_report_number(session);
+            day_end.report_number_sum = day_end.report_number_sum.wrapping_add(number);
+            day_end.session_count += 1;
+        }
+        if day_end.session_count == firm.sessions.len() {
+            charge_reductions(1);
+            let sum = std::mem::take(&mut day_end.report_number_sum);
+            day_end.report_counts.push(firm.report_offset.wrapping_add(sum));
+            (day_end.counted_firm, day_end.session_count) = (Bound::Excluded(firm_id), 0);
+        }
+        false
+    }
+}
