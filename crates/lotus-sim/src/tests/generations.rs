@@ -1,6 +1,8 @@
 //! Two replicas lose acknowledged entries while the gateway and the clients keep running.
 
 use super::scenarios::*;
+use crate::fault::Fault;
+use crate::market::{OVERNIGHT, create_calendar};
 use crate::market_data::MarketDataPlan;
 use crate::node::Damage;
 use crate::plan::Plan;
@@ -33,13 +35,21 @@ fn lose_history(
 ) -> Result<Vec<String>, Vec<String>> {
     simulation.start_fault(&create_kill(&[third]));
     script(simulation)?;
-    let nodes = [leader, successor];
+    force_recovery(simulation, [leader, successor], &create_kill(&[third]))
+}
+
+/// Wipes `nodes`, ends the survivor's `fault`, forces the recovery, and returns the clients' events.
+fn force_recovery(
+    simulation: &mut Simulation,
+    nodes: [usize; 2],
+    fault: &Fault,
+) -> Result<Vec<String>, Vec<String>> {
     simulation.start_fault(&create_kill(&nodes));
     nodes.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Wipe));
     simulation.end_fault(&create_kill(&nodes));
-    simulation.end_fault(&create_kill(&[third]));
+    simulation.end_fault(fault);
     simulation.wait_until(5 * SECOND, |simulation| {
-        let is_forced = simulation.nodes[leader].force_recovery(PARTITION, simulation.now);
+        let is_forced = simulation.nodes[nodes[0]].force_recovery(PARTITION, simulation.now);
         is_forced.then_some(()).ok_or("the replica cannot be forced".to_owned())
     })?;
     let (end_time, mut events) = (simulation.now + 3 * SECOND, Vec::new());
@@ -117,6 +127,32 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
         );
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
+}
+
+#[test]
+fn keeps_a_recovered_market_closed_against_the_schedule_until_an_operator_sets_a_phase() {
+    let set_calendar = |plan: &mut Plan| {
+        let list_transitions = |second| (second * SECOND..).step_by(100_000_000).zip(OVERNIGHT);
+        plan.market.calendar =
+            Some(create_calendar([10, 14].into_iter().flat_map(list_transitions)));
+    };
+    let violations = run_script(0, set_calendar, |simulation, roles| {
+        let get_phase =
+            |simulation: &Simulation| simulation.get_market_status(PARTITION).unwrap().phase;
+        lose_history(simulation, roles, |_| Ok(()))?;
+        assert!(simulation.now < 10 * SECOND);
+
+        while simulation.now < 13 * SECOND {
+            simulation.run_for(ROUND_TRIP)?;
+            assert_eq!(get_phase(simulation), TradingPhase::Closed);
+        }
+
+        set_phase(simulation, TradingPhase::PreOpen)?;
+        simulation.run_for(3 * SECOND)?;
+        assert_eq!(get_phase(simulation), TradingPhase::Continuous);
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 /// Returns every replica to its backed-up disk while `stopped_nodes` restart.

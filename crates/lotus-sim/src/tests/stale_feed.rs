@@ -3,10 +3,15 @@
 use super::logins::Connection;
 use super::scenarios::*;
 use crate::administration::AdminAction;
-use crate::plan::{NodePlan, Plan};
+use crate::fault::{Fault, list_two_way_links};
+use crate::network::{Segment, Service, get_address};
+use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::MILLISECOND;
+use crate::simulation::Simulation;
+use lotus_itch::soup::{ClientPacket, Login, Password, ServerPacket, Username};
+use lotus_itch::{Content, SessionName};
 use lotus_protocol::ServerMessage;
-use lotus_types::Side;
+use lotus_types::{SessionId, Side};
 
 #[test]
 fn claims_to_be_current_only_while_it_publishes_when_its_replica_moves_away() {
@@ -56,4 +61,63 @@ fn claims_to_be_current_only_while_it_publishes_when_its_replica_moves_away() {
         });
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
+}
+
+#[test]
+fn withholds_soup_heartbeats_and_then_disconnects_when_its_replica_is_cut_off() {
+    let violations = run_script(
+        0,
+        |_| {},
+        |simulation, Roles { leader, successor, third }| {
+            simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+            simulation.run_for(500 * MILLISECOND)?;
+            let (host, address) =
+                (simulation.plan.get_member_host(0), get_address(third, Service::Itch));
+            let endpoint = simulation.network.connect(host, address, simulation.now);
+            let mut login = Vec::new();
+            ClientPacket::Login(Login {
+                username: Username::new(SessionId(0)).unwrap(),
+                password: Password::derive(&SECRET),
+                session: SessionName::for_current_day(Content::Itch, PARTITION).to_bytes(),
+                sequence: 0,
+            })
+            .encode(&mut login);
+            simulation.network.send(endpoint, &login, simulation.now);
+            // Runs for `duration`, and returns the number of heartbeats and the debug text.
+            let receive_packets = |simulation: &mut Simulation, duration| {
+                simulation.run_for(duration).unwrap();
+                let (Simulation { network, now, .. }, mut input) = (simulation, Vec::new());
+                while let Some((_, segment)) = network.receive(endpoint, *now, || usize::MAX) {
+                    if let Segment::Data(bytes) = segment {
+                        input.extend(bytes);
+                    }
+                }
+                let (mut input, mut heartbeat_count, mut text) = (&input[..], 0, String::new());
+                while let Some(packet) = ServerPacket::decode(&mut input).unwrap() {
+                    match packet {
+                        ServerPacket::LoginRejected(reason) => {
+                            panic!("the login failed: {reason:?}")
+                        }
+                        ServerPacket::Heartbeat => heartbeat_count += 1,
+                        ServerPacket::Debug(bytes) => text += &String::from_utf8_lossy(bytes),
+                        _ => {}
+                    }
+                }
+                (heartbeat_count, text)
+            };
+            assert!(receive_packets(simulation, 500 * MILLISECOND).0 >= 4);
+
+            let cut =
+                Fault::Cut { links: list_two_way_links(&[third], &[leader, successor, GATEWAY]) };
+            simulation.start_fault(&cut);
+            // The evidence of the last Raft heartbeat lasts for 200 ms.
+            receive_packets(simulation, 200 * MILLISECOND);
+
+            assert_eq!(receive_packets(simulation, 250 * MILLISECOND), (0, String::new()));
+            let expected = (0, "this replica is not current".to_owned());
+            assert_eq!(receive_packets(simulation, 500 * MILLISECOND), expected);
+            Ok(())
+        },
+    );
+    assert_eq!(violations, Vec::<String>::new());
 }

@@ -81,6 +81,21 @@ fn check_fixed_values(directory: &Path) {
     fs::write(&path, text).unwrap();
 }
 
+/// An `ExecID` names its session only after the leader has logged `StartFormat2`.
+fn check_format_2_rules(venue: &Venue) {
+    let mut session = crate::fix::RawSession::log_on(venue, 0, [1, 1], 1);
+    session.expect_messages(&["35=A"]);
+    let report = (0..100).find_map(|attempt| {
+        session.send("D", &format!("11=new-{attempt}|55=AAPL|54=1|38=1|40=2|44=99"));
+        let mut messages = std::iter::from_fn(|| session.receive_message());
+        let answer = messages.find(|message| message.contains(&format!("=new-{attempt}|")));
+        answer.filter(|answer| !answer.contains("|380=4|"))
+    });
+    let report = report.expect("every attempt was refused");
+    let exec_id = report.split('|').find_map(|field| field.strip_prefix("17=")).unwrap();
+    assert_eq!(exec_id.split('-').nth(2), Some("1"), "{report}");
+}
+
 fn check_fixture(path: &Path) {
     const BOOK: [&str; 2] = ["69@100.00 45@99.50", "85@101.00 11@103.00 20@104.00"];
     let temporary_directory = tempfile::tempdir().unwrap();
@@ -114,6 +129,7 @@ fn check_fixture(path: &Path) {
     venue.run_command(&format!("order new sell AAPL 114 99 {login}"), 0);
     check_report_replay(&venue, 0, 8);
     check_report_replay(&venue, 1, 9);
+    check_format_2_rules(&venue);
 
     venue.cluster.stop().unwrap();
     let mut trades = list_trades(directory);
