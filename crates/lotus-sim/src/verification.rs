@@ -10,8 +10,8 @@ use lotus_check::{CheckOptions, PartitionChecker};
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
-    Action, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity, RequestId, Side,
-    TimeInForce,
+    Action, BookControl, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity,
+    RequestId, Side, TimeInForce,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -239,6 +239,17 @@ impl Simulation {
         };
         let mut violations = Vec::new();
         for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
+            let is_generation = |record: &JournalRecord| {
+                matches!(
+                    record,
+                    JournalRecord::Control { control: BookControl::StartGeneration(_), .. }
+                )
+            };
+            if !self.applied_faults.contains("Fork") && journal.iter().any(is_generation) {
+                violations.push(format!(
+                    "partition {partition} started a generation without an operator"
+                ));
+            }
             let recording = self.recording.get_partition(partition);
             let mut checker = PartitionChecker::new(partition, recording, options);
             journal.iter().for_each(|record| checker.check_record(record));

@@ -121,8 +121,12 @@ fn moves_its_sessions_to_other_gateways_before_a_stop() {
             let statuses = REPLICAS.map(|node| simulation.nodes[node].get_status().unwrap());
             statuses.map(|status| status.gateway.unwrap().session_count)
         };
-        // Logins were refused during the first import, and a client resets its backoff after 1 s.
-        simulation.run_for(crate::random::SECOND)?;
+        simulation.poll_until(5 * ROUND_TRIP, ORDER_INTERVAL, |simulation| {
+            let session_count = count_sessions(simulation).iter().sum::<usize>();
+            (session_count == simulation.members.len())
+                .then_some(())
+                .ok_or(format!("only {session_count} sessions have logged in"))
+        })?;
         let before = count_sessions(simulation);
         let node = before.iter().position(|&count| count > 0).unwrap();
         simulation.poll_until(ROUND_TRIP, ORDER_INTERVAL, |simulation| {

@@ -2,7 +2,8 @@
 //! does the same for every clause of Recovery.
 
 use super::scenarios::{
-    GATEWAY, REPLICAS, ROUND_TRIP, Roles, create_order, find_violations, run_fault, send_action,
+    GATEWAY, REPLICAS, ROUND_TRIP, Roles, create_kill, create_order, find_violations, run_fault,
+    run_script, send_action,
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::node::Damage;
@@ -113,6 +114,33 @@ fn catches_reports_skipped_at_a_failover() {
         VenueBug::SkipMissedReports,
         &["Anomaly", "although Refused", "reports"],
     );
+}
+
+/// In random schedules a node proves that loss first. Here only the member's record shows it.
+#[test]
+fn finds_an_acknowledgement_on_one_copy_in_the_history_if_no_node_has_evidence() {
+    let script = |simulation: &mut Simulation, Roles { leader, successor, third }| {
+        simulation.run_for(SECOND)?;
+        let cut = Fault::Cut { links: list_two_way_links(&[leader, GATEWAY], &[successor, third]) };
+        simulation.start_fault(&cut);
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        simulation.access_member(simulation.plan.member_count, |member, context| {
+            member.pause_until(u64::MAX, context)
+        });
+        let kill = create_kill(&[leader, GATEWAY]);
+        simulation.start_fault(&kill);
+        simulation.nodes[leader].damage_disk(Damage::Wipe);
+        simulation.run_for(SECOND)?;
+        [cut, kill].iter().for_each(|fault| simulation.end_fault(fault));
+        simulation.run_for(SECOND)?;
+        simulation.check_surviving_history()
+    };
+    let run_with_bug = |bug| {
+        run_script(0, |plan| (plan.replica.planted_bug, plan.subscriber_count) = (bug, 0), script)
+    };
+    assert_eq!(run_with_bug(None), Vec::<String>::new());
+    let violations = run_with_bug(Some(ReplicaBug::AcknowledgeOnOneCopy));
+    assert!(violations.iter().any(|text| text.contains("acknowledged but lost")), "{violations:?}");
 }
 
 #[test]

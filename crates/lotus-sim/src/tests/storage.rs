@@ -180,6 +180,7 @@ fn restores_every_acknowledged_request_from_a_backup_after_all_disks_are_lost() 
         }
         simulation.end_fault(&power_loss);
         simulation.wait_until_healthy()?;
+        simulation.applied_faults.insert("Fork".to_owned());
         super::generations::set_phase(simulation, lotus_types::TradingPhase::Continuous)?;
         send_traffic(simulation, 500)
     };
