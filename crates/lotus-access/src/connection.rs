@@ -5,8 +5,10 @@ use lotus_protocol::{
     ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
     ServerMessage,
 };
-use lotus_runtime::{Context, ExitReason, Listener, Outcome, Process, Socket, Time};
-use lotus_types::{FirmId, Secret, SessionId};
+use lotus_runtime::{
+    Context, ExitReason, Listener, Outcome, Process, SLICE_REDUCTIONS, Socket, Time,
+};
+use lotus_types::{FirmId, Secret, SessionId, get_reduction_count};
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -169,6 +171,7 @@ impl Connection {
         mut handle: impl FnMut(ClientMessage, Time) -> Result<(), Logout>,
     ) -> Result<bool, Logout> {
         let mut result = Ok(true);
+        let slice_end = get_reduction_count() + SLICE_REDUCTIONS;
         let consumed_count = self.socket.read_with(|bytes| {
             let mut offset = 0;
             for _ in 0..max_count {
@@ -180,7 +183,7 @@ impl Connection {
                     Ok(None) => Ok(false),
                     Err(error) => Err(Logout::with_text(LogoutReason::ProtocolError, error)),
                 };
-                if !matches!(result, Ok(true)) {
+                if !matches!(result, Ok(true)) || get_reduction_count() >= slice_end {
                     break;
                 }
             }

@@ -10,11 +10,14 @@ mod presence;
 pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
 use lotus_ledger::encoding::{Item, append_encoded};
-use lotus_ledger::{Attached, CheckpointReply, CheckpointRequest, CommandPosition, Login};
+use lotus_ledger::{
+    AttachBatch, AttachError, AttachReply, CheckpointReply, CheckpointRequest, CommandPosition,
+    Login, ReportClaim,
+};
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    DisconnectPolicy, FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason,
-    RejectReason, Request, RequestId, RequestLabel, SessionId,
+    FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
+    RequestId, RequestLabel, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -75,17 +78,8 @@ impl StreamPosition {
 pub enum Upstream {
     /// A member request to sequence.
     Request(ForwardedRequest),
-    /// Makes a login the session's only one in the partition.
-    Attach {
-        /// The session that logs in.
-        session: SessionId,
-        /// Its firm.
-        firm: FirmId,
-        /// The connection that claims it.
-        login: Login,
-        /// What the login asks of cancel on disconnect.
-        policy: DisconnectPolicy,
-    },
+    /// Makes each login its session's only one in the partition. Requests may follow at once.
+    Attach(AttachBatch),
     /// Opens the stream. `received` is the last position that the gateway has seen.
     Fence {
         /// `None` asks for no missed reports.
@@ -100,6 +94,8 @@ pub enum Upstream {
     },
     /// Reads or writes one of a session's registers.
     Checkpoint(CheckpointRequest),
+    /// Asks whether a report exists, and changes nothing.
+    CheckClaim(ReportClaim),
 }
 
 /// A member request, with what the leader needs to sequence it.
@@ -107,7 +103,7 @@ pub enum Upstream {
 pub struct ForwardedRequest {
     /// The sender.
     pub session: SessionId,
-    /// The epoch of its attach, or its provisional epoch.
+    /// The [`Login::token`] of its connection.
     pub session_epoch: u64,
     /// The sender's firm.
     pub firm: FirmId,
@@ -145,8 +141,19 @@ pub enum Downstream {
         /// Why it was declined.
         reason: DeclineReason,
     },
-    /// Answers an [`Upstream::Attach`] that took effect.
-    Attached(Attached),
+    /// Answers an [`Upstream::Attach`] once it is applied.
+    Attached(AttachReply),
+    /// The leader has removed a login from its batch. This precedes the batch's reply.
+    AttachRefused {
+        /// The login's session.
+        session: SessionId,
+        /// Its [`Login::token`].
+        token: u64,
+        /// Why it was removed.
+        error: AttachError,
+    },
+    /// Answers [`Upstream::CheckClaim`]. `None` announces a result that needs a commit.
+    ClaimChecked(ReportClaim, Option<Result<(), AttachError>>),
     /// Another login holds the session.
     Superseded {
         /// The session that the gateway's login has lost.

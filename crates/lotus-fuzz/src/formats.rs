@@ -7,8 +7,8 @@ use lotus_frames::{
 };
 use lotus_ledger::encoding::{Item, append_encoded, decode_sequence};
 use lotus_ledger::{
-    ApplyError, Attach, Attached, Command, CommandPosition, EntryHeader, Listing, Login,
-    MarketCommand, OutputSink, Replay, RequestCommand, RoutedReport,
+    ApplyError, Attach, AttachError, AttachReply, Attached, Command, CommandPosition, EntryHeader,
+    Listing, Login, MarketCommand, OutputSink, Replay, RequestCommand, RoutedReport,
 };
 use lotus_types::{
     Action, DisconnectPolicy, FeedMessage, FirmId, Instrument, LabeledReport, NodeId, OrderId,
@@ -21,6 +21,11 @@ use std::collections::BTreeMap;
 const SESSION: SessionId = SessionId(1);
 const FIRM: FirmId = FirmId(1);
 const LOGIN: Login = Login { epoch: 1, token: 2 };
+
+fn create_attach() -> Attach {
+    let policy = DisconnectPolicy::CancelOrders(Default::default());
+    Attach { session: SESSION, firm: FIRM, login: LOGIN, policy, last_report_number: 0 }
+}
 
 fn encode_sequence<T: Item>(header: &impl Serialize, items: &[T]) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -56,12 +61,12 @@ pub fn check_frame(frame: &[u8]) -> bool {
 
 /// Returns frames with every kind of item.
 pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
-    let (session, firm, session_epoch) = (SESSION, FIRM, 1);
+    let (session, firm, session_epoch) = (SESSION, FIRM, LOGIN.token);
     let Request { request_id, symbol, .. } = request;
     let stream = StreamId { partition: PartitionId(0), nonce: 7 };
     let packed_request = ForwardedRequest {
         session,
-        session_epoch: LOGIN.get_provisional_epoch(),
+        session_epoch,
         firm,
         deadline: 9,
         request,
@@ -70,12 +75,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     };
     let upstream = [
         Upstream::Fence { received: Some(Default::default()) },
-        Upstream::Attach {
-            session,
-            firm,
-            login: LOGIN,
-            policy: DisconnectPolicy::CancelOrders(Default::default()),
-        },
+        Upstream::Attach(create_attach().into()),
         Upstream::Request(ForwardedRequest {
             previous_order_ids: [OrderId(3)].into(),
             ..packed_request.clone()
@@ -89,16 +89,19 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
         Some(Box::new(ReportLabels { request: Some(create_label()), ..Default::default() }));
     let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
+    let attached = Attached {
+        initial_report_number: 3,
+        initial_request_id: request_id,
+        last_report_number: 4,
+    };
     let downstream = [
         Downstream::Opened { position: Default::default(), is_complete: true },
-        Downstream::Attached(Attached {
-            session,
-            token: 2,
-            session_epoch,
-            last_report_number: 4,
-            highest_request_id: request_id,
-            is_first_use: false,
+        Downstream::Attached(AttachReply {
+            serials: 3..9,
+            generation: 0,
+            exceptions: vec![(2, Ok(attached)), (3, Err(AttachError::Superseded(LOGIN)))],
         }),
+        Downstream::AttachRefused { session, token: 4, error: AttachError::Revoked },
         Downstream::Report { stream_number: 5, session, report: LabeledReport { report, labels } },
         Downstream::Report {
             stream_number: 6,
@@ -184,17 +187,11 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
         Command::StartFormat2,
         Command::List(Listing { instrument, partition_count: 1 }),
         Command::Fence { gateway, nonce: 7 },
-        Command::Attach(Attach {
-            session,
-            firm: FIRM,
-            gateway,
-            login: LOGIN,
-            policy: DisconnectPolicy::CancelOrders(Default::default()),
-        }),
+        Command::Attach(gateway, create_attach().into()),
     ];
     let requests = actions.iter().zip(1..).map(|(&action, request_id)| RequestCommand {
         session,
-        session_epoch: 1,
+        session_epoch: LOGIN.token,
         gateway_epoch: 1,
         request_id: RequestId(request_id),
         instrument: 0,

@@ -2,7 +2,7 @@
 
 use super::member::Member;
 use lotus_frames::DeclineReason;
-use lotus_ledger::{CheckpointReply, RegisterKind};
+use lotus_ledger::CheckpointReply;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
@@ -88,12 +88,7 @@ impl Member {
     }
 
     pub fn handle_checkpoint(&mut self, partition: PartitionId, reply: CheckpointReply) {
-        if reply.token != self.login.token {
-            return;
-        }
-        if reply.kind == RegisterKind::Usage {
-            self.handle_usage_reply(partition, reply);
-        } else if let Some(adapter) = &mut self.adapter {
+        if let Some(adapter) = self.adapter.as_mut().filter(|_| reply.token == self.login.token) {
             adapter.events.push_back(MemberEvent::Checkpoint(partition, reply));
         }
     }

@@ -1,20 +1,21 @@
 //! A connection's attachment to one partition, and the in-order delivery of its reports.
 //!
 //! One rule covers logins, failovers and slow clients: a report is delivered only if it is the next
-//! one, and any gap is filled by asking the leader. Requests move only while there is no gap, so a
-//! request is never declared void while its acknowledgement could still arrive.
+//! one, and any gap is filled by asking the leader. Nothing is declared void while there is a gap,
+//! in which its acknowledgement could be. Orders wait until it is filled, and cancels do not.
 //!
-//! An unused partition has no reports, so the first requests follow their attach without waiting for
-//! its answer. They carry the login's *provisional* epoch instead of the one that the answer brings.
+//! The first requests follow their attach without waiting for its reply. The reply tells which reports
+//! and request ids precede this connection, also when the attach had to be repeated.
 
 use super::member::Member;
 use super::requests::InFlight;
-use super::route::{Route, Stream};
+use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
-use lotus_ledger::Attached;
+use lotus_ledger::{AttachError, Attached};
+use lotus_options::PlantedBug;
 use lotus_protocol::{LogoutReason, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, RequestId};
+use lotus_types::{Fork, LabeledReport, PartitionId, RequestId, charge_reductions};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -24,41 +25,39 @@ const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How far a session's replays may run ahead of that rate.
 const REPLAY_BURST: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum State {
-    /// Nothing needs this partition yet.
-    #[default]
-    Idle,
-    Required,
-    /// The attach was sent on the stream with this nonce.
-    Attaching(u64),
-    /// Attached in this generation of the route.
-    Attached(u32),
-    /// Attached, and a replay was requested on the stream with this nonce.
-    Replaying(u32, u64),
-}
-
 #[derive(Default)]
 pub(super) struct Attachment {
-    state: State,
     /// Whether the client waits for this partition's `ReplayComplete`.
     pub is_urgent: bool,
+    /// Whether an attach is needed sooner than the background batches bring it.
+    is_required: bool,
     is_announced: bool,
     /// Whether the partition is among the member's active ones.
     pub is_active: bool,
-    /// Whether no request of the session has had or can have an effect in the partition.
-    pub is_unused: bool,
-    /// Whether an attach was answered. Until then `session_epoch` is 0 or provisional.
-    is_confirmed: bool,
-    pub session_epoch: u64,
+    /// Whether the client has sent a request for this partition.
+    pub has_requests: bool,
+    /// Whether a cancel may be among the requests that were never sent.
+    pub has_held_cancel: bool,
+    /// No request below this id is waiting to be sent for the first time.
+    pub first_held_id: RequestId,
+    /// The number of the last report that precedes this connection, once an attach was answered.
+    initial_number: Option<u64>,
+    /// The highest request id at that point.
+    pub initial_request_id: RequestId,
+    /// The route's generation, as long as `known` includes every report that a fence has brought.
+    route_generation: Option<u32>,
+    /// The nonce of the last stream on which this connection sent an attach of its own.
+    attach_nonce: Option<u64>,
+    /// The nonce of the stream on which a replay request is unanswered.
+    replay_nonce: Option<u64>,
     /// The number of the last report that the client has.
     delivered: u64,
     /// The number of the last report known to exist.
     known: u64,
     /// No order at or below this id may be sent: it would enter twice, or after a later one.
     pub highest_request_id: RequestId,
-    /// The highest journaled cancel. No earlier order or replace may be sent again: if its refusal
-    /// was lost, it would follow a cancel that named it.
+    /// The highest cancel that may be journaled. No earlier order or replace may be sent again: if
+    /// its refusal was lost, it would follow a cancel that named it.
     pub highest_cancel_id: RequestId,
     /// The nonce of the stream on which all of `in_flight` was sent, if there is one.
     pub settled_nonce: Option<u64>,
@@ -67,68 +66,83 @@ pub(super) struct Attachment {
 }
 
 impl Attachment {
+    pub fn get_delivered(&self) -> u64 {
+        self.delivered
+    }
+
     pub fn set_delivered(&mut self, report_number: u64) {
         (self.delivered, self.known) = (report_number, report_number);
     }
 
     /// Makes the next stream start with an attach.
     pub fn require_again(&mut self) {
-        self.state = State::Required;
+        self.route_generation = None;
     }
 
-    /// Returns whether a request can be forwarded on `route` at once.
+    /// Returns whether a request can be forwarded on `stream` at once.
     #[inline]
-    pub fn is_ready(&self, route: &Route, stream: Stream) -> bool {
-        self.state == State::Attached(route.generation)
-            && self.settled_nonce == Some(stream.nonce)
-            && self.delivered == self.known
+    pub fn is_ready(&self, stream: Stream) -> bool {
+        self.settled_nonce == Some(stream.nonce) && !self.has_gap()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.state == State::Idle
+    /// Returns whether an attach has succeeded.
+    pub fn is_confirmed(&self) -> bool {
+        self.initial_number.is_some()
     }
 
-    pub fn has_reports(&self) -> bool {
-        self.known > 0
+    #[inline]
+    pub fn has_gap(&self) -> bool {
+        self.delivered < self.known
     }
 
     pub fn has_work(&self) -> bool {
-        match self.state {
-            State::Idle => false,
-            State::Attached(_) => !self.in_flight.is_empty() || self.delivered < self.known,
-            _ => true,
-        }
+        self.is_required || !self.in_flight.is_empty() || self.has_gap()
     }
 }
 
+/// Explains why `partition` has refused a login that claimed `report_number`.
+pub(super) fn explain_refusal(
+    error: AttachError,
+    partition: PartitionId,
+    report_number: u64,
+) -> Logout {
+    let (reason, text) = match error {
+        AttachError::Superseded(winner) => {
+            return Logout::with_value(LogoutReason::Superseded, winner.epoch);
+        }
+        AttachError::UnknownReport(last_number) => (
+            LogoutReason::InvalidReportNumber,
+            format!(
+                "last_report_number is {report_number} in partition {partition}, but its last \
+                 report is {last_number}"
+            ),
+        ),
+        AttachError::LostReport(last_number) => (
+            LogoutReason::InvalidReportNumber,
+            format!(
+                "partition {partition} was restored or recovered, and the session's reports \
+                 after {last_number} are lost; last_report_number is {report_number}"
+            ),
+        ),
+        // The leader's records may be older than this gateway's, so the next login decides.
+        AttachError::Revoked => (
+            LogoutReason::Move,
+            format!("the login was revoked in partition {partition}; log in again"),
+        ),
+        AttachError::OtherFirm => (
+            LogoutReason::Revoked,
+            format!("the session has traded for another firm in partition {partition}"),
+        ),
+    };
+    Logout::with_text(reason, text)
+}
+
 impl Member {
+    /// Attaches at once, unless that has happened.
     pub fn require_attachment(&mut self, partition: PartitionId) {
         let attachment = self.get_attachment(partition);
-        if attachment.state == State::Idle {
-            attachment.state = State::Required;
-        }
-        self.mark_active(partition);
+        attachment.is_required = !attachment.is_confirmed();
         self.advance(partition);
-    }
-
-    /// Starts every attach that is outstanding, and returns their number.
-    pub fn attach_to_used_partitions(&mut self) -> usize {
-        if !self.has_started {
-            return 0;
-        }
-        let mut attach_count = 0;
-        for partition in (0..self.gateway.get_partition_count()).map(PartitionId) {
-            let generation = self.get_route(partition).generation;
-            let has_missed_fork = self.has_missed_fork(partition);
-            let attachment = self.get_attachment(partition);
-            if (!attachment.is_unused || has_missed_fork)
-                && attachment.state != State::Attached(generation)
-            {
-                self.require_attachment(partition);
-                attach_count += 1;
-            }
-        }
-        attach_count
     }
 
     /// Delivers the reports after `report_numbers`, which are indexed by partition, again.
@@ -144,81 +158,32 @@ impl Member {
 
     /// Takes the next step in a partition: attach, fill a gap, or settle the requests in flight.
     pub fn advance(&mut self, partition: PartitionId) {
-        if self.unannounced_count > 0 {
-            self.poll_usage();
-        }
-        let route = self.get_route(partition);
-        let attachment = self.get_attachment(partition);
-        if let State::Attached(generation) | State::Replaying(generation, _) = attachment.state
-            && generation != route.generation
-        {
-            attachment.state = State::Required;
-        }
-        if !attachment.has_work() && (attachment.is_announced || attachment.state == State::Idle) {
+        if !self.get_attachment(partition).has_work() {
             return;
         }
-        let Some(stream) = route.get_stream() else { return self.mark_active(partition) };
-        match attachment.state {
-            State::Attaching(nonce) | State::Replaying(_, nonce) if nonce == stream.nonce => {}
-            State::Idle | State::Required | State::Attaching(_) => {
-                let is_first_use = attachment.is_unused && !attachment.is_confirmed;
-                self.send_attach(partition, stream);
-                if is_first_use && self.try_use_partition(partition) {
-                    self.send_provisional_requests(partition, stream, route.generation);
-                }
-            }
-            State::Attached(_) if !attachment.is_confirmed => {
-                if attachment.delivered < attachment.known {
-                    // Only the answer shows whether the missing reports are this connection's.
-                    self.send_attach(partition, stream);
-                } else if attachment.settled_nonce != Some(stream.nonce) {
-                    // The previous attach may have been lost with its stream.
-                    self.send_attach(partition, stream);
-                    self.send_provisional_requests(partition, stream, route.generation);
-                }
-            }
-            State::Attached(_) | State::Replaying(..) => {
-                attachment.state = State::Attached(route.generation);
-                if attachment.delivered < attachment.known {
-                    return self.request_replay(partition, stream, route.generation);
-                }
-                self.announce_replay_complete(partition);
-                if self.try_use_partition(partition) {
-                    self.settle_requests(partition, stream);
-                }
-            }
-        }
-    }
-
-    fn send_attach(&mut self, partition: PartitionId, stream: Stream) {
-        let Self { session, firm, login, policy, .. } = *self;
-        self.get_attachment(partition).state = State::Attaching(stream.nonce);
-        let attach = Upstream::Attach { session, firm, login, policy };
-        self.send_upstream(partition, stream, &attach);
         self.mark_active(partition);
-    }
-
-    /// Lets requests follow the attach that was just sent.
-    fn send_provisional_requests(
-        &mut self,
-        partition: PartitionId,
-        stream: Stream,
-        generation: u32,
-    ) {
-        let session_epoch = self.login.get_provisional_epoch();
+        let route = self.get_route(partition);
+        let (Some(stream), Some(serial)) = (route.get_stream(), self.serial) else { return };
         let attachment = self.get_attachment(partition);
-        (attachment.state, attachment.session_epoch) = (State::Attached(generation), session_epoch);
-        self.settle_requests(partition, stream);
-    }
-
-    /// Returns whether requests can go to the partition. An unused one becomes used if any wait.
-    fn try_use_partition(&mut self, partition: PartitionId) -> bool {
-        let attachment = self.get_attachment(partition);
-        if attachment.is_unused && !attachment.in_flight.is_empty() {
-            self.poll_usage();
-            self.get_attachment(partition).is_unused = !self.can_use_new_partition();
+        if !attachment.is_confirmed() && attachment.attach_nonce.is_none() {
+            // No request has been sent, so no report can answer one.
+            attachment.route_generation = Some(route.generation);
         }
-        !self.get_attachment(partition).is_unused
+        let is_current = attachment.route_generation == Some(route.generation);
+        let (has_gap, replay_nonce) = (attachment.has_gap(), attachment.replay_nonce);
+        if !(is_current && attachment.is_confirmed())
+            && attachment.attach_nonce.replace(stream.nonce) != Some(stream.nonce)
+        {
+            let _ = (self.gateway.attacher)
+                .call(|attacher, _| attacher.send_batch(partition, stream, serial..serial + 1));
+        }
+        if is_current && !has_gap {
+            return self.settle_requests(partition, stream);
+        }
+        self.forward_held_cancels(partition, stream);
+        if has_gap && replay_nonce != Some(stream.nonce) {
+            self.request_replay(partition, stream);
+        }
     }
 
     #[inline]
@@ -226,9 +191,8 @@ impl Member {
         self.gateway.send_upstream(partition, stream, item);
     }
 
-    fn request_replay(&mut self, partition: PartitionId, stream: Stream, generation: u32) {
+    fn request_replay(&mut self, partition: PartitionId, stream: Stream) {
         let now = self.get_time();
-        self.mark_active(partition);
         if self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2 {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
         }
@@ -236,7 +200,7 @@ impl Member {
             return self.request_timer(self.next_replay_time);
         }
         let attachment = self.get_attachment(partition);
-        attachment.state = State::Replaying(generation, stream.nonce);
+        attachment.replay_nonce = Some(stream.nonce);
         let (after_number, missing_count) =
             (attachment.delivered, attachment.known - attachment.delivered);
         let chunk_length = missing_count.min(REPLAY_CHUNK_LENGTH as u64) as u32;
@@ -249,9 +213,11 @@ impl Member {
         );
     }
 
-    pub fn announce_replay_complete(&mut self, partition: PartitionId) {
+    /// Sends `ReplayComplete` once the client has every report that precedes this connection.
+    fn announce_replay_complete(&mut self, partition: PartitionId) {
         let attachment = self.get_attachment(partition);
-        if std::mem::replace(&mut attachment.is_announced, true) {
+        let is_due = attachment.initial_number.is_some_and(|number| attachment.delivered >= number);
+        if !is_due || std::mem::replace(&mut attachment.is_announced, true) {
             return;
         }
         let is_urgent = attachment.is_urgent;
@@ -267,63 +233,38 @@ impl Member {
         }
     }
 
+    /// Handles the partition's decision on the login with `token`.
     pub fn handle_attach(
         &mut self,
         partition: PartitionId,
-        attached: Attached,
+        token: u64,
+        outcome: Result<Attached, AttachError>,
     ) -> Result<(), Logout> {
-        let (generation, token) = (self.get_route(partition).generation, self.login.token);
-        let has_adapter = self.adapter.is_some();
-        let attachment = self.get_attachment(partition);
-        let is_provisional = !attachment.is_confirmed && attachment.session_epoch != 0;
-        let is_expected = is_provisional || matches!(attachment.state, State::Attaching(_));
-        if attached.token != token || !is_expected {
+        if token != self.login.token {
             return Ok(());
         }
-        // Only the usage register announces a partition before its attach is answered.
-        if !attachment.is_confirmed && attachment.is_announced && !attached.is_first_use {
-            // The register stays open, so the next login attaches everywhere.
-            self.usage = None;
-            let text = format_args!(
-                "the session's state in partition {partition} was recovered or revoked; log in again"
-            );
-            return Err(Logout::with_text(LogoutReason::Move, text));
-        }
-        if attachment.delivered > attached.last_report_number {
-            // Only the position in a native login is a member's claim. The venue has produced any
-            // other, so the leader must learn that its log lacks that report.
-            if has_adapter || attachment.is_confirmed {
-                let replay = Upstream::Replay {
-                    session: attached.session,
-                    after_number: attachment.delivered,
-                };
-                if let Some(stream) = self.get_route(partition).get_stream() {
-                    self.send_upstream(partition, stream, &replay);
-                }
-                let text = format_args!("partition {partition} has lost reports of this session");
-                return Err(Logout::with_text(LogoutReason::Move, text));
-            }
-            let text = format_args!(
-                "last_report_number is {} in partition {partition}, but its last report is {}",
-                attachment.delivered, attached.last_report_number
-            );
-            return Err(Logout::with_text(LogoutReason::InvalidReportNumber, text));
-        }
-        if !std::mem::replace(&mut attachment.is_confirmed, true) {
-            attachment.session_epoch = attached.session_epoch;
-            // After provisional requests, the highest request id is one of this connection's.
-            if !is_provisional {
-                attachment.highest_request_id = attached.highest_request_id;
-                attachment.is_unused = attached.highest_request_id == RequestId(0);
-                self.reject_resent_requests(partition);
-            }
-        } else if attachment.session_epoch != attached.session_epoch {
-            let text = "the login was revoked and restored; log in again";
-            return Err(Logout::with_text(LogoutReason::Move, text));
-        }
+        let (route, session) = (self.get_route(partition), self.session);
         let attachment = self.get_attachment(partition);
+        let after_number = attachment.delivered;
+        let attached = outcome.map_err(|error| explain_refusal(error, partition, after_number))?;
+        if after_number > attached.last_report_number {
+            // The partition has checked a member's claim. The venue has produced any other
+            // position, so the leader must learn that its log lacks that report.
+            if let Some(stream) = route.get_stream() {
+                self.send_upstream(partition, stream, &Upstream::Replay { session, after_number });
+            }
+            let text = format_args!("partition {partition} has lost reports of this session");
+            return Err(Logout::with_text(LogoutReason::Move, text));
+        }
         attachment.known = attachment.known.max(attached.last_report_number);
-        attachment.state = State::Attached(generation);
+        (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
+        if !attachment.is_confirmed() {
+            attachment.initial_number = Some(attached.initial_report_number);
+            attachment.highest_request_id = attached.initial_request_id;
+            attachment.initial_request_id = attached.initial_request_id;
+            self.reject_resent_requests(partition);
+        }
+        self.announce_replay_complete(partition);
         self.advance(partition);
         Ok(())
     }
@@ -335,43 +276,31 @@ impl Member {
         last_report_number: u64,
     ) -> Result<(), Logout> {
         let attachment = self.get_attachment(partition);
-        let State::Replaying(generation, _) = attachment.state else { return Ok(()) };
-        attachment.state = State::Attached(generation);
-        if attachment.delivered < last_report_number {
+        if attachment.replay_nonce.take().is_some() && attachment.delivered < last_report_number {
             // They may answer requests of this connection, which must not be declared void.
-            if attachment.is_announced {
+            if attachment.is_announced || Some(last_report_number) > attachment.initial_number {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             attachment.delivered = last_report_number;
-            attachment.known = attachment.known.max(last_report_number);
             self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
+            self.announce_replay_complete(partition);
         }
         self.advance(partition);
         Ok(())
-    }
-
-    /// Returns whether the client has yet to learn of the partition's current generation.
-    pub fn has_missed_fork(&mut self, partition: PartitionId) -> bool {
-        self.get_attachment(partition).delivered
-            < self.gateway.get_fence_position(partition).generation
     }
 
     /// Tells the client that its reports have reached `fork`, or that its last ones are lost.
     pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
         let (Fork { last_number, generation }, is_native) = (fork, self.adapter.is_none());
         let attachment = self.get_attachment(partition);
-        let State::Replaying(route_generation, _) = attachment.state else { return Ok(()) };
-        attachment.state = State::Attached(route_generation);
         // Otherwise it answers an earlier connection, or the position before a rewind.
-        if (last_number..generation).contains(&attachment.delivered) {
+        if attachment.replay_nonce.take().is_some()
+            && (last_number..generation).contains(&attachment.delivered)
+        {
             // The venue stores the position of a FIX session, so its member cannot choose another.
             if is_native && attachment.delivered > last_number {
-                let text = format_args!(
-                    "partition {partition} was restored or recovered, and the session's reports \
-                     after {last_number} are lost; last_report_number is {}",
-                    attachment.delivered
-                );
-                return Err(Logout::with_text(LogoutReason::InvalidReportNumber, text));
+                let error = AttachError::LostReport(last_number);
+                return Err(explain_refusal(error, partition, attachment.delivered));
             } else if is_native && attachment.is_announced {
                 let text = format_args!("partition {partition} was recovered; log in again");
                 return Err(Logout::with_text(LogoutReason::Move, text));
@@ -384,6 +313,7 @@ impl Member {
                     ServerMessage::ReportsExpired { partition, last_report_number: generation }
                 }
             });
+            self.announce_replay_complete(partition);
         }
         self.advance(partition);
         Ok(())
@@ -397,27 +327,33 @@ impl Member {
         reports: impl IntoIterator<Item = LabeledReport>,
         is_replay: bool,
     ) {
-        // Without a session epoch, this connection is not the session's in the partition.
-        if self.get_attachment(partition).session_epoch == 0 {
+        let Some(initial_number) = self.get_attachment(partition).initial_number else {
+            // Only the reply to the attach shows whether they answer this connection's requests.
+            if !self.gateway.options.has_bug(PlantedBug::ResendBehindUnansweredAttach) {
+                self.get_attachment(partition).require_again();
+            }
             return;
-        }
+        };
         let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
-        let attachment = self.get_attachment(partition);
-        let had_gap = attachment.delivered < attachment.known;
+        let had_gap = self.get_attachment(partition).has_gap();
         for LabeledReport { report, labels } in reports {
+            charge_reductions(usize::from(is_replay));
             let attachment = self.get_attachment(partition);
             attachment.known = attachment.known.max(report.number);
             if has_room && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
                 self.send_report(report, labels);
-                self.complete_request(partition, &report.kind);
+                match report.number > initial_number {
+                    true => self.complete_request(partition, &report.kind),
+                    false => self.announce_replay_complete(partition),
+                }
             }
         }
         let attachment = self.get_attachment(partition);
-        if is_replay && let State::Replaying(generation, _) = attachment.state {
-            attachment.state = State::Attached(generation);
+        if is_replay {
+            attachment.replay_nonce = None;
         }
-        if is_replay || had_gap || attachment.delivered < attachment.known {
+        if is_replay || had_gap || attachment.has_gap() {
             self.advance(partition);
         }
     }

@@ -6,12 +6,15 @@
 //! ├─ router        one stream to each partition's leader
 //! ├─ forwarder     one frame to each leader per turn
 //! ├─ mover         sends the sessions to other gateways
+//! ├─ attacher      attaches every login to every partition, in batches
 //! ├─ sessions      session × n, temporary
 //! └─ listeners
 //! ```
 
 mod adapter;
+mod attacher;
 mod attachment;
+mod claims;
 mod fix;
 mod forwarder;
 mod member;
@@ -26,12 +29,12 @@ mod route;
 mod router;
 mod session;
 mod throttle;
-mod usage;
 mod window;
 
 pub use presence::{Announcements, compute_native_timeouts, convert_to_milliseconds};
 pub use router::Router;
 
+use attacher::Attacher;
 use forwarder::Forwarder;
 use lotus_access::{Acceptor, AddressBook, Reference};
 use lotus_options::VenueOptions;
@@ -56,21 +59,20 @@ pub struct Gateway {
     /// Receives the leaders' frames.
     pub router: Address<Router>,
     forwarder: Address<Forwarder>,
+    attacher: Address<Attacher>,
     system: System,
     peers: Peers,
     options: VenueOptions,
     reference: Rc<Reference>,
     metrics: metrics::GatewayMetrics,
-    /// Indexed by partition.
     /// The position at which each route last opened.
     fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
+    /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
     directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
     /// The sessions that may have work for a route when it opens.
     active_sessions: RefCell<BTreeSet<SessionId>>,
-    /// The sessions that have yet to attach to some partition, each at most once.
-    attach_queue: RefCell<AttachQueue>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
     login_throttle: throttle::LoginThrottle,
@@ -80,26 +82,8 @@ pub struct Gateway {
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
     listing: RefCell<moves::GatewayListing>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
-    /// The FIX connections whose `Logon` is being checked, by token. They are not in `directory`.
+    /// The connections whose login is being checked, by token. They are not in `directory`.
     pending_logons: RefCell<FxHashMap<u64, Address<Session>>>,
-}
-
-#[derive(Default)]
-struct AttachQueue {
-    order: VecDeque<SessionId>,
-    members: BTreeSet<SessionId>,
-}
-
-impl AttachQueue {
-    fn push(&mut self, session: SessionId) {
-        if self.members.insert(session) {
-            self.order.push_back(session);
-        }
-    }
-
-    fn pop(&mut self) -> Option<SessionId> {
-        self.order.pop_front().inspect(|session| _ = self.members.remove(session))
-    }
 }
 
 impl Gateway {
@@ -124,13 +108,13 @@ impl Gateway {
         let gateway = Rc::new(Self {
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
+            attacher: system.create_address("attacher", ProcessOptions::default()),
             system: system.clone(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),
             active_sessions: RefCell::default(),
-            attach_queue: RefCell::default(),
             firm_windows: RefCell::default(),
             firm_buckets: RefCell::default(),
             login_throttle: Default::default(),
@@ -159,6 +143,10 @@ impl Gateway {
         gateway.peers.subscribe_suspicion(mover.get_waker());
         supervisor
             .start_child(&mover, Restart::Permanent, move || moves::Mover::new(shared.clone()));
+        let shared = gateway.clone();
+        supervisor.start_child(&gateway.attacher, Restart::Permanent, move || {
+            Attacher::new(shared.clone())
+        });
         let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
         for (name, address, is_fix) in
             [("order-listener", Some(address), false), ("fix-listener", fix_address, true)]
@@ -216,12 +204,5 @@ impl Gateway {
     #[inline]
     fn find_session(&self, session: SessionId) -> Option<Address<Session>> {
         self.directory.borrow().get(&session).cloned()
-    }
-
-    /// Returns the sessions that are logged in, in order.
-    fn list_sessions(&self) -> Vec<SessionId> {
-        let mut sessions: Vec<_> = self.directory.borrow().keys().copied().collect();
-        sessions.sort_unstable();
-        sessions
     }
 }

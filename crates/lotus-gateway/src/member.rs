@@ -1,4 +1,4 @@
-//! The state of one logged-in connection. Its logic is in `attachment.rs`, `requests.rs` and `usage.rs`.
+//! The state of one logged-in connection. Its logic is in `attachment.rs` and `requests.rs`.
 
 use super::Gateway;
 use super::adapter::Adapter;
@@ -8,19 +8,19 @@ use super::presence::LeaseGuard;
 use super::renames::Renames;
 use super::route::Route;
 use super::throttle::Throttle;
-use super::usage::Usage;
 use super::window::FirmWindows;
 use lotus_access::{Connection, Grant, Logout};
-use lotus_ledger::Login;
+use lotus_ledger::{Attach, Login};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
-use lotus_types::{DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId};
+use lotus_types::{DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId, charge_reductions};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// The longest that a deferred message waits for other output.
 const MAX_DEFERRAL: Duration = Duration::from_millis(20);
+const LOGIN_REDUCTIONS: usize = 64;
 
 pub(super) struct Member {
     pub gateway: Rc<Gateway>,
@@ -41,12 +41,10 @@ pub(super) struct Member {
     pub move_phase: MovePhase,
     pub grant: Box<Grant>,
     pub throttle: Option<Box<Throttle>>,
-    /// Whether [`start`](Self::start) has set the positions from which reports are delivered.
-    pub has_started: bool,
+    /// The attacher's number for this connection, from [`start`](Self::start) on.
+    pub serial: Option<u64>,
     /// Indexed by partition.
     pub attachments: Box<[Attachment]>,
-    /// `None` before the start, and in a venue with too few partitions to need a usage register.
-    pub usage: Option<Box<Usage>>,
     pub windows: FirmWindows,
     pub renames: Renames,
     pub last_request_id: RequestId,
@@ -86,12 +84,11 @@ impl Member {
             knows_generations: true,
             listing_revision: None,
             move_phase: MovePhase::Staying,
-            has_started: false,
+            serial: None,
             session,
             firm,
             login,
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
-            usage: None,
             windows,
             renames: Renames::new(login.token),
             last_request_id: RequestId(0),
@@ -103,15 +100,23 @@ impl Member {
         }
     }
 
-    /// Attaches at once where the client has unanswered requests, and in the background to the other
-    /// partitions that the session may have used.
+    /// Attaches at once where the client has unanswered requests, and in the background elsewhere.
     pub fn start(&mut self, positions: &[PartitionPosition]) {
-        self.has_started = true;
+        charge_reductions(LOGIN_REDUCTIONS + self.attachments.len() + positions.len());
         self.start_lease();
         for position in positions {
             self.get_attachment(position.partition).set_delivered(position.last_report_number);
         }
-        self.open_usage();
+        let Self { session, firm, login, policy, .. } = *self;
+        let attach = Attach { session, firm, login, policy, last_report_number: 0 };
+        // The positions of a FIX session come from the venue, and are no claims of the member.
+        let numbers = self.attachments.iter().map(Attachment::get_delivered);
+        let claims = ((0..).map(PartitionId).zip(numbers))
+            .filter(|&(_, number)| number > 0 && self.adapter.is_none())
+            .collect();
+        self.serial = (self.gateway.attacher)
+            .call(|attacher, context| attacher.insert_connection(attach, claims, context))
+            .ok();
         for position in positions.iter().filter(|position| position.is_urgent) {
             self.get_attachment(position.partition).is_urgent = true;
             self.require_attachment(position.partition);
@@ -195,17 +200,20 @@ impl Member {
     pub fn handle_timer(&mut self) {
         self.timer = (Time::MAX, false);
         self.flush_deferred();
-        if self.unannounced_count > 0 {
-            self.poll_usage();
-        }
         if self.active_partitions.is_empty() {
             return;
         }
         for index in (0..self.active_partitions.len()).rev() {
+            if self.gateway.system.should_yield() {
+                // The next activation starts with the partitions that this one has not reached.
+                self.active_partitions.rotate_left(index + 1);
+                return self.request_timer(self.get_time());
+            }
+            charge_reductions(1);
             let partition = self.active_partitions[index];
             if self.get_attachment(partition).has_work() {
-                self.check_request_timeouts(partition);
                 self.advance(partition);
+                self.check_request_timeouts(partition);
             } else {
                 self.get_attachment(partition).is_active = false;
                 self.active_partitions.swap_remove(index);
@@ -213,6 +221,14 @@ impl Member {
         }
         if self.active_partitions.is_empty() {
             self.gateway.active_sessions.borrow_mut().remove(&self.session);
+        }
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        if let Some(serial) = self.serial {
+            let _ = self.gateway.attacher.call(|attacher, _| attacher.remove_connection(serial));
         }
     }
 }

@@ -18,7 +18,7 @@ impl Session {
         let had_answered_probe = self.has_answered_probe;
         let result = self.connection.clone().read_messages(
             context.get_time(),
-            MESSAGES_PER_ACTIVATION,
+            if self.member.is_some() { MESSAGES_PER_ACTIVATION } else { 1 },
             |message, arrival_time| self.handle_client_message(message, arrival_time, context),
         );
         if self.has_answered_probe != had_answered_probe && self.member.is_none() {
@@ -51,7 +51,7 @@ impl Session {
                 self.connection.send(&ServerMessage::Heartbeat { client_time: 0, gateway_time: 0 });
             }
             (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
-            (None, login @ ClientMessage::Login { .. }) => self.log_in(login, context)?,
+            (None, login @ ClientMessage::Login { .. }) => self.log_in(login, false, context)?,
             (None, _) => return Err(Logout::for_unexpected_message("Login")),
             (Some(_), _) => {
                 return Err(Logout::for_unexpected_message(
@@ -62,9 +62,10 @@ impl Session {
         Ok(())
     }
 
-    fn log_in(
+    pub fn log_in(
         &mut self,
         message: ClientMessage,
+        has_checked_claims: bool,
         context: &mut Context<Self>,
     ) -> Result<(), Logout> {
         let ClientMessage::Login {
@@ -75,7 +76,7 @@ impl Session {
             cancel_on_disconnect,
             is_auxiliary,
             disconnect_grace_period_ms,
-            partitions,
+            ref partitions,
         } = message
         else {
             unreachable!("the caller has matched a Login");
@@ -99,6 +100,12 @@ impl Session {
                 "disconnect_grace_period_ms is {disconnect_grace_period_ms}, expected 0 or {min} to {max}"
             );
             return Err(Logout::with_text(LogoutReason::ProtocolError, text));
+        }
+        if !has_checked_claims
+            && let Some(check) = self.send_claims(session, partitions, context)?
+        {
+            self.pending_login = Some(Box::new((check, message)));
+            return Ok(());
         }
         let mut member = self.create_member(session, firm, login_epoch, context)?;
         member.policy = match (is_auxiliary, cancel_on_disconnect) {
@@ -125,7 +132,7 @@ impl Session {
         });
         member.listing_revision = (protocol_version >= 2).then_some(0);
         member.update_gateway_list();
-        self.member.insert(member).start(&partitions);
+        self.member.insert(member).start(partitions);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! The gateway's side of cancel on disconnect: each login's timeouts, and the leases to announce.
 
+use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
 use lotus_access::Reference;
@@ -171,12 +172,12 @@ impl Member {
         // The native protocol accepts a login before the partitions have checked it.
         let is_refused = match reason {
             Some(LogoutReason::Superseded) => {
-                self.attachments.iter().all(|attachment| attachment.session_epoch == 0)
-                    && self.unannounced_count > 0
+                !self.attachments.iter().any(Attachment::is_confirmed)
             }
             Some(LogoutReason::InvalidReportNumber) => {
-                self.last_request_id.0 == 0
-                    || self.attachments.iter().all(|attachment| attachment.settled_nonce.is_none())
+                let has_traded =
+                    |attachment: &Attachment| attachment.is_confirmed() && attachment.has_requests;
+                !self.attachments.iter().any(has_traded)
             }
             _ => false,
         };

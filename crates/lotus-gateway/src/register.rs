@@ -1,4 +1,4 @@
-//! Reads and writes one register of a session in a majority of three partitions, so that one
+//! Reads and writes the checkpoint of a FIX session in a majority of three partitions, so that one
 //! unavailable partition neither blocks a logon nor stops the session's output.
 //!
 //! A read fences earlier connections in a majority. It therefore finds every write that they saw
@@ -13,7 +13,7 @@ use lotus_types::{PartitionId, SessionId};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-pub(super) const COPY_COUNT: u16 = 3;
+const COPY_COUNT: u16 = 3;
 /// How often an unfinished operation looks for streams that have opened or changed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -45,12 +45,10 @@ pub(super) struct Register {
 }
 
 impl Register {
-    /// The read also writes `initial_data`, unless that is empty.
     pub fn new(
         gateway: &Gateway,
         (session, login): (SessionId, Login),
         kind: RegisterKind,
-        initial_data: Box<[u8]>,
     ) -> Self {
         let partition_count = gateway.get_partition_count();
         let first = (session.0 % u32::from(partition_count)) as u16;
@@ -66,7 +64,7 @@ impl Register {
             quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
             revision: 0,
-            pending_data: Some(initial_data),
+            pending_data: Some(Box::default()),
             latest: StoredCheckpoint::default(),
         }
     }

@@ -11,8 +11,9 @@ use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
     Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
-    RequestId,
+    RequestId, charge_reductions,
 };
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A request without an outcome for this long, on a stream that seems healthy, causes a fence.
@@ -21,6 +22,19 @@ const FENCE_AFTER: Duration = Duration::from_millis(500);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// Emptied request queues that a gateway keeps for reuse.
 const MAX_SPARE_QUEUE_COUNT: usize = 1024;
+
+/// Examining this many requests in flight costs one reduction.
+const REQUESTS_PER_REDUCTION: usize = 8;
+
+/// Returns whether `action` only removes orders, so that it must not wait for a replay.
+fn removes_orders(action: &Action) -> bool {
+    use ProtectionAction::{KillSwitch, MassCancel};
+    matches!(
+        action,
+        Action::Cancel { .. }
+            | Action::Protection(MassCancel { .. } | KillSwitch { is_engaged: true })
+    )
+}
 
 /// A request that has no outcome yet.
 pub(super) struct InFlight {
@@ -31,6 +45,8 @@ pub(super) struct InFlight {
     /// has ended, the request is in doubt.
     sent: Option<(u64, Time)>,
     is_pending_sent: bool,
+    /// Whether it is held, and a later cancel that is about to be sent may select it.
+    is_overtaken: bool,
     permit: Permit,
 }
 
@@ -39,8 +55,10 @@ impl Member {
     pub fn handle_request(&mut self, request: Request, arrival_time: Time, expiry: Option<Time>) {
         let partition = request.symbol.get_partition(self.gateway.get_partition_count());
         let request_id = request.request_id;
+        charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
         if request_id <= self.last_request_id.max(self.get_attachment(partition).highest_request_id)
+            && !self.can_repeat_last_id(partition, &request)
         {
             return self.send(&ServerMessage::Invalid {
                 request_id,
@@ -78,15 +96,15 @@ impl Member {
         if attachment.in_flight.capacity() == 0 {
             attachment.in_flight = self.gateway.spare_queues.borrow_mut().pop().unwrap_or_default();
         }
-        let stream = route.get_stream().filter(|&stream| attachment.is_ready(&route, stream));
+        let stream = route.get_stream().filter(|&stream| attachment.is_ready(stream));
         let sent = stream.map(|stream| (stream.nonce, now));
-        let is_pending_sent = false;
         attachment.in_flight.push_back(InFlight {
             request,
             arrival_time,
             deadline,
             sent,
-            is_pending_sent,
+            is_pending_sent: false,
+            is_overtaken: false,
             permit,
         });
         if let Some(stream) = stream {
@@ -94,11 +112,21 @@ impl Member {
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
-            attachment.settled_nonce = None;
-            self.require_attachment(partition);
+            (attachment.settled_nonce, attachment.has_requests) = (None, true);
+            attachment.has_held_cancel |= removes_orders(&request.action);
+            self.advance(partition);
             let is_held = self.get_attachment(partition).settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
         }
+    }
+
+    /// A connection that has run out of request ids can cancel with the last one, one at a time.
+    #[cold]
+    fn can_repeat_last_id(&mut self, partition: PartitionId, request: &Request) -> bool {
+        let newest = self.get_attachment(partition).in_flight.back();
+        request.request_id == RequestId(u64::MAX)
+            && removes_orders(&request.action)
+            && newest.is_none_or(|entry| entry.request.request_id != request.request_id)
     }
 
     #[inline]
@@ -111,7 +139,7 @@ impl Member {
     ) {
         let forwarded = ForwardedRequest {
             session: self.session,
-            session_epoch: self.attachments[usize::from(partition.0)].session_epoch,
+            session_epoch: self.login.token,
             firm: self.firm,
             deadline: deadline.0,
             request,
@@ -125,37 +153,82 @@ impl Member {
     /// refuses those that cannot go any more. Every report before the stream's fence is delivered.
     pub fn settle_requests(&mut self, partition: PartitionId, stream: Stream) {
         let attachment = self.get_attachment(partition);
-        if attachment.settled_nonce.replace(stream.nonce) == Some(stream.nonce) {
+        if attachment.settled_nonce == Some(stream.nonce) || attachment.in_flight.is_empty() {
             return;
         }
         let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
-        let now = self.get_time();
-        self.retain_requests(partition, |member, entry| {
+        let is_complete = self.retain_requests(partition, 0, |member, entry| {
             if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
                 return None;
             }
             let Request { request_id, action, .. } = entry.request;
             // The release of a kill switch must not follow the engagement that was sent after it.
-            let is_release =
-                action == Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
-            let is_overtaken = request_id <= highest_request_id
-                || ((!action.is_cancel() || is_release) && request_id < highest_cancel_id);
-            if now >= entry.deadline || is_overtaken {
-                return Some(DeclineReason::Refused(RefuseReason::Unavailable));
-            }
-            entry.sent = Some((stream.nonce, now));
-            member.forward_request(partition, stream, entry.request, entry.deadline);
-            None
+            let must_precede_cancels = !removes_orders(&action) && !action.is_status_request();
+            entry.is_overtaken |= request_id < highest_request_id
+                || (entry.sent.is_some() && must_precede_cancels && request_id < highest_cancel_id);
+            member.forward_entry(partition, stream, entry)
         });
+        if is_complete {
+            let attachment = self.get_attachment(partition);
+            (attachment.settled_nonce, attachment.has_held_cancel) = (Some(stream.nonce), false);
+        }
     }
 
-    /// Rejects the held requests whose ids an earlier connection has used in the partition.
-    pub fn reject_resent_requests(&mut self, partition: PartitionId) {
-        let highest_request_id = self.get_attachment(partition).highest_request_id;
-        self.retain_requests(partition, |_, entry| {
-            (entry.request.request_id <= highest_request_id)
-                .then_some(DeclineReason::Invalid(RejectReason::DuplicateRequestId))
+    /// Sends the cancels that were never sent, while the other requests wait for missing reports.
+    /// Earlier held orders in a cancel's instruments are refused first, or it would miss them.
+    pub fn forward_held_cancels(&mut self, partition: PartitionId, stream: Stream) {
+        let has_bug = self.gateway.options.has_bug(PlantedBug::CancelMissesHeldOrders);
+        if !self.get_attachment(partition).has_held_cancel {
+            return;
+        } else if self.gateway.system.should_yield() {
+            return self.request_timer(self.get_time());
+        }
+        let Attachment { in_flight, first_held_id, .. } = self.get_attachment(partition);
+        let start = in_flight.partition_point(|entry| entry.request.request_id < *first_held_id);
+        let (mut symbols, mut selects_all) = (BTreeSet::new(), false);
+        for entry in in_flight.range_mut(start..).rev().filter(|entry| entry.sent.is_none()) {
+            let Request { request_id, symbol, action } = entry.request;
+            *first_held_id = request_id;
+            if removes_orders(&action) {
+                symbols.insert(symbol);
+                selects_all |= symbol.get_wildcard_partition().is_some()
+                    || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }));
+            } else if !action.is_status_request() && !has_bug {
+                entry.is_overtaken |= selects_all || symbols.contains(&symbol);
+            }
+        }
+        let is_complete = self.retain_requests(partition, start, |member, entry| {
+            let Request { request_id, action, .. } = entry.request;
+            if entry.sent.is_some() || !(entry.is_overtaken || removes_orders(&action)) {
+                return None;
+            }
+            let highest_cancel_id = &mut member.get_attachment(partition).highest_cancel_id;
+            *highest_cancel_id = request_id.max(*highest_cancel_id);
+            member.forward_entry(partition, stream, entry)
         });
+        self.get_attachment(partition).has_held_cancel = !is_complete;
+    }
+
+    /// Sends a request that has had no effect, or returns why it cannot go any more.
+    fn forward_entry(
+        &self,
+        partition: PartitionId,
+        stream: Stream,
+        entry: &mut InFlight,
+    ) -> Option<DeclineReason> {
+        let now = self.get_time();
+        if now >= entry.deadline || entry.is_overtaken {
+            return Some(DeclineReason::Refused(RefuseReason::Unavailable));
+        }
+        charge_reductions(1);
+        entry.sent = Some((stream.nonce, now));
+        self.forward_request(partition, stream, entry.request, entry.deadline);
+        None
+    }
+
+    /// Rejects the requests whose ids an earlier connection has passed. The partition ignores them.
+    pub fn reject_resent_requests(&mut self, partition: PartitionId) {
+        self.retain_requests(partition, 0, |_, _| None);
     }
 
     /// Refuses expired held requests, sends `Pending`, and fences if a request seems lost.
@@ -163,12 +236,13 @@ impl Member {
         let (now, options) = (self.get_time(), self.gateway.options);
         let open_nonce = self.get_route(partition).get_stream().map(|stream| stream.nonce);
         let mut next_check_time = Time::MAX;
-        self.retain_requests(partition, |member, entry| {
+        let has_gap = self.get_attachment(partition).has_gap();
+        self.retain_requests(partition, 0, |member, entry| {
             let is_in_doubt = entry.sent.is_some_and(|(nonce, _)| Some(nonce) != open_nonce);
             let timeout = match entry.sent {
                 None => entry.deadline,
                 Some(_) if is_in_doubt && options.has_bug(PlantedBug::RefuseInDoubt) => now,
-                Some(_) if is_in_doubt => now + FENCE_AFTER,
+                Some(_) if is_in_doubt || has_gap => now + FENCE_AFTER,
                 Some((_, send_time)) => {
                     let fence_time = send_time + FENCE_AFTER.max(options.order_deadline * 4);
                     if now >= fence_time {
@@ -188,6 +262,7 @@ impl Member {
             if now < pending_time {
                 next_check_time = next_check_time.min(pending_time);
             } else if !std::mem::replace(&mut entry.is_pending_sent, true) {
+                charge_reductions(1);
                 member.send(&ServerMessage::Pending { request_id: entry.request.request_id });
             }
             None
@@ -195,18 +270,42 @@ impl Member {
         self.request_timer(next_check_time.max(now + MIN_CHECK_INTERVAL));
     }
 
-    /// Removes and declines each request in flight for which `decide` returns a reason.
+    /// Removes and declines each request in flight, from the index `start` on, whose id is not new
+    /// or for which `decide` returns a reason.
+    /// Returns false, and requests a timer, if it had to yield before the last.
     fn retain_requests(
         &mut self,
         partition: PartitionId,
+        start: usize,
         mut decide: impl FnMut(&mut Self, &mut InFlight) -> Option<DeclineReason>,
-    ) {
+    ) -> bool {
         let mut in_flight = std::mem::take(&mut self.get_attachment(partition).in_flight);
-        in_flight.retain_mut(|entry| {
-            decide(self, entry).map(|reason| self.decline(&entry.request, reason)).is_none()
-        });
+        let initial_request_id = self.get_attachment(partition).initial_request_id;
+        let (mut index, mut retained_count) = (start, start);
+        while index < in_flight.len() && !self.gateway.system.should_yield() {
+            let entry = &mut in_flight[index];
+            let reason = match entry.request.request_id <= initial_request_id {
+                true => Some(DeclineReason::Invalid(RejectReason::DuplicateRequestId)),
+                false => decide(self, entry),
+            };
+            if let Some(reason) = reason {
+                self.decline(&entry.request, reason);
+            } else {
+                in_flight.swap(retained_count, index);
+                retained_count += 1;
+            }
+            index += 1;
+        }
+        // Charged last, so that a pass gets beyond the requests that the previous one has handled.
+        charge_reductions((index - start) / REQUESTS_PER_REDUCTION);
+        let is_complete = index == in_flight.len();
+        in_flight.drain(retained_count..index);
         self.get_attachment(partition).in_flight = in_flight;
         self.recycle_queue(partition);
+        if !is_complete {
+            self.request_timer(self.get_time());
+        }
+        is_complete
     }
 
     /// Ends the request, if any, whose outcome is the report that was just delivered.
@@ -236,9 +335,7 @@ impl Member {
         request_id: RequestId,
         reason: DeclineReason,
     ) {
-        let epochs =
-            [self.get_attachment(partition).session_epoch, self.login.get_provisional_epoch()];
-        if epochs.contains(&session_epoch)
+        if session_epoch == self.login.token
             && let Some((request, _)) = self.take_request(partition, request_id)
         {
             self.decline(&request, reason);
@@ -279,6 +376,7 @@ impl Member {
     }
 
     fn decline(&mut self, request: &Request, reason: DeclineReason) {
+        charge_reductions(1);
         match reason {
             DeclineReason::Invalid(reason) => {
                 self.gateway.metrics.invalid_count.increment();

@@ -10,31 +10,30 @@ use super::member::Member;
 use super::route::{Route, RouteState, Stream};
 use lotus_access::Logout;
 use lotus_frames::{Downstream, StreamId, StreamPosition, Upstream, send_upstream};
-use lotus_ledger::RegisterKind;
-use lotus_runtime::{Context, Outcome, Process, Time};
+use lotus_ledger::{AttachReply, RegisterKind};
+use lotus_runtime::{Context, Outcome, Process};
 use lotus_transport::GroupId;
-use lotus_types::{NodeId, PartitionId, SessionId};
+use lotus_types::{NodeId, PartitionId, SessionId, charge_reductions};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Bound;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
 const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_FENCE_DOUBLINGS: u32 = 4;
-/// Background attaches are sent in batches of about this many, this often. Attaching the sessions
-/// of a failed gateway to every partition at once would outweigh the opening burst.
-const ATTACH_BATCH_LENGTH: usize = 64;
-const ATTACH_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
 pub struct Router {
     gateway: Rc<Gateway>,
-    next_attach_time: Time,
+    /// For each route that has opened, the next active session that has yet to learn of it.
+    reopened_routes: BTreeMap<PartitionId, Bound<SessionId>>,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway, next_attach_time: Time::ZERO }
+        Self { gateway, reopened_routes: BTreeMap::new() }
     }
 
     /// Closes the streams to `node`, whose link went up or down.
@@ -84,10 +83,14 @@ impl Router {
                     member.handle_decline(partition, session_epoch, request_id, reason)
                 });
             }
-            Downstream::Attached(attached) => {
-                self.call_member(attached.session, |member| {
-                    member.handle_attach(partition, attached)
+            Downstream::Attached(reply) => self.handle_attach_reply(partition, &reply),
+            Downstream::AttachRefused { session, token, error } => {
+                self.call_member(session, |member| {
+                    member.handle_attach(partition, token, Err(error))
                 });
+            }
+            Downstream::ClaimChecked(claim, result) => {
+                self.gateway.handle_claim_result(partition, claim, result)
             }
             Downstream::Superseded { session, winner } => {
                 self.call_member(session, |member| member.check_superseded(winner));
@@ -115,16 +118,46 @@ impl Router {
         }
     }
 
-    fn handle_open(&self, partition: PartitionId, is_complete: bool) {
-        let sessions: Vec<_> = self.gateway.active_sessions.borrow().iter().copied().collect();
-        for session in sessions {
-            self.visit_member(session, |member| member.advance(partition));
+    fn handle_attach_reply(&self, partition: PartitionId, reply: &AttachReply) {
+        let connections = (self.gateway.attacher).call(|attacher, context| {
+            attacher.handle_reply(partition, reply.serials.clone(), context)
+        });
+        for (session, token) in connections.unwrap_or_default() {
+            let outcome = reply.get_outcome(token);
+            self.call_member(session, |member| member.handle_attach(partition, token, outcome));
         }
-        if !is_complete {
-            let mut queue = self.gateway.attach_queue.borrow_mut();
-            self.gateway.list_sessions().into_iter().for_each(|session| queue.push(session));
+    }
+
+    fn handle_open(&mut self, partition: PartitionId, is_complete: bool) {
+        let _ = (self.gateway.attacher)
+            .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
+        self.reopened_routes.insert(partition, Bound::Unbounded);
+        if self.resume_sessions() {
             self.gateway.router.wake();
         }
+    }
+
+    /// Tells active sessions of the routes that have opened. Returns whether more remain.
+    fn resume_sessions(&mut self) -> bool {
+        while let Some((partition, mut start)) = self.reopened_routes.pop_first() {
+            let find_next = |start| {
+                self.gateway
+                    .active_sessions
+                    .borrow()
+                    .range((start, Bound::Unbounded))
+                    .next()
+                    .copied()
+            };
+            while let Some(session) = find_next(start) {
+                if self.gateway.system.should_yield() {
+                    self.reopened_routes.insert(partition, start);
+                    return true;
+                }
+                self.visit_member(session, |member| member.advance(partition));
+                start = Bound::Excluded(session);
+            }
+        }
+        false
     }
 
     #[inline]
@@ -142,6 +175,7 @@ impl Router {
         session: SessionId,
         function: impl FnOnce(&mut Member) -> Result<(), Logout>,
     ) {
+        charge_reductions(2);
         if let Some(address) = self.gateway.find_session(session) {
             // A session that panics exits and closes its socket; its client then logs in again.
             let _ = address.call(|session, context| session.run_as_member(context, function));
@@ -185,25 +219,6 @@ impl Router {
             context.set_timer(retry_time);
         }
     }
-
-    fn attach_in_background(&mut self, context: &mut Context<Self>) {
-        let now = context.get_time();
-        if now >= self.next_attach_time {
-            let mut attach_count = 0;
-            while attach_count < ATTACH_BATCH_LENGTH {
-                let Some(session) = self.gateway.attach_queue.borrow_mut().pop() else { break };
-                attach_count += 1;
-                self.visit_member(session, |member| {
-                    attach_count += member.attach_to_used_partitions()
-                });
-            }
-            self.next_attach_time =
-                now + ATTACH_INTERVAL * attach_count as u32 / ATTACH_BATCH_LENGTH as u32;
-        }
-        if !self.gateway.attach_queue.borrow().order.is_empty() {
-            context.set_timer(self.next_attach_time);
-        }
-    }
 }
 
 impl Gateway {
@@ -238,7 +253,9 @@ impl Process for Router {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.update_routes(context);
-        self.attach_in_background(context);
+        if self.resume_sessions() {
+            context.set_timer(context.get_time());
+        }
         Ok(())
     }
 

@@ -2,11 +2,12 @@
 //! everything after the login to a [`Member`], which holds the session logic of every protocol.
 
 use super::Gateway;
+use super::claims::ClaimCheck;
 use super::fix::FixState;
 use super::member::Member;
 use lotus_access::{Connection, Logout};
 use lotus_ledger::Login;
-use lotus_protocol::LogoutReason;
+use lotus_protocol::{ClientMessage, LogoutReason};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket};
 use lotus_types::{FirmId, SessionId};
 use std::convert::Infallible;
@@ -19,6 +20,8 @@ pub(super) struct Session {
     pub gateway: Rc<Gateway>,
     pub connection: Rc<Connection>,
     pub member: Option<Member>,
+    /// A native `Login` that waits for the check of its report numbers. No input is read meanwhile.
+    pub pending_login: Option<Box<(ClaimCheck, ClientMessage)>>,
     /// `None` if the protocol is the native one.
     pub fix: Option<FixState>,
     pub has_answered_probe: bool,
@@ -28,7 +31,14 @@ impl Session {
     pub fn new(gateway: Rc<Gateway>, socket: Socket, fix: Option<FixState>) -> Self {
         let interval = gateway.options.session_heartbeat_interval;
         let connection = Rc::new(Connection::new(socket, gateway.system.get_time(), interval));
-        Self { gateway, connection, member: None, fix, has_answered_probe: false }
+        Self {
+            gateway,
+            connection,
+            member: None,
+            pending_login: None,
+            fix,
+            has_answered_probe: false,
+        }
     }
 
     /// Runs `function` on behalf of another process, and ends the session if it fails.
@@ -45,7 +55,7 @@ impl Session {
     }
 
     #[inline]
-    fn finish_activation(
+    pub fn finish_activation(
         &mut self,
         result: Result<(), Logout>,
         context: &mut Context<Self>,
@@ -107,6 +117,7 @@ impl Process for Session {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let result = match self.fix {
+            None if self.pending_login.is_some() => return Ok(()),
             None => self.read_native_messages(context),
             Some(_) => self.read_fix_messages(context),
         };
@@ -131,11 +142,11 @@ impl Process for Session {
         }
         let idle_deadline = self.connection.check_idle(context.get_time());
         let result = idle_deadline.map(|deadline| context.set_timer(deadline));
+        let result = result.and_then(|()| self.poll_claims(context));
         self.finish_activation(result, context)
     }
 
     fn terminate(&mut self, _: &ExitReason, context: &mut Context<Self>) {
-        self.member.iter_mut().for_each(Member::close_usage);
         if let Some(member) = &self.member
             && self.gateway.find_session(member.session).as_ref() == Some(context.get_address())
         {

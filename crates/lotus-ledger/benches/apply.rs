@@ -83,7 +83,11 @@ fn create_replay() -> Replay {
     let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
     let attaches = (0..SESSION_COUNT).map(|id| {
         let (session, firm) = (SessionId(id), FirmId(id));
-        Command::Format1Attach(Attach { session, firm, gateway, login, policy: false })
+        Command::Attach(
+            gateway,
+            Attach { session, firm, login, policy: Default::default(), last_report_number: 0 }
+                .into(),
+        )
     });
     let setup = listings.chain([Command::Fence { gateway, nonce: 1 }]).chain(attaches);
     apply_entries(&mut replay, &mut Sink::default(), &[encode_entry(setup)]);

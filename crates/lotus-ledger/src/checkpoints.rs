@@ -4,7 +4,7 @@
 //! the writes of all earlier connections. `register.rs` in `lotus-gateway` is the proposer.
 
 use super::{Login, OutputSink};
-use lotus_types::{NodeId, PartitionId, SessionId};
+use lotus_types::{NodeId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -13,35 +13,10 @@ use std::collections::BTreeMap;
 pub enum RegisterKind {
     /// Holds the state of the FIX session layer.
     Fix,
-    /// Holds [`UsedPartitions`].
-    Usage,
+    /// Listed the partitions that a session had used. Its requests are ignored.
+    Format1Usage,
     /// Reads [`Fix`](Self::Fix) and changes nothing, so it displaces no connection.
     FixPreview,
-}
-
-/// A bitmap of partitions. An empty one has none; any other also has those beyond its end.
-pub struct UsedPartitions(pub Box<[u8]>);
-
-impl UsedPartitions {
-    /// Returns the set that contains every partition.
-    pub fn create_full() -> Self {
-        Self([u8::MAX].into())
-    }
-
-    /// Returns whether the session may have used the partition.
-    #[inline]
-    pub fn contains(&self, PartitionId(index): PartitionId) -> bool {
-        let byte = self.0.get(usize::from(index / 8));
-        byte.map_or(!self.0.is_empty(), |byte| byte >> (index % 8) & 1 == 1)
-    }
-}
-
-impl FromIterator<bool> for UsedPartitions {
-    fn from_iter<I: IntoIterator<Item = bool>>(flags: I) -> Self {
-        let pack_byte =
-            |flags: &[bool]| flags.iter().rfold(0, |byte, &flag| byte << 1 | u8::from(flag));
-        Self(Vec::from_iter(flags).chunks(8).map(pack_byte).collect())
-    }
 }
 
 /// One version of a register.
@@ -93,27 +68,10 @@ pub(crate) struct RegisterCopy {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct CheckpointTable {
-    pub(crate) copies: BTreeMap<(SessionId, RegisterKind), RegisterCopy>,
-    /// The cluster that has written the end of the log.
-    pub(crate) cluster_id: Option<[u8; 16]>,
-    /// Whether the log began in another cluster.
-    pub(crate) is_restored: bool,
+    pub(crate) copies: BTreeMap<SessionId, RegisterCopy>,
 }
 
 impl CheckpointTable {
-    pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
-        self.cluster_id
-    }
-
-    /// The partitions of a backup end at different times, so its usage registers can lack a used
-    /// partition. In a restored cluster every one of them therefore starts full.
-    pub(crate) fn set_cluster_id(&mut self, cluster_id: [u8; 16]) {
-        if self.cluster_id.replace(cluster_id).is_some_and(|previous| previous != cluster_id) {
-            self.copies.retain(|&(_, kind), _| kind != RegisterKind::Usage);
-            self.is_restored = true;
-        }
-    }
-
     /// Repeating a request changes nothing, and neither does a delayed one.
     pub(crate) fn apply_request(
         &mut self,
@@ -122,22 +80,16 @@ impl CheckpointTable {
         sink: &mut impl OutputSink,
     ) {
         let CheckpointRequest { session, kind, login, revision, data } = request;
-        if kind == RegisterKind::FixPreview {
-            let copy = self.copies.get(&(session, RegisterKind::Fix));
+        if kind == RegisterKind::Format1Usage {
+            return;
+        } else if kind == RegisterKind::FixPreview {
+            let copy = self.copies.get(&session);
             let stored = copy.map(|copy| copy.stored.clone()).unwrap_or_default();
             let reply = CheckpointReply { session, kind, token: login.token, revision, stored };
             return sink.handle_checkpoint(gateway, reply);
         }
-        let copy = self.copies.entry((session, kind)).or_insert_with(|| {
-            let stored = match self.is_restored && kind == RegisterKind::Usage {
-                true => StoredCheckpoint {
-                    version: Some((0, 0)),
-                    data: UsedPartitions::create_full().0,
-                },
-                false => StoredCheckpoint::default(),
-            };
-            RegisterCopy { owner: login, gateway, stored }
-        });
+        let create_copy = || RegisterCopy { owner: login, gateway, stored: Default::default() };
+        let copy = self.copies.entry(session).or_insert_with(create_copy);
         if login != copy.owner && login.epoch <= copy.owner.epoch {
             return sink.handle_supersede(gateway, session, copy.owner);
         }
@@ -152,46 +104,5 @@ impl CheckpointTable {
         }
         let reply = CheckpointReply { session, kind, token: login.token, revision, stored };
         sink.handle_checkpoint(gateway, reply);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    impl OutputSink for Option<CheckpointReply> {
-        fn handle_checkpoint(&mut self, _: NodeId, reply: CheckpointReply) {
-            *self = Some(reply);
-        }
-    }
-
-    /// Opens the usage register and closes it with partition 9. Returns the partitions that it held.
-    fn log_in(table: &mut CheckpointTable, session: u32, epoch: u64) -> Vec<u16> {
-        let values = [UsedPartitions::create_full(), (0..12).map(|index| index == 9).collect()];
-        let (session, kind) = (SessionId(session), RegisterKind::Usage);
-        let mut replies = [None, None];
-        for ((revision, UsedPartitions(data)), reply) in (0..).zip(values).zip(&mut replies) {
-            let login = Login { epoch, token: 1 };
-            let request = CheckpointRequest { session, kind, login, revision, data };
-            table.apply_request(NodeId(0), request, reply);
-        }
-        let used = UsedPartitions(replies[0].take().unwrap().stored.data);
-        (0..12).filter(|&index| used.contains(PartitionId(index))).collect()
-    }
-
-    #[test]
-    fn reports_every_partition_as_used_at_the_first_login_after_a_restore() {
-        let mut table = CheckpointTable::default();
-        table.set_cluster_id([1; 16]);
-        assert_eq!(log_in(&mut table, 1, 0), [0; 0]);
-        table.set_cluster_id([1; 16]);
-        assert_eq!(log_in(&mut table, 1, 1), [9]);
-
-        table.set_cluster_id([2; 16]);
-
-        for session in [1, 2] {
-            assert_eq!(log_in(&mut table, session, 2), Vec::from_iter(0..12));
-            assert_eq!(log_in(&mut table, session, 3), [9]);
-        }
     }
 }

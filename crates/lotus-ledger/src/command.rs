@@ -2,10 +2,12 @@
 //!
 //! The order of fields and variants is part of the journal format. New variants go last.
 
-use super::{CheckpointRequest, GenerationStart, MarketCommand, ProtectionCommand};
+use super::{
+    AttachBatch, CheckpointRequest, Format1Attach, GenerationStart, MarketCommand,
+    ProtectionCommand, ReportClaim,
+};
 use lotus_types::{
-    Action, DisconnectPolicy, DisconnectTimeouts, FirmId, Instrument, NodeId, OrderId, RequestId,
-    RequestLabel, SessionId, Timestamp,
+    Action, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +40,8 @@ pub enum EntryHeader {
 pub enum Command {
     /// Applies a member request.
     Request(RequestCommand),
-    /// An attach of format 1, whose policy is whether the login asked for cancel on disconnect.
-    Format1Attach(Attach<bool>),
+    /// Attaches one login. Only format 1 logs it.
+    Format1Attach(Format1Attach),
     /// Starts a new gateway epoch, which voids the gateway's requests from earlier epochs.
     Fence {
         /// The gateway that opens a stream.
@@ -57,14 +59,16 @@ pub enum Command {
     Protection(ProtectionCommand),
     /// Changes the trading rules, a phase or the day.
     Market(MarketCommand),
-    /// Names the cluster that writes the log from here on.
-    SetClusterId([u8; 16]),
+    /// Has no effect. Only format 1 logs it.
+    Format1ClusterId([u8; 16]),
     /// Later commands follow the rules of format 2, and earlier ones those of format 1.
     StartFormat2,
     /// Follows a restore or a forced recovery.
     StartGeneration(GenerationStart),
-    /// Attaches a session's login.
-    Attach(Attach),
+    /// Attaches logins of the gateway.
+    Attach(NodeId, AttachBatch),
+    /// Tells the gateway whether a report exists. It changes nothing.
+    CheckClaim(NodeId, ReportClaim),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.
@@ -76,12 +80,12 @@ pub struct Listing {
     pub partition_count: u16,
 }
 
-/// A member request. It takes effect only if both epochs are current when it is applied.
+/// A member request. It takes effect only if its connection and its stream are current when it is applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestCommand {
     /// The sender.
     pub session: SessionId,
-    /// The epoch of its attach, or its provisional epoch.
+    /// The [`Login::token`] of its connection. In format 1, the count of its attaches.
     pub session_epoch: u64,
     /// The epoch of the stream that carried it.
     pub gateway_epoch: u32,
@@ -98,45 +102,11 @@ pub struct RequestCommand {
     pub label: Option<Box<RequestLabel>>,
 }
 
-/// Makes one client connection the only one through which a session trades in the partition.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Attach<Policy = DisconnectPolicy> {
-    /// The session that logs in.
-    pub session: SessionId,
-    /// Its firm.
-    pub firm: FirmId,
-    /// Where its reports go.
-    pub gateway: NodeId,
-    /// The connection that claims it.
-    pub login: Login,
-    /// What the login asks of cancel on disconnect.
-    pub policy: Policy,
-}
-
-impl From<Attach<bool>> for Attach {
-    fn from(Attach { session, firm, gateway, login, policy }: Attach<bool>) -> Self {
-        let policy = match policy {
-            true => DisconnectPolicy::CancelOrders(DisconnectTimeouts::default()),
-            false => DisconnectPolicy::KeepOrders,
-        };
-        Self { session, firm, gateway, login, policy }
-    }
-}
-
 /// Identifies one client connection of a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Login {
     /// Chosen by the client. The highest wins.
     pub epoch: u64,
-    /// Chosen by the gateway, to distinguish connections that present the same epoch.
+    /// Chosen at random by the gateway. Every request of the connection carries it.
     pub token: u64,
-}
-
-impl Login {
-    /// Returns the session epoch of requests that follow an unanswered attach. It has 63 random
-    /// bits, and no count of attaches reaches it.
-    #[inline]
-    pub fn get_provisional_epoch(self) -> u64 {
-        self.token | 1 << 63
-    }
 }

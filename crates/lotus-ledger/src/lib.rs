@@ -4,6 +4,7 @@
 //! scheduler, where each book belongs to an instrument process, and in background jobs and offline
 //! tools, where the books are a plain vector.
 
+mod attach;
 mod books;
 mod checkpoints;
 mod command;
@@ -31,18 +32,18 @@ mod tests;
 mod trading_day;
 mod uncross;
 
+pub use attach::{Attach, AttachBatch, AttachError, AttachReply, Attached, ReportClaim};
 pub use books::{Books, PlainBooks};
-pub use checkpoints::{
-    CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint, UsedPartitions,
-};
+pub use checkpoints::{CheckpointReply, CheckpointRequest, RegisterKind, StoredCheckpoint};
 pub use command::{
-    Attach, Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
+    Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
 };
 pub use entries::SliceEnd;
+pub use format1::Format1Attach;
 pub use generation::{GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
-pub use output::{Attached, GatewayState, OutputSink, RoutedReport};
+pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use sessions::SessionRecord;
 pub use snapshot::Replay;
@@ -183,10 +184,10 @@ impl Ledger {
             Command::Request(ref request) => return self.apply_request(request, step),
             Command::Format1Attach(attach) => {
                 self.record_attach(attach.session, attach.firm);
-                self.sessions.apply_attach(attach.into(), step.timestamp, step.sink)
+                self.sessions.apply_format_1_attach(attach, step.timestamp, step.sink)
             }
-            Command::Attach(attach) => {
-                self.sessions.apply_attach(attach, step.timestamp, step.sink)
+            Command::Attach(gateway, ref batch) => {
+                self.apply_attaches(gateway, batch, step.timestamp, step.sink)
             }
             Command::Protection(ref command) => {
                 self.apply_protection_command(command.clone(), step)?
@@ -199,7 +200,11 @@ impl Ledger {
                 self.has_format_2_rules = true;
                 self.sessions.labels.has_format_2_rules = true;
             }
-            Command::SetClusterId(cluster_id) => self.checkpoints.set_cluster_id(cluster_id),
+            Command::CheckClaim(gateway, claim) => {
+                let result = self.check_report_number(claim.session, claim.number);
+                step.sink.handle_claim(gateway, claim, result);
+            }
+            Command::Format1ClusterId(_) => {}
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }

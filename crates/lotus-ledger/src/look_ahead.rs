@@ -78,7 +78,6 @@ impl Ledger {
                         &request.action,
                     );
                 }
-                Command::Attach(attach) => self.sessions.prefetch(attach.session),
                 _ => {}
             }
         }

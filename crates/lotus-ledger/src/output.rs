@@ -1,9 +1,9 @@
 //! What applying a command produces.
 
-use super::{CheckpointReply, Login};
+use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport, NodeId,
-    ProtectionEvent, Report, ReportLabels, RequestId, SessionId, Symbol, Timestamp, TradingPhase,
+    ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,10 @@ pub trait OutputSink {
     fn handle_report(&mut self, _report: &RoutedReport) {}
     /// The feed has a new message.
     fn handle_feed_message(&mut self, _message: &FeedMessage) {}
-    /// A login through this gateway was attached.
-    fn handle_attach(&mut self, _gateway: NodeId, _attached: Attached) {}
+    /// A batch of this gateway's logins was attached.
+    fn handle_attach(&mut self, _gateway: NodeId, _reply: AttachReply) {}
+    /// A claim was checked for this gateway.
+    fn handle_claim(&mut self, _gateway: NodeId, _: ReportClaim, _: Result<(), AttachError>) {}
     /// Any connection of `session` at `gateway` that `winner` outranks must close.
     fn handle_supersede(&mut self, _gateway: NodeId, _session: SessionId, _winner: Login) {}
     /// A register was read or written for this gateway.
@@ -71,23 +73,6 @@ impl RoutedReport {
     pub fn to_labeled_report(&self) -> LabeledReport {
         LabeledReport { report: self.report, labels: self.labels.clone() }
     }
-}
-
-/// The result of a successful attach.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Attached {
-    /// The attached session.
-    pub session: SessionId,
-    /// The token of its login.
-    pub token: u64,
-    /// The epoch that its requests must carry.
-    pub session_epoch: u64,
-    /// The number of its latest report in the partition.
-    pub last_report_number: u64,
-    /// The highest id among its requests that the partition has applied.
-    pub highest_request_id: RequestId,
-    /// Whether requests with the login's provisional epoch take effect.
-    pub is_first_use: bool,
 }
 
 /// What a partition knows about one gateway.

@@ -13,17 +13,13 @@ const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
 const SHARD_BIT_COUNT: u32 = 7;
 const SHARD_COUNT: usize = 1 << SHARD_BIT_COUNT;
 
-/// A record that contains its key.
+/// A record that contains its key. Its alignment should keep it within one cache line.
 pub(super) trait SessionKey {
     fn get_session(&self) -> SessionId;
 }
 
-/// Starts on a cache line.
-#[repr(align(64))]
-struct Slot<T>(Option<T>);
-
 /// Open addressing with linear probing. Nothing is removed, and one slot is always vacant.
-struct Shard<T>(Box<[Slot<T>]>);
+struct Shard<T>(Box<[Option<T>]>);
 
 impl<T: SessionKey> Shard<T> {
     #[inline]
@@ -35,7 +31,7 @@ impl<T: SessionKey> Shard<T> {
     #[inline]
     fn find_index(&self, session: SessionId) -> usize {
         let mut index = self.get_first_index(session);
-        while self.0[index].0.as_ref().is_some_and(|record| record.get_session() != session) {
+        while self.0[index].as_ref().is_some_and(|record| record.get_session() != session) {
             index = if index + 1 == self.0.len() { 0 } else { index + 1 };
         }
         index
@@ -43,15 +39,15 @@ impl<T: SessionKey> Shard<T> {
 
     #[cold]
     fn resize(&mut self, slot_count: usize) {
-        let slots = (0..slot_count).map(|_| Slot(None)).collect();
-        for record in std::mem::replace(&mut self.0, slots).into_iter().flat_map(|slot| slot.0) {
+        let slots = (0..slot_count).map(|_| None).collect();
+        for record in std::mem::replace(&mut self.0, slots).into_iter().flatten() {
             let index = self.find_index(record.get_session());
-            self.0[index].0 = Some(record);
+            self.0[index] = Some(record);
         }
     }
 
     fn iterate_records(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().flat_map(|slot| &slot.0)
+        self.0.iter().flatten()
     }
 }
 
@@ -82,7 +78,7 @@ pub(super) struct SessionMap<T> {
 
 impl<T> Default for SessionMap<T> {
     fn default() -> Self {
-        let shards = Box::new(std::array::from_fn(|_| Shard([Slot(None)].into())));
+        let shards = Box::new(std::array::from_fn(|_| Shard([None].into())));
         Self { shards, record_counts: Box::new([0; SHARD_COUNT]) }
     }
 }
@@ -97,13 +93,13 @@ impl<T: SessionKey> SessionMap<T> {
     #[inline]
     pub fn get(&self, session: SessionId) -> Option<&T> {
         let shard = &self.shards[get_shard_index(session)];
-        shard.0[shard.find_index(session)].0.as_ref()
+        shard.0[shard.find_index(session)].as_ref()
     }
 
     #[inline]
     pub fn get_mut(&mut self, session: SessionId) -> Option<&mut T> {
         let shard = &mut self.shards[get_shard_index(session)];
-        shard.0[shard.find_index(session)].0.as_mut()
+        shard.0[shard.find_index(session)].as_mut()
     }
 
     /// Returns the record of the same session as `initial`, which is inserted if there is none.
@@ -116,9 +112,17 @@ impl<T: SessionKey> SessionMap<T> {
         if shard.0.len() <= min_slot_count {
             shard.resize(compute_slot_count(shard_index, min_slot_count));
         }
-        let slot = &mut shard.0[shard.find_index(initial.get_session())].0;
+        let slot = &mut shard.0[shard.find_index(initial.get_session())];
         *record_count += usize::from(slot.is_none());
         slot.get_or_insert(initial)
+    }
+
+    /// Inserts `record`, or replaces the one of its session.
+    pub fn insert(&mut self, record: T)
+    where
+        T: Copy,
+    {
+        *self.get_or_insert(record) = record;
     }
 
     /// Visits whole shards from `cursor` on, until it has passed `slot_count` slots. Returns where

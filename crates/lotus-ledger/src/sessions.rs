@@ -1,25 +1,27 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
+use super::attach::{IdleSession, InitialPosition};
 use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
-use super::{Attach, Attached, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
+use super::{Attach, GatewayState, Login, RequestCommand, RoutedReport};
 use lotus_types::{
-    DisconnectPolicy, FirmId, NodeId, ProtectionEvent, Quantity, Report, ReportKind, RequestId,
-    SessionId, Symbol, Timestamp,
+    DisconnectPolicy, FirmId, NodeId, Quantity, Report, ReportKind, RequestId, SessionId, Symbol,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// A session's state in one partition.
+/// The state of a session that has sent a request to the partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(align(64))]
 pub struct SessionRecord {
     /// The key.
     pub session: SessionId,
     pub(crate) firm: FirmId,
     pub(crate) gateway: NodeId,
-    /// Number of different connections that have attached.
+    /// Increases with every new connection and every revocation.
     pub epoch: u32,
     pub(crate) login: Login,
     pub(crate) highest_request_id: RequestId,
@@ -36,11 +38,30 @@ pub struct SessionRecord {
     pub(crate) is_auxiliary: bool,
     /// Whether an order was accepted since the last cancel on disconnect.
     pub(crate) has_new_orders: bool,
-    /// Whether the session had no request before `login` attached, and was not revoked since.
-    pub(crate) is_first_use: bool,
+    /// Whether requests with the token of `login` take effect, which a revocation ends.
+    pub(crate) accepts_token: bool,
 }
 
 impl SessionRecord {
+    pub(crate) fn new(session: SessionId, firm: FirmId, gateway: NodeId, login: Login) -> Self {
+        Self {
+            session,
+            firm,
+            gateway,
+            epoch: 1,
+            login,
+            highest_request_id: RequestId(0),
+            last_report_number: 0,
+            last_report_position: 0,
+            open_order_count: 0,
+            cancel_on_disconnect: false,
+            failover_timeout_seconds: 0,
+            is_auxiliary: false,
+            has_new_orders: false,
+            accepts_token: true,
+        }
+    }
+
     /// Returns whether the session may have orders that a disconnect must cancel.
     #[inline]
     pub fn is_protected(&self) -> bool {
@@ -62,7 +83,7 @@ impl SessionRecord {
         Some(u32::from(self.failover_timeout_seconds) * 1000).filter(|&timeout| timeout > 0)
     }
 
-    fn set_policy(&mut self, policy: DisconnectPolicy) {
+    pub(crate) fn set_policy(&mut self, policy: DisconnectPolicy) {
         self.is_auxiliary = policy == DisconnectPolicy::Auxiliary;
         match policy {
             DisconnectPolicy::KeepOrders => self.cancel_on_disconnect = false,
@@ -73,13 +94,6 @@ impl SessionRecord {
             }
             DisconnectPolicy::Auxiliary => self.cancel_on_disconnect = self.is_protected(),
         }
-    }
-
-    /// Returns whether `session_epoch` identifies the current connection.
-    #[inline]
-    fn has_epoch(&self, session_epoch: u64) -> bool {
-        u64::from(self.epoch) == session_epoch
-            || (self.is_first_use && self.login.get_provisional_epoch() == session_epoch)
     }
 }
 
@@ -94,6 +108,10 @@ impl SessionKey for SessionRecord {
 #[derive(Default, Serialize, Deserialize)]
 pub struct SessionTable {
     pub(crate) records: SessionMap<SessionRecord>,
+    pub(crate) idle_sessions: SessionMap<IdleSession>,
+    pub(crate) initial_positions: SessionMap<InitialPosition>,
+    /// Of the firms that have been revoked. See [`IdleSession::revocation_count`].
+    pub(crate) revocation_counts: BTreeMap<FirmId, u16>,
     pub firms: FirmSessions,
     pub(crate) gateways: Vec<GatewayState>,
     pub(crate) report_count: u64,
@@ -119,10 +137,19 @@ impl SessionTable {
         self.get(session).map_or(0, |record| record.last_report_number)
     }
 
-    /// Returns the firm of a session that has attached at some time.
+    /// Returns the firm of a session that has a record.
     #[inline]
     pub fn get_firm(&self, session: SessionId) -> FirmId {
-        self.get(session).expect("the session has attached").firm
+        self.get(session).expect("the session has a record").firm
+    }
+
+    /// Returns every session that has attached, with its firm.
+    pub fn list_firms(&self) -> BTreeMap<SessionId, FirmId> {
+        let mut firms = BTreeMap::new();
+        (self.idle_sessions)
+            .scan_records(0, usize::MAX, |idle| _ = firms.insert(idle.session, idle.firm));
+        self.scan_records(0, usize::MAX, |record| _ = firms.insert(record.session, record.firm));
+        firms
     }
 
     /// See [`SessionMap::scan_records`].
@@ -145,14 +172,22 @@ impl SessionTable {
         true
     }
 
-    /// Voids the later requests of the session's connection. Returns whether it has had one.
+    /// Voids the later requests of the session's connection. Returns whether it has a record.
     pub(crate) fn fence_session(&mut self, session: SessionId) -> bool {
-        self.records
-            .get_mut(session)
-            .map(|record| {
-                (record.epoch, record.is_first_use) = (record.epoch.wrapping_add(1), false)
-            })
-            .is_some()
+        if let Some(record) = self.records.get_mut(session) {
+            (record.epoch, record.accepts_token) = (record.epoch.wrapping_add(1), false);
+            return true;
+        }
+        if let Some(idle) = self.idle_sessions.get_mut(session) {
+            idle.revocation_count = idle.revocation_count.wrapping_sub(1);
+        }
+        false
+    }
+
+    /// Voids the later requests of the firm's connections whose sessions have no record.
+    pub(crate) fn fence_idle_sessions(&mut self, firm: FirmId) {
+        let count = self.revocation_counts.entry(firm).or_default();
+        *count = count.wrapping_add(1);
     }
 
     /// Returns the number of the firm's last drop copy.
@@ -204,94 +239,68 @@ impl SessionTable {
         *state
     }
 
-    /// Attaches a login with a higher epoch. Repeating the current attach changes nothing.
-    pub(crate) fn apply_attach(
-        &mut self,
-        attach: Attach,
-        timestamp: Timestamp,
-        sink: &mut impl OutputSink,
-    ) {
-        let Attach { session, firm, gateway, login, policy } = attach;
-        let event = ProtectionEvent::Attached { session, firm, policy };
-        let is_new = self.get(session).is_none();
-        if is_new {
-            self.firms.insert(firm, session, self.generation, self.generation);
-            sink.handle_protection(timestamp, event);
-        }
-        let record = self.records.get_or_insert(SessionRecord {
-            session,
-            firm,
-            gateway,
-            epoch: 1,
-            login,
-            highest_request_id: RequestId(0),
-            last_report_number: self.generation,
-            last_report_position: 0,
-            open_order_count: 0,
-            cancel_on_disconnect: false,
-            failover_timeout_seconds: 0,
-            is_auxiliary: false,
-            has_new_orders: false,
-            is_first_use: true,
-        });
-        if is_new {
-            record.set_policy(policy);
-        }
-        if (record.gateway, record.login) != (gateway, login) {
-            if login.epoch <= record.login.epoch {
-                return sink.handle_supersede(gateway, session, record.login);
-            }
-            if record.gateway != gateway {
-                sink.handle_supersede(record.gateway, session, login);
-            }
-            if record.firm != firm {
-                self.firms.remove(record.firm, session, record.last_report_number);
-                self.firms.insert(firm, session, record.last_report_number, self.generation);
-            }
-            sink.handle_protection(timestamp, event);
-            record.set_policy(policy);
-            if !record.is_auxiliary {
-                self.exempt_orders.remove_session(session);
-            }
-            *record = SessionRecord {
-                firm,
-                gateway,
-                login,
-                epoch: record.epoch.wrapping_add(1),
-                is_first_use: record.highest_request_id == RequestId(0),
-                ..*record
-            };
-        }
-        let attached = Attached {
-            session,
-            token: login.token,
-            session_epoch: record.epoch.into(),
-            last_report_number: record.last_report_number,
-            highest_request_id: record.highest_request_id,
-            is_first_use: record.is_first_use,
-        };
-        sink.handle_attach(gateway, attached);
+    pub(crate) fn insert_record(&mut self, record: SessionRecord) -> &mut SessionRecord {
+        self.firms.insert(record.firm, record.session, self.generation, self.generation);
+        self.records.get_or_insert(record)
     }
 
-    /// Returns the sender's firm and its number of live orders, if the command's session and
-    /// gateway epochs are both current.
+    /// Gives the session's record, if it has one, to a new connection.
+    pub(crate) fn move_record(
+        &mut self,
+        gateway: NodeId,
+        attach: &Attach,
+    ) -> Option<&mut SessionRecord> {
+        let Attach { session, firm, login, policy, .. } = *attach;
+        let record = self.records.get_mut(session)?;
+        if record.firm != firm {
+            self.firms.remove(record.firm, session, record.last_report_number);
+            self.firms.insert(firm, session, record.last_report_number, self.generation);
+        }
+        record.set_policy(policy);
+        if !record.is_auxiliary {
+            self.exempt_orders.remove_session(session);
+        }
+        *record =
+            SessionRecord { firm, gateway, login, epoch: record.epoch.wrapping_add(1), ..*record };
+        Some(record)
+    }
+
+    #[cold]
+    fn admit_first_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
+        self.activate_session(command.session, command.session_epoch)?;
+        self.admit_request(command)
+    }
+
+    /// Returns the sender's firm and its number of live orders, if the command's connection and
+    /// gateway epoch are both current, and no earlier connection has passed its request id.
     #[inline(always)]
     pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
-        let record = self.records.get_mut(command.session)?;
+        let Some(record) = self.records.get_mut(command.session) else {
+            return self.admit_first_request(command);
+        };
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
-        let is_session_current = record.has_epoch(command.session_epoch);
+        let is_session_current = match self.labels.has_format_2_rules {
+            true => record.accepts_token && record.login.token == command.session_epoch,
+            false => record.has_format_1_epoch(command.session_epoch),
+        };
         let is_current = is_session_current && gateway.epoch == command.gateway_epoch;
         if !is_current && !gateway.is_admitted_by_bug(command.gateway_epoch, is_session_current) {
             return None;
         }
-        record.highest_request_id = record.highest_request_id.max(command.request_id);
+        if command.request_id > record.highest_request_id {
+            record.highest_request_id = command.request_id;
+        } else if (self.initial_positions.get(command.session))
+            .is_some_and(|position| command.request_id <= position.request_id)
+        {
+            return None;
+        }
         if let Some(label) = &command.label {
             self.labels.start_request(command, label);
         }
         Some((record.firm, record.open_order_count))
     }
 
-    /// Numbers a report for a session that has attached at some time.
+    /// Numbers a report for a session that has a record.
     #[inline(always)]
     pub(crate) fn number_report(
         &mut self,
@@ -300,7 +309,7 @@ impl SessionTable {
         symbol: Symbol,
         kind: ReportKind,
     ) -> RoutedReport {
-        let record = self.records.get_mut(session).expect("the session has attached");
+        let record = self.records.get_mut(session).expect("the session has a record");
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         gateway.stream_number += 1;
         record.last_report_number += 1;

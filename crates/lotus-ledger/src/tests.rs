@@ -96,10 +96,18 @@ fn create_phase_change(phase: TradingPhase) -> [Command; 2] {
 
 fn create_empty_book() -> Replay {
     let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
-    let attach =
-        Attach { session: SESSION, firm: FirmId(0), gateway, login, policy: Default::default() };
-    let setup =
-        [create_listing(0, 1), Command::Fence { gateway, nonce: 1 }, Command::Attach(attach)];
+    let attach = Attach {
+        session: SESSION,
+        firm: FirmId(0),
+        login,
+        policy: Default::default(),
+        last_report_number: 0,
+    };
+    let setup = [
+        create_listing(0, 1),
+        Command::Fence { gateway, nonce: 1 },
+        Command::Attach(gateway, attach.into()),
+    ];
     apply_commands(&mut replay, setup);
     replay
 }

@@ -2,8 +2,9 @@
 
 use crate::presence::Presence;
 use lotus_access::Logins;
-use lotus_frames::{FrameHeader, Upstream};
+use lotus_frames::FrameHeader;
 use lotus_gateway::Gateway;
+use lotus_ledger::Attach;
 use lotus_ledger::encoding::Items;
 use lotus_partition::Partitions;
 use lotus_runtime::Address;
@@ -21,11 +22,7 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     /// Returns false for the attach of a revoked session, from a gateway whose records are older.
-    #[inline]
-    fn admit_item(&self, item: &Upstream) -> bool {
-        let &Upstream::Attach { session, firm, login, policy, .. } = item else {
-            return true;
-        };
+    fn admit_login(&self, &Attach { session, firm, login, policy, .. }: &Attach) -> bool {
         if let DisconnectPolicy::CancelOrders(timeouts) = policy {
             let _ = (self.presence)
                 .call(|presence, _| presence.handle_attach(session, login, timeouts));
@@ -44,9 +41,8 @@ impl Dispatcher {
                     Items::new(body).visit_all(
                         #[inline(always)]
                         |item| {
-                            if self.admit_item(&item) {
-                                applier.handle_upstream(from, stream.nonce, item);
-                            }
+                            let admit_login = |attach: &Attach| self.admit_login(attach);
+                            applier.handle_upstream(from, stream.nonce, item, admit_login);
                         },
                     )
                 })

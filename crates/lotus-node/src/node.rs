@@ -93,7 +93,6 @@ impl Node {
             venue,
             rules_parser,
             retention,
-            cluster_id,
             feed_queue: feed_publisher.queue.clone(),
         };
         let shared_replicas = replicas.clone();

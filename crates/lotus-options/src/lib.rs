@@ -72,10 +72,10 @@ pub enum PlantedBug {
     CheckpointMinority,
     /// The orders that a mass cancel overtakes are still sequenced.
     MassCancelMissesQueuedOrders,
-    /// A login sends requests to an unused partition before it has opened its usage register.
-    UsePartitionBeforeOpen,
-    /// A closed usage register omits the partitions whose first requests are still in flight.
-    CloseWithoutRequestsInFlight,
+    /// A gateway resends the requests behind an unanswered attach although it has seen a report.
+    ResendBehindUnansweredAttach,
+    /// A cancel that passes a replay leaves the held orders that it selects.
+    CancelMissesHeldOrders,
 }
 
 impl VenueOptions {

@@ -166,11 +166,7 @@ impl ClusterJournals {
         &self,
         partition: PartitionId,
     ) -> Result<HashMap<SessionId, FirmId>, AuditError> {
-        let (sessions, mut firms) = (self.load_start(partition)?.ledger.sessions, HashMap::new());
-        sessions.scan_records(0, usize::MAX, |record| {
-            firms.insert(record.session, sessions.get_firm(record.session));
-        });
-        Ok(firms)
+        Ok(self.load_start(partition)?.ledger.sessions.list_firms().into_iter().collect())
     }
 
     fn load_start(&self, partition: PartitionId) -> Result<Replay, AuditError> {

@@ -78,8 +78,6 @@ pub struct PartitionOptions {
     pub rules_parser: Rc<RulesParser>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
-    /// The id of the cluster that writes the log.
-    pub cluster_id: [u8; 16],
     /// Where market data and drop copies leave the scheduler thread.
     pub feed_queue: Rc<FeedQueue>,
 }
@@ -105,7 +103,6 @@ pub struct Partition {
     rules_parser: Rc<RulesParser>,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
-    cluster_id: [u8; 16],
     hash_seed: u64,
     /// The command on which a book failed last, until a rebuild gets past it.
     last_failure: Cell<Option<CommandPosition>>,
@@ -150,7 +147,6 @@ impl Partition {
                 ProcessOptions::with_class(Class::Background),
             ),
             retention_options: options.retention,
-            cluster_id: options.cluster_id,
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
         });

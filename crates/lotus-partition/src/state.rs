@@ -10,8 +10,8 @@ use crate::history::{History, LogView, Rebuilt, Ring};
 use lotus_book::OrderPool;
 use lotus_frames::Downstream;
 use lotus_ledger::{
-    ApplyError, Attached, CheckpointReply, GatewayState, Ledger, Login, OutputSink, RoutedReport,
-    SliceEnd,
+    ApplyError, AttachError, AttachReply, CheckpointReply, GatewayState, Ledger, Login, OutputSink,
+    ReportClaim, RoutedReport, SliceEnd,
 };
 use lotus_options::PlantedBug;
 use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
@@ -144,8 +144,17 @@ impl OutputSink for LiveSink<'_> {
         self.feed_messages.push(*message);
     }
 
-    fn handle_attach(&mut self, gateway: NodeId, attached: Attached) {
-        self.streams.send(gateway, &Downstream::Attached(attached));
+    fn handle_attach(&mut self, gateway: NodeId, reply: AttachReply) {
+        self.streams.send(gateway, &Downstream::Attached(reply));
+    }
+
+    fn handle_claim(
+        &mut self,
+        gateway: NodeId,
+        claim: ReportClaim,
+        result: Result<(), AttachError>,
+    ) {
+        self.streams.send(gateway, &Downstream::ClaimChecked(claim, Some(result)));
     }
 
     fn handle_supersede(&mut self, gateway: NodeId, session: SessionId, winner: Login) {

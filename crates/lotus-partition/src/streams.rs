@@ -10,7 +10,10 @@ use lotus_frames::{
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, RoutedReport};
 use lotus_transport::Peers;
-use lotus_types::{NodeId, PartitionId};
+use lotus_types::{NodeId, PartitionId, charge_reductions};
+
+/// A gateway that has missed more reports attaches its sessions again, whose replays are paced.
+const MAX_RESENT_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
 enum StreamState {
@@ -125,9 +128,14 @@ impl Streams {
         let is_complete = received.generation == position.generation
             && reports.is_none_or(|reports| {
                 let missed_count = (stream_number - received.stream_number) as usize;
-                let routed =
-                    reports.iterate_newest_first().filter(|routed| routed.gateway == gateway);
+                if missed_count > MAX_RESENT_COUNT {
+                    return false;
+                }
+                let mut visited_count = 0;
+                let visited = reports.iterate_newest_first().inspect(|_| visited_count += 1);
+                let routed = visited.filter(|routed| routed.gateway == gateway);
                 let missed: Vec<_> = routed.take(missed_count).collect();
+                charge_reductions(visited_count / 16 + missed.len());
                 let is_complete = missed.len() == missed_count;
                 if is_complete {
                     missed.into_iter().rev().for_each(|routed| self.send_report(routed));

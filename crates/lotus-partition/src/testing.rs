@@ -35,13 +35,18 @@ impl TestLog {
         ]);
         log.append_commands((1..=4).map(|id| {
             let (session, login) = (SessionId(id), Login { epoch: 1, token: 1 });
-            Command::Attach(Attach {
-                session,
-                firm: FirmId(id),
+            Command::Attach(
                 gateway,
-                login,
-                policy: Default::default(),
-            })
+                Attach {
+                    session,
+                    firm: FirmId(id),
+
+                    login,
+                    policy: Default::default(),
+                    last_report_number: 0,
+                }
+                .into(),
+            )
         }));
         log
     }

@@ -58,7 +58,7 @@ impl Session {
         self.connection.socket.set_authenticated(logon.session.0);
         let (gateway, token) = (self.gateway.clone(), self.gateway.system.generate_random());
         let reader = (logon.session, Login { epoch: logon.epoch, token });
-        let register = Register::new(&gateway, reader, RegisterKind::FixPreview, Box::default());
+        let register = Register::new(&gateway, reader, RegisterKind::FixPreview);
         gateway.pending_logons.borrow_mut().insert(token, context.get_address().clone());
         let pending = PendingLogon { register, logon, token, gateway };
         self.fix = Some(FixState::CheckingLogon(Box::new(pending)));
@@ -113,7 +113,7 @@ impl Session {
         member.policy = crate::presence::compute_fix_policy(&self.gateway.reference, &logon);
         member.adapter = Some(Box::default());
         let owner = (member.session, member.login);
-        let register = Register::new(&self.gateway, owner, RegisterKind::Fix, Box::default());
+        let register = Register::new(&self.gateway, owner, RegisterKind::Fix);
         self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));
         self.member = Some(member);
         Ok(())

@@ -169,7 +169,7 @@ fn handle_event(
             if let Some(Completion::Write) = register.handle_reply(partition, reply) {
                 acceptor.handle_checkpoint_stored(shared)?;
                 // No report may precede the reply to the `Logon`.
-                if !member.has_started {
+                if member.serial.is_none() {
                     let positions: Vec<_> =
                         ((0..).map(PartitionId).zip(acceptor.get_report_numbers()))
                             .map(|(partition, &last_report_number)| PartitionPosition {
@@ -246,7 +246,10 @@ impl Session {
                         self.handle_fix_message(&message, arrival_time, context).map(|()| true)
                     }
                 };
-                if !matches!(result, Ok(true)) || socket.get_output_length() > output_limit {
+                if !matches!(result, Ok(true))
+                    || socket.get_output_length() > output_limit
+                    || context.get_system().should_yield()
+                {
                     break;
                 }
             }

@@ -1,6 +1,5 @@
 //! The sessions' registers in format 1.
 
-use super::convert_values;
 use crate::{Login, RegisterKind, checkpoints};
 use lotus_types::{NodeId, SessionId};
 use serde::Deserialize;
@@ -9,17 +8,15 @@ use std::collections::BTreeMap;
 #[derive(Deserialize)]
 pub(super) struct CheckpointTable {
     copies: BTreeMap<(SessionId, RegisterKind), RegisterCopy>,
-    cluster_id: Option<[u8; 16]>,
-    is_restored: bool,
+    _cluster_id: Option<[u8; 16]>,
+    _is_restored: bool,
 }
 
 impl From<CheckpointTable> for checkpoints::CheckpointTable {
+    /// The usage registers never affected an outcome.
     fn from(old: CheckpointTable) -> Self {
-        Self {
-            copies: convert_values(old.copies),
-            cluster_id: old.cluster_id,
-            is_restored: old.is_restored,
-        }
+        let copies = old.copies.into_iter().filter(|&((_, kind), _)| kind == RegisterKind::Fix);
+        Self { copies: copies.map(|((session, _), copy)| (session, copy.into())).collect() }
     }
 }
 

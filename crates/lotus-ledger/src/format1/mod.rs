@@ -8,6 +8,7 @@
 //! Types that logged commands also contain need no copy, because their encoding cannot change.
 //! [`lotus_book::format1`] has the layouts of a book.
 
+mod attach;
 mod checkpoints;
 mod itch;
 mod labels;
@@ -16,6 +17,8 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 mod trading_day;
+
+pub use attach::Format1Attach;
 
 use crate::CommandPosition;
 use lotus_types::{Instrument, Timestamp};

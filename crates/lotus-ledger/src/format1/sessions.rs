@@ -25,7 +25,7 @@ impl From<SessionTable> for sessions::SessionTable {
             report_count: old.report_count,
             generation: 0,
             labels: old.labels.into(),
-            exempt_orders: Default::default(),
+            ..Self::default()
         }
     }
 }
@@ -62,7 +62,7 @@ impl From<SessionRecord> for sessions::SessionRecord {
             failover_timeout_seconds: 0,
             is_auxiliary: false,
             has_new_orders: old.has_new_orders,
-            is_first_use: old.is_first_use,
+            accepts_token: old.is_first_use,
         }
     }
 }

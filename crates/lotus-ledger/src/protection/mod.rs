@@ -150,6 +150,9 @@ impl Ledger {
             ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
             ProtectionCommand::Delist(symbol) => self.delist_instrument(symbol, step)?,
             ProtectionCommand::RevokeFirm(firm, indexes) => {
+                if indexes.start == 0 {
+                    self.sessions.fence_idle_sessions(firm);
+                }
                 let sessions = self.sessions.firms.get_sessions(firm).iter().copied();
                 let sessions = sessions.skip(indexes.start as usize).take(indexes.len());
                 self.apply_protection_command(ProtectionCommand::Revoke(sessions.collect()), step)?;

@@ -4,7 +4,13 @@ use super::*;
 
 pub fn create_attach(session: u32, firm: u32, epoch: u64) -> Command {
     let (session, firm, login) = (SessionId(session), FirmId(firm), Login { epoch, token: epoch });
-    Command::Format1Attach(Attach { session, firm, gateway: NodeId(0), login, policy: false })
+    Command::Format1Attach(Format1Attach {
+        session,
+        firm,
+        gateway: NodeId(0),
+        login,
+        cancel_on_disconnect: false,
+    })
 }
 
 pub fn create_venue(instrument_count: u32) -> Replay {

@@ -6,14 +6,23 @@ use crate::replays::ReplayQuery;
 use lotus_frames::{
     DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
 };
-use lotus_ledger::{Attach, Command, RequestCommand, create_wildcard_index};
+use lotus_ledger::{
+    Attach, AttachBatch, AttachError, Command, RequestCommand, create_wildcard_index,
+};
 use lotus_runtime::Time;
 use lotus_types::{Action, NodeId, ProtectionAction, RejectReason};
 
 impl Applier {
-    /// Handles one item of the stream that `gateway` names with `nonce`.
+    /// Handles one item of the stream that `gateway` names with `nonce`. `admit_login` returns
+    /// false for a login that is revoked.
     #[inline(always)]
-    pub fn handle_upstream(&mut self, gateway: NodeId, nonce: u64, item: Upstream) {
+    pub fn handle_upstream(
+        &mut self,
+        gateway: NodeId,
+        nonce: u64,
+        item: Upstream,
+        admit_login: impl Fn(&Attach) -> bool,
+    ) {
         match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
             (Upstream::Fence { received }, _) => {
                 self.streams.handle_request(gateway, nonce, received);
@@ -23,14 +32,17 @@ impl Applier {
             (Upstream::Request(request), Some(gateway_epoch)) => {
                 self.submit_request(request, (gateway, nonce), gateway_epoch);
             }
-            // It would replay the other firm's reports and take over its orders.
-            (Upstream::Attach { session, firm, .. }, Some(_))
-                if self
-                    .get_state()
-                    .is_some_and(|state| state.ledger.has_other_firm(session, firm)) => {}
-            (Upstream::Attach { session, firm, login, policy }, Some(_)) => {
-                let command = Command::Attach(Attach { session, firm, gateway, login, policy });
-                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+            (Upstream::Attach(batch), Some(_)) => self.submit_attaches(gateway, batch, admit_login),
+            (Upstream::CheckClaim(claim), Some(_)) => {
+                let is_valid = self.get_state().is_some_and(|state| {
+                    state.ledger.check_report_number(claim.session, claim.number).is_ok()
+                });
+                let answer = Downstream::ClaimChecked(claim, is_valid.then_some(Ok(())));
+                self.send_at_once(gateway, nonce, &answer);
+                if !is_valid {
+                    let command = Command::CheckClaim(gateway, claim);
+                    self.call_sequencer(|sequencer| sequencer.append_command(&command));
+                }
             }
             (Upstream::Checkpoint(request), Some(_)) => {
                 let command = Command::Checkpoint(gateway, request);
@@ -40,6 +52,28 @@ impl Applier {
                 self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
             }
         }
+    }
+
+    #[inline(never)]
+    fn submit_attaches(
+        &mut self,
+        gateway: NodeId,
+        mut batch: AttachBatch,
+        admit_login: impl Fn(&Attach) -> bool,
+    ) {
+        lotus_types::charge_reductions(2 * batch.attaches.len());
+        batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
+            let error = match self.get_state() {
+                _ if !admit_login(attach) => AttachError::Revoked,
+                // It would replay the other firm's reports and take over its orders.
+                Some(state) if state.ledger.has_other_firm(session, firm) => AttachError::OtherFirm,
+                _ => return true,
+            };
+            let refusal = Downstream::AttachRefused { session, token: login.token, error };
+            self.streams.send(gateway, &refusal);
+            false
+        });
+        self.call_sequencer(|sequencer| sequencer.append_command(&Command::Attach(gateway, batch)));
     }
 
     #[inline(always)]

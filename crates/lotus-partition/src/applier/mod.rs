@@ -213,9 +213,6 @@ impl Applier {
                 if !ledger.has_format_2_rules() {
                     sequencer.append_command(&Command::StartFormat2);
                 }
-                if ledger.checkpoints.get_cluster_id() != Some(self.partition.cluster_id) {
-                    sequencer.append_command(&Command::SetClusterId(self.partition.cluster_id));
-                }
             });
             self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;

@@ -109,16 +109,14 @@ impl<M: StateMachine> Driver<M> {
 /// Returns whether a correct venue never ends a correct client's connection for `reason`.
 fn is_protocol_violation(reason: &DisconnectReason) -> bool {
     use LogoutReason::{IdleTimeout, Move, Requested, SlowConsumer};
-    // A gateway sends this text if a usage register has omitted a used partition.
-    matches!(reason, DisconnectReason::Logout { text, .. } if text.contains("recovered or revoked"))
-        || !matches!(
-            reason,
-            DisconnectReason::Closed
-                | DisconnectReason::LoginTimeout
-                | DisconnectReason::ResponseTimeout
-                | DisconnectReason::Logout {
-                    reason: Requested | IdleTimeout | SlowConsumer | Move,
-                    ..
-                }
-        )
+    !matches!(
+        reason,
+        DisconnectReason::Closed
+            | DisconnectReason::LoginTimeout
+            | DisconnectReason::ResponseTimeout
+            | DisconnectReason::Logout {
+                reason: Requested | IdleTimeout | SlowConsumer | Move,
+                ..
+            }
+    )
 }

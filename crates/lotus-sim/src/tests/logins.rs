@@ -1,7 +1,6 @@
-//! Logins that skip the partitions that their session has never used.
+//! Attaches, and the requests that do not wait for their reply or for a replay.
 //!
-//! Most connections here present no positions, like a client that has lost its state. The client
-//! library would name the partitions that it has used, and so hide a wrong usage register.
+//! Most connections here present no positions, like a client that has lost its state.
 
 use super::scenarios::{ROUND_TRIP, create_kill, create_order, run_script};
 use crate::fault::{Fault, list_links, list_two_way_links};
@@ -14,16 +13,14 @@ use lotus_protocol::{
     ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
 };
 use lotus_types::{
-    Action, JournalRecord, OrderId, PartitionId, ProtectionEvent, Request, RequestId, SessionId,
-    Side,
+    Action, CancelScope, JournalRecord, OrderId, PartitionId, ProtectionAction, ProtectionEvent,
+    Request, RequestId, SessionId, Side,
 };
 use std::time::Duration;
 
 const PARTITION_COUNT: u16 = 9;
 const GATEWAYS: [HostIndex; 2] = [9, 10];
-/// Its usage register is in the partitions `HOMES`.
 const SESSION: SessionId = SessionId(0);
-const HOMES: [u16; 3] = [0, 3, 6];
 const TARGET: u16 = 7;
 
 /// One connection of `SESSION`.
@@ -123,10 +120,19 @@ impl Connection {
     }
 }
 
-/// Runs `script` on nine matching nodes, each of which leads one partition, and two gateways.
 fn run_login_script(
     seed: u64,
     planted_bug: Option<PlantedBug>,
+    script: impl FnOnce(&mut Simulation) -> Verdict,
+) -> Vec<String> {
+    run_script_with_deadline(seed, planted_bug, Duration::from_millis(100), script)
+}
+
+/// Runs `script` on nine matching nodes, each of which leads one partition, and two gateways.
+fn run_script_with_deadline(
+    seed: u64,
+    planted_bug: Option<PlantedBug>,
+    order_deadline: Duration,
     script: impl FnOnce(&mut Simulation) -> Verdict,
 ) -> Vec<String> {
     let adjust_plan = |plan: &mut Plan| {
@@ -138,7 +144,7 @@ fn run_login_script(
         plan.partition_count = PARTITION_COUNT;
         plan.probe_symbols = list_probe_symbols(PARTITION_COUNT);
         plan.replica.leader_return_delay = Duration::from_millis(100);
-        plan.venue.order_deadline = Duration::from_millis(100);
+        plan.venue.order_deadline = order_deadline;
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);
         plan.venue.planted_bug = planted_bug;
     };
@@ -178,7 +184,7 @@ fn count_reports(messages: &[ServerMessage]) -> usize {
 
 fn count_records(
     simulation: &mut Simulation,
-    is_counted: fn(&&JournalRecord) -> bool,
+    is_counted: impl Fn(&&JournalRecord) -> bool + Copy,
 ) -> Vec<usize> {
     let journals = simulation.read_journals().unwrap();
     journals.iter().map(|journal| journal.iter().filter(is_counted).count()).collect()
@@ -205,7 +211,7 @@ fn check_replay_ends(simulation: &mut Simulation, messages: &[ServerMessage]) ->
 }
 
 #[test]
-fn attaches_only_to_used_partitions_unless_the_previous_gateway_failed() {
+fn attaches_each_login_everywhere_and_declines_a_used_request_id() {
     run_login_scenario(|simulation| {
         let mut first = Connection::log_in(simulation, GATEWAYS[0], 1);
         assert_eq!(
@@ -222,7 +228,8 @@ fn attaches_only_to_used_partitions_unless_the_previous_gateway_failed() {
         let messages = second.receive_messages(simulation, 3 * ROUND_TRIP)?;
         assert!(messages.iter().any(|message| matches!(message, ServerMessage::Invalid { .. })));
         check_replay_ends(simulation, &messages)?;
-        assert_eq!(count_attaches(simulation), [0, 0, 0, 0, 0, 0, 0, 2, 0]);
+        // The simulation's own member has logged in once before.
+        assert_eq!(count_attaches(simulation), [3; 9]);
 
         simulation.start_fault(&create_kill(&GATEWAYS[1..]));
         for serial in [3, 4] {
@@ -230,20 +237,19 @@ fn attaches_only_to_used_partitions_unless_the_previous_gateway_failed() {
             let messages = next.receive_messages(simulation, 3 * ROUND_TRIP)?;
             next.close(simulation);
             check_replay_ends(simulation, &messages)?;
-            assert_eq!(count_attaches(simulation), [1, 1, 1, 1, 1, 1, 1, serial as usize, 1]);
+            assert_eq!(count_attaches(simulation), [serial as usize + 1; 9]);
         }
         Ok(())
     });
 }
 
 #[test]
-fn answers_the_first_order_in_a_partition_after_one_round_trip() {
+fn answers_the_first_order_of_a_login_after_one_round_trip() {
     run_login_scenario(|simulation| {
-        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
-        connection.receive_messages(simulation, ROUND_TRIP)?;
         let links = list_links(&GATEWAYS, &[find_leader(simulation, TARGET)]);
         simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
 
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
         connection.send_order(simulation, TARGET, 1);
 
         assert_eq!(count_reports(&connection.receive_messages(simulation, 30 * MILLISECOND)?), 1);
@@ -254,11 +260,10 @@ fn answers_the_first_order_in_a_partition_after_one_round_trip() {
 #[test]
 fn repeats_a_first_order_with_its_attach_directly_after_a_fence() {
     run_login_scenario(|simulation| {
-        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
-        connection.receive_messages(simulation, ROUND_TRIP)?;
         let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
         simulation.start_fault(&Fault::Delay { links, delay: 30 * MILLISECOND });
         let leader = [find_leader(simulation, TARGET)];
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
         connection.send_order(simulation, TARGET, 1);
         simulation.run_for(2 * MILLISECOND)?;
 
@@ -269,62 +274,194 @@ fn repeats_a_first_order_with_its_attach_directly_after_a_fence() {
     });
 }
 
+/// Names the messages that concern `TARGET` or a request.
+fn describe_messages(messages: &[ServerMessage]) -> Vec<String> {
+    let describe = |message: &ServerMessage| match *message {
+        ServerMessage::Report(report) => Some(format!("Report {}", report.kind.get_request_id()?)),
+        ServerMessage::Invalid { request_id, .. } => Some(format!("Invalid {request_id}")),
+        ServerMessage::Refused { request_id, .. } => Some(format!("Refused {request_id}")),
+        ServerMessage::ReplayComplete {
+            partition: PartitionId(TARGET),
+            last_report_number,
+            highest_request_id,
+        } => Some(format!("ReplayComplete {last_report_number} {highest_request_id}")),
+        ServerMessage::Logout { reason, .. } => Some(format!("{reason:?}")),
+        _ => None,
+    };
+    messages.iter().filter_map(describe).collect()
+}
+
+fn check_messages(actual: &[String], expected: &[&str]) -> Verdict {
+    let violation = format!("the client received {actual:?}, expected {expected:?}");
+    (actual == expected).then_some(()).ok_or(vec![violation])
+}
+
+/// Enters the orders with the ids up to `count` on a connection that then closes.
+fn create_history(simulation: &mut Simulation, count: u64) -> Verdict {
+    let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
+    connection.receive_messages(simulation, ROUND_TRIP)?;
+    for id in 1..=count {
+        connection.send_order(simulation, TARGET, id);
+        connection.receive_messages(simulation, MILLISECOND / 2)?;
+    }
+    connection.close(simulation);
+    simulation.run_for(ROUND_TRIP)
+}
+
+/// A new login sends a used and a new request id, and then the leader dies.
+fn lose_an_attach(simulation: &mut Simulation, is_reply_lost: bool) -> Verdict {
+    create_history(simulation, 1)?;
+    let leader = [find_leader(simulation, TARGET)];
+    let links =
+        if is_reply_lost { list_links(&leader, &GATEWAYS) } else { list_links(&GATEWAYS, &leader) };
+    simulation.start_fault(&Fault::Cut { links });
+    let mut connection = Connection::log_in(simulation, GATEWAYS[0], 2);
+    (1..=2).for_each(|id| connection.send_order(simulation, TARGET, id));
+    check_messages(&describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?), &[])?;
+
+    simulation.start_fault(&create_kill(&leader));
+
+    let messages = describe_messages(&connection.receive_messages(simulation, SECOND)?);
+    check_messages(&messages, &["Invalid 1", "Report 1", "ReplayComplete 1 1", "Report 2"])
+}
+
 #[test]
 fn enters_a_first_order_once_when_its_attach_or_the_answer_is_lost() {
-    for is_answer_lost in [false, true] {
-        run_login_scenario(|simulation| {
-            let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
-            connection.receive_messages(simulation, ROUND_TRIP)?;
-            let leader = [find_leader(simulation, TARGET)];
-            let links = if is_answer_lost {
-                list_links(&leader, &GATEWAYS)
-            } else {
-                list_links(&GATEWAYS, &leader)
-            };
-            simulation.start_fault(&Fault::Cut { links });
-            connection.send_order(simulation, TARGET, 1);
-            assert_eq!(connection.receive_messages(simulation, ROUND_TRIP)?, []);
+    run_login_scenario(|simulation| lose_an_attach(simulation, false));
+    assert_fails_only_with_bug(PlantedBug::ResendBehindUnansweredAttach, |simulation| {
+        lose_an_attach(simulation, true)
+    });
+}
 
-            simulation.start_fault(&create_kill(&leader));
+#[test]
+fn trades_in_a_new_partition_while_others_are_unavailable() {
+    run_login_scenario(|simulation| {
+        create_history(simulation, 1)?;
+        let placement = simulation.plan.compute_placement();
+        for partition in [0, 3] {
+            let voters = &placement.get_voters(lotus_journal::GroupId(partition))[..2];
+            simulation.start_fault(&create_kill(&[voters[0].get_index(), voters[1].get_index()]));
+        }
+        simulation.run_for(SECOND)?;
 
-            let messages = connection.receive_messages(simulation, SECOND)?;
-            assert!(matches!(messages[..], [ServerMessage::Report(_)]), "{messages:?}");
-            Ok(())
-        });
+        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
+        let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Sell };
+        second.send_action(simulation, TARGET, 2, cancel);
+        second.send_order(simulation, TARGET + 1, 3);
+
+        let messages = second.receive_messages(simulation, SECOND)?;
+        assert_eq!(count_reports(&messages), 3, "{messages:?}");
+        assert_eq!(list_replay_ends(&messages)[6..], [0, 1, 0].map(Some));
+        Ok(())
+    });
+}
+
+/// During a replay of 16 round trips, a connection sends an order and then `cancel`.
+fn cancel_during_a_replay(
+    simulation: &mut Simulation,
+    cancel: Action,
+    has_failover: bool,
+) -> Verdict {
+    create_history(simulation, 2000)?;
+    let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
+    simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
+    let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+    let mut messages = connection.receive_messages(simulation, 60 * MILLISECOND)?;
+
+    connection.send_order(simulation, TARGET, 2001);
+    connection.send_action(simulation, TARGET, 2002, cancel);
+
+    messages.extend(connection.receive_messages(simulation, 60 * MILLISECOND)?);
+    assert_eq!(list_replay_ends(&messages)[usize::from(TARGET)], None);
+    let is_cancel = |record: &&JournalRecord| matches!(record, JournalRecord::Request(applied) if applied.request.action == cancel);
+    assert_eq!(count_records(simulation, is_cancel)[usize::from(TARGET)], 1);
+    if has_failover {
+        simulation.start_fault(&create_kill(&[find_leader(simulation, TARGET)]));
+    }
+    for _ in 0..2000 {
+        messages.extend(connection.receive_messages(simulation, MILLISECOND)?);
+    }
+    let mut messages = describe_messages(&messages);
+    messages.retain(|text| !(1..=2000).contains(&text.replace("Report ", "").parse().unwrap_or(0)));
+    check_messages(&messages, &["Refused 2001", "ReplayComplete 2000 2000", "Report 2002"])
+}
+
+#[test]
+fn applies_a_cancel_during_a_replay_and_reports_it_afterwards() {
+    use ProtectionAction::{KillSwitch, MassCancel};
+    let cancels = [
+        Action::Cancel { order_id: OrderId(2001), side: Side::Sell },
+        Action::Protection(MassCancel { scope: CancelScope::Session, side: None }),
+        Action::Protection(KillSwitch { is_engaged: true }),
+    ];
+    for (seed, cancel) in (0..).zip(cancels) {
+        let run = |bug| {
+            run_script_with_deadline(seed, bug, Duration::from_secs(1), |simulation| {
+                cancel_during_a_replay(simulation, cancel, seed == 1)
+            })
+        };
+        assert_eq!(run(None), Vec::<String>::new(), "{cancel:?}");
+        let violations = run(Some(PlantedBug::CancelMissesHeldOrders));
+        assert!(
+            violations.iter().any(|text| text.contains("the client received")),
+            "{violations:?}"
+        );
     }
 }
 
 #[test]
-fn needs_two_home_partitions_only_for_the_first_request_in_a_partition() {
-    for unavailable_count in [1, 2] {
-        run_login_scenario(|simulation| {
-            let first = Connection::log_in(simulation, GATEWAYS[0], 1);
-            first.send_order(simulation, TARGET, 1);
-            simulation.run_for(ROUND_TRIP)?;
-            first.close(simulation);
-            let placement = simulation.plan.compute_placement();
-            for &home in &HOMES[..unavailable_count] {
-                let voters = &placement.get_voters(lotus_journal::GroupId(home))[..2];
-                simulation
-                    .start_fault(&create_kill(&[voters[0].get_index(), voters[1].get_index()]));
-            }
-            simulation.run_for(SECOND)?;
+fn cancels_after_the_last_request_id_and_starts_again_at_the_next_login() {
+    run_login_scenario(|simulation| {
+        create_history(simulation, 2)?;
+        let create_cancel = |id| Action::Cancel { order_id: OrderId(id), side: Side::Sell };
+        let mut first = Connection::log_in(simulation, GATEWAYS[0], 2);
+        first.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let order = create_order(3, Side::Sell, 10);
+        for (action, outcome) in
+            [(order, "Report"), (order, "Invalid"), (create_cancel(1), "Report")]
+        {
+            first.send_action(simulation, TARGET, u64::MAX, action);
+            let messages = describe_messages(&first.receive_messages(simulation, ROUND_TRIP)?);
+            check_messages(&messages, &[&format!("{outcome} {}", u64::MAX)])?;
+        }
 
-            let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
-            let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Sell };
-            second.send_action(simulation, TARGET, 2, cancel);
-            second.send_order(simulation, TARGET + 1, 3);
+        let mut second = Connection::log_in(simulation, GATEWAYS[1], 3);
+        second.send_action(simulation, TARGET, 1, create_cancel(2));
 
-            let messages = second.receive_messages(simulation, SECOND)?;
-            assert_eq!(count_reports(&messages), 4 - unavailable_count, "{messages:?}");
-            assert_eq!(list_replay_ends(&messages)[6..], [0, 1, 0].map(Some));
-            Ok(())
-        });
-    }
+        let messages = describe_messages(&second.receive_messages(simulation, 2 * ROUND_TRIP)?);
+        check_messages(&messages[4..], &["ReplayComplete 4 0", "Report 1"])
+    });
 }
 
 #[test]
-fn logs_out_a_superseded_connection_that_has_attached_nowhere() {
+fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
+    run_login_scenario(|simulation| {
+        let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
+        live.send_order(simulation, 0, 1);
+        live.receive_messages(simulation, ROUND_TRIP)?;
+
+        for (id, gateway) in (2..).zip(GATEWAYS) {
+            let positions = [0, TARGET].map(|partition| PartitionPosition {
+                partition: PartitionId(partition),
+                last_report_number: 1,
+                is_urgent: true,
+            });
+            let mut refused =
+                Connection::log_in_with_positions(simulation, gateway, id, positions.into());
+            refused.send_order(simulation, 1, 9);
+
+            let messages = refused.receive_messages(simulation, 2 * ROUND_TRIP)?;
+            check_messages(&describe_messages(&messages), &["InvalidReportNumber"])?;
+            live.send_order(simulation, 1, id);
+            let messages = live.receive_messages(simulation, ROUND_TRIP)?;
+            check_messages(&describe_messages(&messages), &[&format!("Report {id}")])?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn logs_out_a_superseded_connection_that_has_sent_no_request() {
     run_login_scenario(|simulation| {
         let mut first = Connection::log_in(simulation, GATEWAYS[0], 1);
         first.receive_messages(simulation, ROUND_TRIP)?;
@@ -341,7 +478,7 @@ fn logs_out_a_superseded_connection_that_has_attached_nowhere() {
 }
 
 #[test]
-fn voids_a_delayed_first_order_although_a_later_login_also_uses_a_provisional_epoch() {
+fn voids_a_delayed_first_order_after_later_logins() {
     run_login_scenario(|simulation| {
         let mut stale = Connection::log_in(simulation, GATEWAYS[0], 1);
         stale.receive_messages(simulation, ROUND_TRIP)?;
@@ -384,94 +521,25 @@ fn close_with_a_first_order_in_flight(simulation: &mut Simulation) -> Verdict {
     check_replay_ends(simulation, &messages)
 }
 
-/// A gateway reads a stale login with an order after a later login has skipped every partition.
-fn read_a_stale_login_late(simulation: &mut Simulation) -> Verdict {
-    let messages =
-        Connection::log_in(simulation, GATEWAYS[1], 2).receive_messages(simulation, ROUND_TRIP)?;
-    send_stale_login_and_order(simulation);
-    check_replay_ends(simulation, &messages)
-}
-
-/// The login's attach arrives before the home partitions can refuse it.
-fn send_stale_login_and_order(simulation: &mut Simulation) -> Connection {
-    let links = list_links(&GATEWAYS[..1], &HOMES.map(|home| find_leader(simulation, home)));
-    simulation.start_fault(&Fault::Delay { links, delay: ROUND_TRIP });
-    let stale = Connection::log_in(simulation, GATEWAYS[0], 1);
-    stale.send_order(simulation, TARGET, 1);
-    stale
-}
-
 fn assert_fails_only_with_bug(bug: PlantedBug, script: fn(&mut Simulation) -> Verdict) {
     run_login_scenario(script);
     let violations = run_login_script(0, Some(bug), script);
-    assert!(violations.iter().any(|text| text.contains("the replays ended")), "{violations:?}");
+    assert!(violations.iter().any(|text| text.contains("the client received")), "{violations:?}");
 }
 
 #[test]
 fn fences_a_first_order_that_is_in_flight_when_its_connection_closes() {
-    assert_fails_only_with_bug(
-        PlantedBug::CloseWithoutRequestsInFlight,
-        close_with_a_first_order_in_flight,
-    );
+    run_login_scenario(close_with_a_first_order_in_flight);
 }
 
 #[test]
-fn voids_a_first_order_and_repairs_a_register_that_omits_its_partition() {
-    // The bug stands for a write of the register that a forced recovery has lost.
-    let violations = run_login_script(0, Some(PlantedBug::UsePartitionBeforeOpen), |simulation| {
+fn keeps_a_stale_login_out_of_the_partitions_that_a_later_one_has_not_used() {
+    run_login_scenario(|simulation| {
         let mut current = Connection::log_in(simulation, GATEWAYS[1], 2);
-        current.receive_messages(simulation, ROUND_TRIP)?;
-        send_stale_login_and_order(simulation);
-        current.receive_messages(simulation, ROUND_TRIP)?;
-
-        current.send_order(simulation, TARGET, 2);
-
         let messages = current.receive_messages(simulation, ROUND_TRIP)?;
-        assert!(
-            matches!(messages[..], [ServerMessage::Logout { reason: LogoutReason::Move, .. }]),
-            "{messages:?}"
-        );
-        let messages = Connection::log_in(simulation, GATEWAYS[1], 3)
-            .receive_messages(simulation, 3 * ROUND_TRIP)?;
-        assert_eq!(count_reports(&messages), 1);
+
+        Connection::log_in(simulation, GATEWAYS[0], 1).send_order(simulation, TARGET, 1);
+
         check_replay_ends(simulation, &messages)
     });
-    assert_eq!(violations, Vec::<String>::new());
-}
-
-#[test]
-fn distrusts_a_register_that_the_positions_of_a_login_contradict() {
-    // The bug stands for a write of the register that a forced recovery has lost.
-    let violations = run_login_script(0, Some(PlantedBug::UsePartitionBeforeOpen), |simulation| {
-        let mut current = Connection::log_in(simulation, GATEWAYS[1], 2);
-        current.receive_messages(simulation, ROUND_TRIP)?;
-        let stale = send_stale_login_and_order(simulation);
-        stale.send_order(simulation, TARGET, 2);
-        stale.send_order(simulation, TARGET + 1, 3);
-        current.close(simulation);
-        simulation.run_for(3 * ROUND_TRIP)?;
-        // A login without positions trusts the register, which omits both partitions.
-        let mut next = Connection::log_in(simulation, GATEWAYS[1], 3);
-        assert_eq!(list_replay_ends(&next.receive_messages(simulation, ROUND_TRIP)?), [Some(0); 9]);
-        next.close(simulation);
-        simulation.run_for(ROUND_TRIP)?;
-
-        let position = PartitionPosition {
-            partition: PartitionId(TARGET),
-            last_report_number: 1,
-            is_urgent: false,
-        };
-        let messages =
-            Connection::log_in_with_positions(simulation, GATEWAYS[1], 4, vec![position])
-                .receive_messages(simulation, 3 * ROUND_TRIP)?;
-
-        assert_eq!(count_reports(&messages), 2, "{messages:?}");
-        check_replay_ends(simulation, &messages)
-    });
-    assert_eq!(violations, Vec::<String>::new());
-}
-
-#[test]
-fn keeps_a_stale_login_out_of_the_partitions_that_a_later_one_has_skipped() {
-    assert_fails_only_with_bug(PlantedBug::UsePartitionBeforeOpen, read_a_stale_login_late);
 }

@@ -1,0 +1,105 @@
+//! Checks the report numbers of a native login before it has any effect, so that a login that will
+//! be refused displaces no connection and does not count as presence.
+//!
+//! A leader confirms a number from its applied state. It refuses one only through its log, because it
+//! may be deposed. A partition that does not answer in time is left to the check in its attach.
+
+use crate::Gateway;
+use crate::attachment::explain_refusal;
+use crate::session::Session;
+use lotus_access::Logout;
+use lotus_frames::Upstream;
+use lotus_ledger::{AttachError, ReportClaim};
+use lotus_protocol::PartitionPosition;
+use lotus_runtime::{Context, Time};
+use lotus_types::{PartitionId, SessionId, charge_reductions};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// Well below the time after which clients give up a login.
+const MAX_WAIT: Duration = Duration::from_millis(50);
+
+/// The claims of an authenticated login. It is in `Gateway::pending_logons`.
+pub(super) struct ClaimCheck {
+    gateway: Rc<Gateway>,
+    token: u64,
+    unanswered_count: usize,
+    deadline: Time,
+}
+
+impl Drop for ClaimCheck {
+    fn drop(&mut self) {
+        self.gateway.pending_logons.borrow_mut().remove(&self.token);
+    }
+}
+
+impl Gateway {
+    pub(crate) fn handle_claim_result(
+        &self,
+        partition: PartitionId,
+        claim: ReportClaim,
+        result: Option<Result<(), AttachError>>,
+    ) {
+        charge_reductions(1);
+        let Some(address) = self.pending_logons.borrow().get(&claim.token).cloned() else { return };
+        let _ = address.call(|session, context| {
+            let Some((check, _)) = session.pending_login.as_deref_mut() else { return };
+            match result {
+                None => check.deadline = context.get_time() + MAX_WAIT,
+                Some(_) => check.unanswered_count -= 1,
+            }
+            let result = (result.unwrap_or(Ok(())))
+                .map_err(|error| explain_refusal(error, partition, claim.number))
+                .and_then(|()| session.poll_claims(context));
+            if let Err(reason) = session.finish_activation(result, context) {
+                context.get_address().exit(reason);
+            }
+        });
+    }
+}
+
+impl Session {
+    /// Sends each of `positions` that claims a report to its leader. Returns `None` if none is sent.
+    pub fn send_claims(
+        &self,
+        session: SessionId,
+        positions: &[PartitionPosition],
+        context: &mut Context<Self>,
+    ) -> Result<Option<ClaimCheck>, Logout> {
+        let gateway = self.gateway.clone();
+        let find_stream = |position: &PartitionPosition| {
+            let stream = gateway.routes[usize::from(position.partition.0)].get().get_stream()?;
+            (position.last_report_number > 0).then_some((*position, stream))
+        };
+        let claims: Vec<_> =
+            positions.iter().filter_map(find_stream).take(gateway.routes.len()).collect();
+        if claims.is_empty() || gateway.peers.should_move_clients() {
+            return Ok(None);
+        }
+        // A refusal is journaled.
+        gateway.login_throttle.admit_login(session, context.get_time())?;
+        self.connection.socket.set_authenticated(session.0);
+        charge_reductions(claims.len());
+        let token = gateway.system.generate_random();
+        for &(position, stream) in &claims {
+            let claim = ReportClaim { session, token, number: position.last_report_number };
+            gateway.send_upstream(position.partition, stream, &Upstream::CheckClaim(claim));
+        }
+        gateway.pending_logons.borrow_mut().insert(token, context.get_address().clone());
+        // Requests that directly follow the login keep the rest of their deadline.
+        let deadline = context.get_time() + (gateway.options.order_deadline / 2).min(MAX_WAIT);
+        context.set_timer(deadline);
+        Ok(Some(ClaimCheck { gateway, token, unanswered_count: claims.len(), deadline }))
+    }
+
+    /// Completes the pending login, if there is one and it has nothing more to wait for.
+    pub fn poll_claims(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
+        let Some(pending) = self.pending_login.take() else { return Ok(()) };
+        if pending.0.unanswered_count > 0 && context.get_time() < pending.0.deadline {
+            context.set_timer(self.pending_login.insert(pending).0.deadline);
+            return Ok(());
+        }
+        context.wake();
+        self.log_in(pending.1, true, context)
+    }
+}

@@ -1,0 +1,300 @@
+//! Attaches logins, many in one command (`journal/batched-attaches.md`).
+//!
+//! Every login attaches to every partition, and most never send a request there. Such a session has
+//! only an [`IdleSession`]. Its first request creates the [`SessionRecord`].
+
+use crate::session_map::SessionKey;
+use crate::sessions::{SessionRecord, SessionTable};
+use crate::{Ledger, Login, NumberedStream, OutputSink};
+use lotus_types::{
+    DisconnectPolicy, FirmId, NodeId, ProtectionEvent, RequestId, SessionId, Timestamp,
+    charge_reductions,
+};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A session that has used an id from this one on starts again at 1 with its next login.
+const FIRST_EXHAUSTED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
+const PREFETCH_LENGTH: usize = 8;
+
+/// Makes one client connection the only one through which a session trades in the partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attach {
+    /// The session that logs in.
+    pub session: SessionId,
+    /// Its firm.
+    pub firm: FirmId,
+    /// The connection that claims it.
+    pub login: Login,
+    /// What the login asks of cancel on disconnect.
+    pub policy: DisconnectPolicy,
+    /// The last report that the member claims to have. If it does not exist, nothing changes.
+    pub last_report_number: u64,
+}
+
+/// The attaches of consecutive logins at one gateway. Repeating them changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachBatch {
+    /// The gateway's serial numbers of the logins, which name the batch in the reply.
+    pub serials: Range<u64>,
+    /// One for each of those connections that is still open.
+    pub attaches: Vec<Attach>,
+}
+
+impl From<Attach> for AttachBatch {
+    fn from(attach: Attach) -> Self {
+        Self { serials: 0..1, attaches: vec![attach] }
+    }
+}
+
+/// The answer to an [`AttachBatch`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachReply {
+    /// Those of the batch.
+    pub serials: Range<u64>,
+    /// The last report number of a session that has never sent a request.
+    pub generation: u64,
+    /// The logins that were refused or have a history in the partition, in order of token.
+    pub exceptions: Vec<(u64, Result<Attached, AttachError>)>,
+}
+
+impl AttachReply {
+    /// Returns the outcome for the batch's login with `token`.
+    pub fn get_outcome(&self, token: u64) -> Result<Attached, AttachError> {
+        match self.exceptions.binary_search_by_key(&token, |&(token, _)| token) {
+            Ok(index) => self.exceptions[index].1,
+            Err(_) => Ok(Attached::create_empty(self.generation)),
+        }
+    }
+}
+
+/// The last report that a login, which has not attached yet, claims to have.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportClaim {
+    /// The session that logs in.
+    pub session: SessionId,
+    /// Identifies the connection at its gateway.
+    #[serde(with = "postcard::fixint::le")]
+    pub token: u64,
+    /// The report's number.
+    pub number: u64,
+}
+
+/// The result of a successful attach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attached {
+    /// The session's last report before the connection could send a request.
+    pub initial_report_number: u64,
+    /// Its highest request id at that time. The connection's requests up to this id have no effect.
+    pub initial_request_id: RequestId,
+    /// Its last report now, which differs from the initial one only if the attach is a repetition.
+    pub last_report_number: u64,
+}
+
+impl Attached {
+    fn create_empty(generation: u64) -> Self {
+        Self {
+            initial_report_number: generation,
+            initial_request_id: RequestId(0),
+            last_report_number: generation,
+        }
+    }
+}
+
+/// Why an attach has changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttachError {
+    /// This login holds the session.
+    Superseded(Login),
+    /// The claimed report is beyond this last one.
+    UnknownReport(u64),
+    /// The claimed report is in a lost history, which forked after this number.
+    LostReport(u64),
+    /// The login is revoked, or was after it had attached.
+    Revoked,
+    /// The session has traded in the partition for another firm.
+    OtherFirm,
+}
+
+/// The last login of a session that has never sent a request to the partition. It is ignored once
+/// the session has a [`SessionRecord`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[repr(align(32))]
+pub(crate) struct IdleSession {
+    pub session: SessionId,
+    pub firm: FirmId,
+    login: Login,
+    gateway: NodeId,
+    failover_timeout_seconds: u16,
+    /// Equals the firm's count of revocations, unless the session or the firm was revoked since.
+    pub revocation_count: u16,
+    cancel_on_disconnect: bool,
+    is_auxiliary: bool,
+}
+
+/// What [`Attached`] repeats for the current connection of a session that has a record.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct InitialPosition {
+    session: SessionId,
+    report_number: u64,
+    pub request_id: RequestId,
+}
+
+const _: () = assert!(size_of::<Option<IdleSession>>() == 32, "two sessions per cache line");
+
+impl SessionKey for IdleSession {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
+}
+
+impl SessionKey for InitialPosition {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
+}
+
+impl Ledger {
+    #[inline(never)]
+    pub(crate) fn apply_attaches(
+        &mut self,
+        gateway: NodeId,
+        batch: &AttachBatch,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
+        charge_reductions(batch.attaches.len());
+        let (generation, mut exceptions) = (self.sessions.generation, Vec::new());
+        for attaches in batch.attaches.chunks(PREFETCH_LENGTH) {
+            for attach in attaches {
+                self.sessions.prefetch(attach.session);
+                self.sessions.idle_sessions.prefetch(attach.session);
+            }
+            for attach in attaches {
+                let outcome = self.apply_attach(gateway, attach, timestamp, sink);
+                if outcome != Ok(Attached::create_empty(generation)) {
+                    exceptions.push((attach.login.token, outcome));
+                }
+            }
+        }
+        exceptions.sort_unstable_by_key(|&(token, _)| token);
+        sink.handle_attach(
+            gateway,
+            AttachReply { serials: batch.serials.clone(), generation, exceptions },
+        );
+    }
+
+    /// Fails unless `number` is 0 or a position of the session in the surviving history.
+    pub fn check_report_number(&self, session: SessionId, number: u64) -> Result<(), AttachError> {
+        let last_number =
+            self.sessions.get_last_report_number(session).max(self.sessions.generation);
+        match self.generations.find_fork(NumberedStream::Reports(session), number) {
+            Some(fork) if number > fork.last_number => {
+                Err(AttachError::LostReport(fork.last_number))
+            }
+            _ if number > last_number => Err(AttachError::UnknownReport(last_number)),
+            _ => Ok(()),
+        }
+    }
+
+    fn apply_attach(
+        &mut self,
+        gateway: NodeId,
+        attach: &Attach,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) -> Result<Attached, AttachError> {
+        let Attach { session, firm, login, policy, last_report_number } = *attach;
+        let holder = self.sessions.find_holder(session);
+        if holder != Some((gateway, login)) {
+            if let Some((_, winner)) = holder.filter(|(_, other)| other.epoch >= login.epoch) {
+                return Err(AttachError::Superseded(winner));
+            }
+            self.check_report_number(session, last_report_number)?;
+            if let Some((displaced, _)) = holder.filter(|&(other, _)| other != gateway) {
+                sink.handle_supersede(displaced, session, login);
+            }
+            sink.handle_protection(timestamp, ProtectionEvent::Attached { session, firm, policy });
+            self.record_attach(session, firm);
+            self.sessions.replace_connection(gateway, attach);
+        }
+        self.sessions.describe_connection(session)
+    }
+}
+
+impl SessionTable {
+    /// Returns the session's last connection and its gateway.
+    pub(crate) fn find_holder(&self, session: SessionId) -> Option<(NodeId, Login)> {
+        (self.get(session).map(|record| (record.gateway, record.login)))
+            .or_else(|| self.idle_sessions.get(session).map(|idle| (idle.gateway, idle.login)))
+    }
+
+    fn count_revocations(&self, firm: FirmId) -> u16 {
+        self.revocation_counts.get(&firm).copied().unwrap_or(0)
+    }
+
+    /// Returns the session's idle entry, unless its login was revoked after it had attached.
+    fn find_idle_session(&self, session: SessionId) -> Option<&IdleSession> {
+        (self.idle_sessions.get(session))
+            .filter(|idle| idle.revocation_count == self.count_revocations(idle.firm))
+    }
+
+    fn replace_connection(&mut self, gateway: NodeId, attach: &Attach) {
+        let Attach { session, firm, login, policy, .. } = *attach;
+        if let Some(record) = self.move_record(gateway, attach) {
+            record.accepts_token = true;
+            if record.highest_request_id >= FIRST_EXHAUSTED_REQUEST_ID {
+                record.highest_request_id = RequestId(0);
+            }
+            let (report_number, request_id) =
+                (record.last_report_number, record.highest_request_id);
+            self.initial_positions.insert(InitialPosition { session, report_number, request_id });
+        } else {
+            let mut record = SessionRecord::new(session, firm, gateway, login);
+            record.set_policy(policy);
+            self.idle_sessions.insert(IdleSession {
+                session,
+                firm,
+                login,
+                gateway,
+                failover_timeout_seconds: record.failover_timeout_seconds,
+                revocation_count: self.count_revocations(firm),
+                cancel_on_disconnect: record.cancel_on_disconnect,
+                is_auxiliary: record.is_auxiliary,
+            });
+        }
+    }
+
+    fn describe_connection(&self, session: SessionId) -> Result<Attached, AttachError> {
+        let Some(record) = self.get(session) else {
+            self.find_idle_session(session).ok_or(AttachError::Revoked)?;
+            return Ok(Attached::create_empty(self.generation));
+        };
+        let position = self.initial_positions.get(session).filter(|_| record.accepts_token);
+        let position = position.ok_or(AttachError::Revoked)?;
+        Ok(Attached {
+            initial_report_number: position.report_number,
+            initial_request_id: position.request_id,
+            last_report_number: record.last_report_number,
+        })
+    }
+
+    /// Gives an idle session a record, if `token` is that of its connection.
+    #[cold]
+    pub(crate) fn activate_session(&mut self, session: SessionId, token: u64) -> Option<()> {
+        let idle = *self.find_idle_session(session).filter(|idle| idle.login.token == token)?;
+        self.insert_record(SessionRecord {
+            last_report_number: self.generation,
+            failover_timeout_seconds: idle.failover_timeout_seconds,
+            cancel_on_disconnect: idle.cancel_on_disconnect,
+            is_auxiliary: idle.is_auxiliary,
+            ..SessionRecord::new(session, idle.firm, idle.gateway, idle.login)
+        });
+        let (report_number, request_id) = (self.generation, RequestId(0));
+        self.initial_positions.insert(InitialPosition { session, report_number, request_id });
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
