@@ -28,4 +28,5 @@ sketch lacked:
   the same token is harmless, which a gateway needs after a fence; another token loses.
 - A client that lost its state and whose clock went back is told the winning epoch and retries above it.
 - An epoch more than a day ahead is refused, so that a client cannot lock its session out for good.
-- The 64-bit epoch is only in the attach. Requests carry a per-partition attach counter of one byte.
+- The 64-bit epoch is only in the attach. Requests carried a per-partition attach counter of one byte, and
+  [now carry the token](batched-attaches.md).

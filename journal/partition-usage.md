@@ -1,5 +1,7 @@
 # Attaching only where a session has traded
 
+[Batched attaches](batched-attaches.md) have replaced this design.
+
 ## Problem
 
 Every login attached to every partition. At 64 nodes one login of everybody logged 64 million commands, and each node
