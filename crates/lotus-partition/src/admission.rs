@@ -9,6 +9,10 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
+/// The requests that wait behind one order, all of which one activation sequences. Status requests
+/// may use half of this.
+const MAX_FOLLOWER_COUNT: usize = 128;
+
 /// A request on its way from a gateway into the log.
 pub(crate) struct Submission {
     pub command: RequestCommand,
@@ -108,6 +112,13 @@ impl QueuedOrders {
         self.waiting_cancel_count
     }
 
+    /// Returns whether `cancel` may wait behind the queued request `target`.
+    pub fn has_room_behind(&self, target: RequestId, cancel: &Submission) -> bool {
+        let RequestCommand { session, gateway_epoch, action, .. } = cancel.command;
+        let count = self.waiting_cancels.get(&(session, gateway_epoch, target)).map_or(0, Vec::len);
+        count < MAX_FOLLOWER_COUNT / if action.is_status_request() { 2 } else { 1 }
+    }
+
     pub fn insert_cancel(&mut self, cancel: Submission, target: RequestId) {
         let key = (cancel.command.session, cancel.command.gateway_epoch, target);
         self.waiting_cancels.entry(key).or_default().push(cancel);
@@ -169,7 +180,7 @@ impl CommitWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{Action, Side};
+    use lotus_types::{Action, ProtectionAction, Side};
 
     fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
         let command = RequestCommand {
@@ -232,6 +243,27 @@ mod tests {
 
         assert_eq!(queued.remove_order(&void_order, OrderId(10)).len(), 0);
         assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 1);
+    }
+
+    #[test]
+    fn bounds_the_requests_behind_one_order_and_reserves_half_for_cancels() {
+        let mut queued = QueuedOrders::new(1);
+        let order = create_submission(1, 1, 10);
+        queued.insert_order(&order, OrderId(10));
+        let status = Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(10) });
+
+        let counts = [status, order.command.action].map(|action| {
+            for request_id in 2..1000 {
+                let mut follower = create_submission(1, request_id, 10);
+                follower.command.action = action;
+                if queued.has_room_behind(RequestId(1), &follower) {
+                    queued.insert_cancel(follower, RequestId(1));
+                }
+            }
+            queued.get_waiting_cancel_count()
+        });
+
+        assert_eq!(counts, [MAX_FOLLOWER_COUNT / 2, MAX_FOLLOWER_COUNT]);
     }
 
     #[test]

@@ -59,11 +59,14 @@ impl Barriers {
                 [None, Some(side)].map(|side| (command.session, instrument, side))
             })
             .filter_map(|scope| self.barriers.get(&scope))
-            .any(|&(request_id, _)| request_id > command.request_id)
+            .any(|&(request_id, expiry)| request_id > command.request_id && now < expiry)
     }
 
+    /// Removes a few barriers, which is more than one call of `insert` adds.
     fn remove_expired(&mut self, now: Time) {
-        while let Some((_, scope)) = self.expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
+        const MAX_REMOVAL_COUNT: usize = 4;
+        let pop_expired = || self.expiries.pop_front_if(|(expiry, _)| *expiry <= now);
+        for (_, scope) in std::iter::from_fn(pop_expired).take(MAX_REMOVAL_COUNT) {
             if self.barriers.get(&scope).is_some_and(|&(_, expiry)| expiry <= now) {
                 self.barriers.remove(&scope);
             }

@@ -14,7 +14,7 @@ use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Command, EntryHeader};
 use lotus_options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
-use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason};
+use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason, charge_reductions};
 use rustc_hash::FxHashSet;
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -178,7 +178,9 @@ impl Sequencer {
             }
             Some(target) => {
                 let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
-                if self.queued.get_waiting_cancel_count() < capacity {
+                if self.queued.get_waiting_cancel_count() < capacity
+                    && self.queued.has_room_behind(target, &cancel)
+                {
                     return self.queued.insert_cancel(cancel, target);
                 }
                 Some(cancel)
@@ -204,6 +206,7 @@ impl Sequencer {
         let cancels = self.queued.remove_order(&submission, order_id);
         self.sequence_request(submission, now);
         for cancel in cancels {
+            charge_reductions(1);
             self.sequence_request(cancel, now);
         }
         self.block_if_full(owner, now);
@@ -314,6 +317,7 @@ impl Sequencer {
 
     fn unblock_owners(&mut self) {
         self.blocked_serials.clear();
+        charge_reductions(self.blocked_owners.len() / 4);
         for owner in self.blocked_owners.drain(..) {
             owner.set_lane_open(Lane::Normal, true);
         }
