@@ -28,3 +28,9 @@ readers at different positions, steps reload a snapshot, which is slower but sti
   Least recent use has no such case.
 - The set of waiting requests travels with the job, so the scheduler never iterates over it.
 - A page of trades can now end inside an entry, so its cursor counts reports instead of entries.
+
+## Results
+
+On a busy host, with three nodes: `--heavy-member iceberg-sweep` left the largest node at 325 and 360 MB in two runs. Beside
+`full-replay`, the other firm's slowest cancel took 139 and 380 ms. One session's replay reached only 85,000 to 140,000 reports a
+second there, probably because it has one chunk of 128 in flight.

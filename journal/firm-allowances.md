@@ -46,6 +46,17 @@ A new cost counter in the ledger would have to stay zero for logs of format 1. T
 jumps at a restore as the feed number does, and bounds the events. A due snapshot also waited for 512 KiB of log to be
 archived, which a few expensive commands never produce, so it now asks for that.
 
+## Results
+
+`lotus bench --scenario steady --nodes 3 --sessions 200 --rate 5000 --heavy-member KIND`, one run each, on a host too busy for
+latencies to mean anything, with `order_deadline` and `failure_timeout` at 500 ms:
+
+| Kind | Result |
+|---|---|
+| `unknown-cancel`, 5 million requests in 5 s | 21,625 journaled |
+| `kill-switch`, the same | 16,454 journaled |
+| `iceberg-sweep` | three restarts of the cluster afterwards took 0.4, 0.9 and 1.0 s |
+
 ## What remains
 
 One command still runs to its end, and commands that were sequenced before the charge are applied too. Their total is
