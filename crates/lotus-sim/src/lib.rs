@@ -15,6 +15,7 @@ mod disk_replacement;
 mod fault;
 mod fault_generator;
 mod fix;
+mod heavy_member;
 mod market;
 mod market_data;
 mod network;

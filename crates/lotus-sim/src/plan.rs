@@ -1,6 +1,7 @@
 //! Everything about a simulated cluster that stays fixed during a run, drawn from the seed.
 
 use crate::client::MemberOptions;
+use crate::heavy_member::HeavyMemberPlan;
 use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, NetworkOptions, Service, get_address};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
@@ -72,6 +73,7 @@ pub(crate) struct Plan {
     pub fix_garble_percent: Option<u32>,
     /// Whether MoldUDP64 lines are sent, and one host receives them and SoupBinTCP.
     pub market_data: Option<MarketDataPlan>,
+    pub heavy_member: Option<HeavyMemberPlan>,
     pub network: NetworkOptions,
     pub max_sync_latency: u64,
     pub max_job_latency: u64,
@@ -120,6 +122,7 @@ impl Plan {
             has_market_features: false,
             fix_garble_percent: None,
             market_data: None,
+            heavy_member: None,
             network: NetworkOptions {
                 latency: random.draw_logarithmic(10 * MICROSECOND..=250 * MICROSECOND),
                 jitter: random.draw_logarithmic(MICROSECOND..=200 * MICROSECOND),

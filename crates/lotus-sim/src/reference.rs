@@ -1,5 +1,6 @@
 //! The nodes' configuration files, and an operator who changes the reference data.
 
+use crate::heavy_member::HEAVY_SYMBOL;
 use crate::network::HostIndex;
 use crate::plan::{Plan, SECRET};
 use crate::simulation::Simulation;
@@ -29,7 +30,9 @@ impl Plan {
         let settings = if is_edited { EDITED_SETTINGS } else { "" };
         let mut records = vec![ReferenceRecord::Settings(settings.to_owned())];
         records.extend(self.instruments.iter().copied().map(ReferenceRecord::from));
-        for symbol in self.probe_symbols.iter().copied().chain(is_edited.then_some(EDITED_SYMBOL)) {
+        let extra_symbols =
+            [is_edited.then_some(EDITED_SYMBOL), self.heavy_member.map(|_| HEAVY_SYMBOL)];
+        for &symbol in self.probe_symbols.iter().chain(extra_symbols.iter().flatten()) {
             records.push(Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) }.into());
         }
         for id in 0..3 {

@@ -1,6 +1,7 @@
 //! Runs seeds, alone or on several threads.
 
 use crate::diagnostics;
+use crate::heavy_member::HeavyCommand;
 use crate::market::generate_market_options;
 use crate::market_data::MarketDataPlan;
 use crate::plan::Plan;
@@ -51,6 +52,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         }
         if random.draw_chance(20) {
             plan.enable_sparse_traffic(&mut random);
+        }
+        if random.draw_chance(2) {
+            plan.enable_heavy_member(random.choose(&HeavyCommand::ALL), &mut random);
         }
     };
     run_simulation(seed, adjust_plan, run_schedule)

@@ -10,6 +10,10 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     if random.draw_chance(90) {
         simulation.wait_until_healthy()?;
     }
+    if let Some(plan) = simulation.plan.heavy_member {
+        simulation.build_heavy_book(plan)?;
+        simulation.start_heavy_command(plan)?;
+    }
     simulation.set_trading(true);
     run_overlapping_faults(simulation, &mut random)?;
     if simulation.has_majority_power_loss && simulation.check_majority_loss()? {
