@@ -71,6 +71,7 @@ impl Records {
                 break;
             }
             let record = &self.by_key[key];
+            lotus_types::charge_reductions(1);
             cost += get_cost(key, record);
             list.push((key.clone(), record.clone()));
         }

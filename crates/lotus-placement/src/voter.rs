@@ -13,12 +13,12 @@ use lotus_journal::Entry;
 use lotus_replication::Group;
 use lotus_runtime::{Job, JobQueue, Time, Waker};
 use lotus_transport::CONTROL_GROUP;
-use lotus_types::NodeId;
+use lotus_types::{NodeId, charge_reductions};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The bytes of entries that one activation decodes.
-const SLICE_LENGTH: usize = 64 << 10;
+/// The bytes of entries that one read of the archive returns.
+const READ_LENGTH: usize = 16 << 10;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -60,11 +60,9 @@ impl Voter {
                 _ => self.read_retry_time = system.get_time() + READ_RETRY_INTERVAL,
             }
         }
-        let mut length = 0;
         while let Some(entry) = group.get_committed_entry(self.applied_index + 1) {
             self.apply_entry(control, &entry);
-            length += size_of::<Entry>() + entry.data.len();
-            if length >= SLICE_LENGTH {
+            if system.should_yield() {
                 return waker.wake();
             }
         }
@@ -73,7 +71,7 @@ impl Voter {
         if next_index < group.get_first_index() && system.get_time() >= self.read_retry_time {
             let (archive, version) = (group.get_archive(), control.get_version());
             let range = (next_index, group.get_archived_index());
-            let read = move || read_archive(&archive, range, version, SLICE_LENGTH);
+            let read = move || read_archive(&archive, range, version, READ_LENGTH);
             // Healing waits for these reads, so they must not queue behind the members' replays.
             let queue = JobQueue::Rebuild(CONTROL_GROUP.0);
             self.read_job = Some(system.spawn_job(queue, waker, read));
@@ -83,6 +81,8 @@ impl Voter {
     }
 
     fn apply_entry(&mut self, control: &Control, entry: &Entry) {
+        // A record has about 40 bytes, and is inserted into three trees.
+        charge_reductions(1 + entry.data.len() / 24);
         self.applied_index = entry.index;
         let records: RecordList = decode_value(&entry.data).unwrap_or_default();
         if records.first().is_some_and(|(_, record)| record.version == control.get_version() + 1) {

@@ -124,6 +124,7 @@ impl Leases {
     pub fn take_expired(&mut self, now: Milliseconds, max_count: usize) -> Vec<SessionId> {
         let due = self.checks.extract_if(..=(now, SessionId(u32::MAX)), |_| true);
         let mut sessions: Vec<_> = due.take(max_count).map(|(_, session)| session).collect();
+        lotus_types::charge_reductions(2 * sessions.len());
         sessions.retain(|&session| {
             self.get_or_insert(session).check_time = None;
             let expiry = self.get_effective_lease(session).map_or(now, |lease| lease.get_expiry());
@@ -147,6 +148,7 @@ impl Leases {
             if output.len() >= min_count {
                 return Some(index);
             }
+            lotus_types::charge_reductions(shard.len());
             for (&session, entry) in shard {
                 output.extend(entry.iterate_leases().map(|lease| (session, lease)));
             }

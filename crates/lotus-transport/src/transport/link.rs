@@ -250,7 +250,8 @@ impl Peers {
         self.update_suspicion(node);
     }
 
-    /// Handles the frames on a socket of the current link to `node`, until that link ends.
+    /// Handles the frames on a socket of the current link to `node`, until that link ends or the
+    /// activation must yield.
     pub(super) fn read_socket(&self, node: NodeId, socket: &Socket, is_bulk: bool) {
         let result = read_frames(socket, MAX_FRAME_LENGTH, |frame| {
             match frame.kind {
@@ -266,10 +267,13 @@ impl Peers {
                 kind => return Err(WireError::UnexpectedKind(kind).into()),
             }
             // A handler's send can end the link, but nothing that it calls can start another.
-            Ok(self.get_link(node).map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
+            let should_stop = self.get_link(node).is_none() || self.state.system.should_yield();
+            Ok(if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         });
-        if let Err(error) = result {
-            self.reset_link(node, error);
+        match result {
+            Ok(Some(())) if !is_bulk => self.wake_link_process(node),
+            Ok(_) => {}
+            Err(error) => self.reset_link(node, error),
         }
     }
 }

@@ -40,14 +40,17 @@ pub(crate) struct LoopbackProcess {
     peers: Peers,
     /// The frames being delivered. It alternates with the queue, so neither is reallocated.
     batch: Vec<u8>,
+    /// The bytes at the end of `batch` that await delivery after a yield.
+    remaining_length: usize,
 }
 
 impl LoopbackProcess {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, batch: Vec::new() }
+        Self { peers, batch: Vec::new(), remaining_length: 0 }
     }
 
-    fn start_link(&self, context: &Context<Self>) {
+    fn start_link(&mut self, context: &Context<Self>) {
+        self.remaining_length = 0;
         let loopback = &self.peers.state.loopback;
         loopback.frames.take();
         loopback.link.set(Some(LinkId(self.peers.generate_serial())));
@@ -66,10 +69,16 @@ impl Process for LoopbackProcess {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (node, loopback) = (self.peers.get_local_node(), &self.peers.state.loopback);
         self.peers.announce_link(node);
-        self.batch.clear();
-        std::mem::swap(&mut self.batch, &mut loopback.frames.borrow_mut());
-        let mut bytes = self.batch.as_slice();
-        while !bytes.is_empty() && loopback.get_link().is_some() {
+        if self.remaining_length == 0 {
+            self.batch.clear();
+            std::mem::swap(&mut self.batch, &mut loopback.frames.borrow_mut());
+            self.remaining_length = self.batch.len();
+        }
+        let mut bytes = &self.batch[self.batch.len() - self.remaining_length..];
+        while !bytes.is_empty()
+            && loopback.get_link().is_some()
+            && !context.get_system().should_yield()
+        {
             match wire::decode_frame(bytes, MAX_FRAME_LENGTH) {
                 Ok(Some(frame @ Frame { kind: FrameKind::Data(service), payload })) => {
                     bytes = &bytes[frame.get_encoded_length()..];
@@ -79,9 +88,12 @@ impl Process for LoopbackProcess {
                 _ => loopback.link.set(None),
             }
         }
+        self.remaining_length = bytes.len();
         if loopback.get_link().is_none() {
             tracing::warn!("loopback link is reset after an overflow or an incomplete frame");
             self.start_link(context);
+        } else if self.remaining_length + loopback.get_length() > 0 {
+            context.wake();
         }
         Ok(())
     }

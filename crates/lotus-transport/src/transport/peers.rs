@@ -289,6 +289,7 @@ impl Peers {
     }
 
     pub(super) fn deliver_frame(&self, from: NodeId, service: Service, frame: &[u8]) {
+        lotus_types::charge_reductions(1 + (frame.len() >> 10));
         let handler = self.state.handlers.borrow()[service as usize].clone();
         if let Some(handler) = handler {
             handler.handle_frame(from, frame);

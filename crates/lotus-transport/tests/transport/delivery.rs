@@ -1,6 +1,7 @@
 //! Frame order, bounds, link changes, loopback and clock conversion.
 
 use crate::fixture::{Event, Fixture, LATENCY, POISON_FRAME, milliseconds};
+use lotus_runtime::SLICE_REDUCTIONS;
 use lotus_transport::Service;
 use lotus_transport::wire::MAX_FRAME_LENGTH;
 use lotus_types::NodeId;
@@ -17,6 +18,21 @@ fn delivers_frames_in_order_up_to_the_maximum_length() {
         assert!(frames.iter().all(|frame| fixture.send(0, to, service, frame)));
         fixture.advance(milliseconds(20));
         assert!(fixture.take_frames(to, service) == frames, "{service:?} to {to}");
+    }
+}
+
+#[test]
+fn yields_between_the_frames_of_a_backlog_and_keeps_their_order() {
+    let mut fixture = Fixture::start_connected(2);
+    let frames = Vec::from_iter((0..20 * SLICE_REDUCTIONS).map(u64::to_le_bytes));
+    for (to, service) in [(1, Service::Application), (1, Service::Bulk), (0, Service::Application)]
+    {
+        assert!(frames.iter().all(|frame| fixture.send(0, to, service, frame)));
+        fixture.advance(milliseconds(20));
+        assert!(fixture.take_frames(to, service) == frames, "{service:?} to {to}");
+        let (name, reduction_count) =
+            fixture.harness.get_runtime(to.into()).get_longest_activation();
+        assert_eq!(reduction_count, SLICE_REDUCTIONS, "{name}");
     }
 }
 
