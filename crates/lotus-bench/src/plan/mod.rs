@@ -29,6 +29,8 @@ const MAX_SESSIONS_PER_NODE: usize = 19_000;
 /// A generator can send 700,000 requests per second in batches. At this rate it also keeps its
 /// schedule in a microburst, where each of the many idle sessions costs a system call.
 const RATE_PER_GENERATOR: f64 = 15_000.0;
+/// A generator needs up to 1.5 µs per request, so above this rate it could fall behind.
+const MAX_RATE_PER_GENERATOR: f64 = 350_000.0;
 const STORM_SESSION_COUNT: usize = 30_000;
 const STORM_DURATION_NS: u64 = 2_000_000_000;
 
@@ -163,9 +165,13 @@ pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Leaves three quarters of the cores to the cluster, unless the sessions need more processes.
+/// Leaves three quarters of the cores to the cluster, unless the sessions need more processes, or
+/// the rate does and the nodes have two cores each.
 fn count_generators(options: &BenchOptions, session_count: usize, peak_rate: f64) -> usize {
     let for_rate = ((peak_rate / RATE_PER_GENERATOR).ceil() as usize).min(count_cores() / 4);
+    let spare_count = count_cores().saturating_sub(2 * usize::from(options.nodes));
+    let for_rate =
+        for_rate.max(((peak_rate / MAX_RATE_PER_GENERATOR).ceil() as usize).min(spare_count));
     let for_sessions = session_count.div_ceil(MAX_SESSIONS_PER_GENERATOR);
     options.generators.map_or(for_rate, usize::from).min(session_count).max(for_sessions).max(1)
 }
