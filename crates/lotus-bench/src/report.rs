@@ -54,6 +54,8 @@ pub(crate) struct HeavyMemberReport {
     pub unanswered: u64,
     /// Logins without a position.
     pub replays: u64,
+    /// False if the delivery of the three firms' reports stalled after the load.
+    pub has_every_report: bool,
     pub bystander: BystanderReport,
 }
 
@@ -70,12 +72,14 @@ pub(crate) struct BystanderReport {
 
 impl fmt::Display for HeavyMemberReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { journaled, refused, unanswered, replays, bystander } = *self;
+        let Self { journaled, refused, unanswered, replays, has_every_report, bystander } = *self;
+        let delivery = if has_every_report { "complete" } else { "incomplete" };
         let BystanderReport { cancels, cancel_max_ms, kill_switches, kill_switch_max_ms, failed } =
             bystander;
         write!(
             formatter,
-            "Heavy member: {journaled} journaled, {refused} refused, {unanswered} unanswered, {replays} replays\n\
+            "Heavy member: {journaled} journaled, {refused} refused, {unanswered} unanswered, \
+             {replays} replays; reports {delivery}\n\
              Bystander: {cancels} cancels within {cancel_max_ms:.3} ms, {kill_switches} kill switches \
              within {kill_switch_max_ms:.3} ms, {failed} failed"
         )

@@ -15,7 +15,9 @@ use anyhow::{Result, bail};
 use behavior::{BYSTANDER_SESSION, Behavior, HEAVY_SESSIONS, Stage};
 use bystander::Bystander;
 use lotus_client::{SessionEvent, SessionPosition};
-use lotus_types::{Action, ProtectionAction, RejectReason, Report, ReportKind, RequestId, Symbol};
+use lotus_types::{
+    Action, OrderId, ProtectionAction, RejectReason, Report, ReportKind, RequestId, Side, Symbol,
+};
 use replay_check::ReplayCheck;
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ const BYSTANDER_DELAY_NS: u64 = 20_000_000;
 const BATCH_SIZE: usize = 2_048;
 /// Most unanswered requests during the load.
 const MAX_OUTSTANDING_COUNT: u64 = 65_536;
+/// No order has this id.
+const BARRIER: Action = Action::Cancel { order_id: OrderId(u64::MAX), side: Side::Buy };
 
 #[derive(Clone, Copy)]
 enum Tag {
@@ -34,6 +38,8 @@ enum Tag {
     Preparation(u64),
     Heavy,
     Bystander,
+    /// The last request of the session with this index. Its report follows all others.
+    Barrier(usize),
 }
 
 pub(super) struct HeavyMember {
@@ -49,6 +55,8 @@ pub(super) struct HeavyMember {
     rejection: Option<RejectReason>,
     start_time: u64,
     drain_deadline: Option<u64>,
+    /// The sessions that have yet to send a barrier that is not refused.
+    barrier_sessions: Vec<usize>,
     scheduled_count: u64,
     /// For each heavy session, the logins without a position that it has started.
     replay_counts: [u64; 2],
@@ -69,6 +77,7 @@ impl HeavyMember {
             rejection: None,
             start_time: u64::MAX,
             drain_deadline: None,
+            barrier_sessions: Vec::new(),
             scheduled_count: 0,
             replay_counts: [0; 2],
             replay_check: ReplayCheck::default(),
@@ -138,14 +147,23 @@ impl HeavyMember {
         }
     }
 
+    fn has_every_report(&self) -> bool {
+        self.barrier_sessions.is_empty() && self.sessions.get_outstanding_count() == 0
+    }
+
     fn poll_sessions(&mut self, timeout: Duration) -> Result<()> {
         self.sessions.poll(timeout, |Observation { session, time, event, tag }| {
             if let SessionEvent::Report { report, .. } = event {
                 self.replay_check.check_report(session, report);
+                // Millions of reports take longer than the timeout, so each one restarts it.
+                self.drain_deadline =
+                    self.drain_deadline.map(|_| time + DRAIN_TIMEOUT.as_nanos() as u64);
             }
             match (tag, event) {
                 (None, _) | (_, SessionEvent::Pending { .. }) => {}
                 (Some(Tag::Bystander), _) => self.bystander.handle_outcome(time, event),
+                (Some(Tag::Barrier(_)), SessionEvent::Report { .. }) => {}
+                (Some(Tag::Barrier(index)), _) => self.barrier_sessions.push(index),
                 (Some(Tag::Heavy), _) => {
                     self.report.unanswered -= 1;
                     match event {
@@ -191,6 +209,9 @@ impl Worker for HeavyMember {
                 self.sessions.send(BYSTANDER_SESSION, now, self.symbol, action, Tag::Bystander)
             });
         }
+        self.barrier_sessions.retain(|&index| {
+            !self.sessions.send(index, now, self.symbol, BARRIER, Tag::Barrier(index))
+        });
         self.poll_sessions(Duration::from_millis(u64::from(!is_busy)))
     }
 
@@ -233,18 +254,21 @@ impl Worker for HeavyMember {
     }
 
     fn begin_drain(&mut self, _last_sequences: LastSequences) {
+        self.barrier_sessions.extend(0..self.sessions.get_count());
         self.drain_deadline = Some(self.sessions.get_time() + DRAIN_TIMEOUT.as_nanos() as u64);
     }
 
     fn poll_drain(&mut self) -> Option<LastSequences> {
-        let is_idle = self.sessions.get_outstanding_count() == 0 && !self.bystander.is_canceling();
+        let is_idle = self.has_every_report() && !self.bystander.is_canceling();
         (is_idle || Some(self.sessions.get_time()) > self.drain_deadline).then(Vec::new)
     }
 
     fn send_results(self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+        let has_every_report = self.has_every_report();
         let (replays, bystander) = (self.replay_counts.iter().sum(), self.bystander.into_report());
-        let mut summary = self.sessions.send_results(is_settled, output)?;
-        summary.heavy_member = Some(HeavyMemberReport { replays, bystander, ..self.report });
+        let mut summary = self.sessions.send_results(is_settled && has_every_report, output)?;
+        summary.heavy_member =
+            Some(HeavyMemberReport { replays, has_every_report, bystander, ..self.report });
         summary.violations.extend(self.replay_check.first_violation);
         Ok(summary)
     }
