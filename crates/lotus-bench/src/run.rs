@@ -158,7 +158,8 @@ impl Benchmark {
         }
         eprintln!("Checking the history");
         let check_options = CheckOptions {
-            has_unrecorded_history: !is_fresh,
+            has_unrecorded_history: !is_fresh
+                || options.heavy_member == Some(crate::HeavyMemberKind::MaxRequestId),
             delivery_end_time: Some(outcome.delivery_end_time),
             ..CheckOptions::default()
         };

@@ -17,7 +17,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CheckOptions {
     /// The journal may hold requests of unrecorded sessions, and requests and reports of recorded
-    /// sessions from before the recording.
+    /// sessions from before the recording. It may also hold requests with the highest id, which
+    /// a recording omits because lower ids follow it.
     pub has_unrecorded_history: bool,
     /// Commands were poisoned on purpose, so `InternalError` is not a violation.
     pub has_poisoned_commands: bool,

@@ -178,7 +178,8 @@ impl SessionHistory {
         let Some(index) = self.find_request(request.request_id) else {
             let first = self.requests.first().map(|first| first.sent.request.request_id);
             let is_earlier = first.is_none_or(|first| request.request_id < first);
-            if !(options.has_unrecorded_history && is_earlier) {
+            let is_highest = request.request_id == RequestId(u64::MAX);
+            if !(options.has_unrecorded_history && (is_earlier || is_highest)) {
                 add_violation!(violations, "journaled but never sent: {applied:?}");
             }
             return;

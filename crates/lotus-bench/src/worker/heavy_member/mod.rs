@@ -7,6 +7,7 @@ mod replay_check;
 
 use super::{
     DRAIN_TIMEOUT, Environment, HeavyMemberPlan, LastSequences, Output, Worker, WorkerSummary,
+    prober::PROBE_ORDER,
     sessions::{Observation, Sessions},
     storage::Recorder,
 };
@@ -29,8 +30,9 @@ const BYSTANDER_DELAY_NS: u64 = 20_000_000;
 const BATCH_SIZE: usize = 2_048;
 /// Most unanswered requests during the load.
 const MAX_OUTSTANDING_COUNT: u64 = 65_536;
-/// No order has this id.
-const BARRIER: Action = Action::Cancel { order_id: OrderId(u64::MAX), side: Side::Buy };
+/// Requests without an effect. A throttled firm is refused one or the other, so they alternate.
+const BARRIERS: [Action; 2] =
+    [Action::Cancel { order_id: OrderId(u64::MAX), side: Side::Buy }, PROBE_ORDER];
 
 #[derive(Clone, Copy)]
 enum Tag {
@@ -38,8 +40,11 @@ enum Tag {
     Preparation(u64),
     Heavy,
     Bystander,
-    /// The last request of the session with this index. Its report follows all others.
-    Barrier(usize),
+    /// The last request of the session at `index`. Its report follows all others.
+    Barrier {
+        index: usize,
+        attempt: usize,
+    },
 }
 
 pub(super) struct HeavyMember {
@@ -55,8 +60,8 @@ pub(super) struct HeavyMember {
     rejection: Option<RejectReason>,
     start_time: u64,
     drain_deadline: Option<u64>,
-    /// The sessions that have yet to send a barrier that is not refused.
-    barrier_sessions: Vec<usize>,
+    /// The sessions that have yet to send a barrier that is not refused, with their attempts so far.
+    barrier_sessions: Vec<(usize, usize)>,
     scheduled_count: u64,
     /// For each heavy session, the logins without a position that it has started.
     replay_counts: [u64; 2],
@@ -162,8 +167,10 @@ impl HeavyMember {
             match (tag, event) {
                 (None, _) | (_, SessionEvent::Pending { .. }) => {}
                 (Some(Tag::Bystander), _) => self.bystander.handle_outcome(time, event),
-                (Some(Tag::Barrier(_)), SessionEvent::Report { .. }) => {}
-                (Some(Tag::Barrier(index)), _) => self.barrier_sessions.push(index),
+                (Some(Tag::Barrier { .. }), SessionEvent::Report { .. }) => {}
+                (Some(Tag::Barrier { index, attempt }), _) => {
+                    self.barrier_sessions.push((index, attempt + 1))
+                }
                 (Some(Tag::Heavy), _) => {
                     self.report.unanswered -= 1;
                     match event {
@@ -209,8 +216,14 @@ impl Worker for HeavyMember {
                 self.sessions.send(BYSTANDER_SESSION, now, self.symbol, action, Tag::Bystander)
             });
         }
-        self.barrier_sessions.retain(|&index| {
-            !self.sessions.send(index, now, self.symbol, BARRIER, Tag::Barrier(index))
+        self.barrier_sessions.retain(|&(index, attempt)| {
+            !self.sessions.send(
+                index,
+                now,
+                self.symbol,
+                BARRIERS[attempt % 2],
+                Tag::Barrier { index, attempt },
+            )
         });
         self.poll_sessions(Duration::from_millis(u64::from(!is_busy)))
     }
@@ -254,7 +267,7 @@ impl Worker for HeavyMember {
     }
 
     fn begin_drain(&mut self, _last_sequences: LastSequences) {
-        self.barrier_sessions.extend(0..self.sessions.get_count());
+        self.barrier_sessions.extend((0..self.sessions.get_count()).map(|index| (index, 0)));
         self.drain_deadline = Some(self.sessions.get_time() + DRAIN_TIMEOUT.as_nanos() as u64);
     }
 
