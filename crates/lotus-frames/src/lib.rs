@@ -27,7 +27,8 @@ pub const REPLAY_CHUNK_LENGTH: usize = 128;
 /// Limits the replays of one session, and those of one partition, to 250,000 reports per second.
 pub const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
 /// Gathered items of this size are sent without waiting for more.
-pub const MAX_FRAME_BYTES: usize = 64 << 10;
+/// Its receiver cannot yield inside it, so it holds about one slice of items.
+pub const MAX_FRAME_BYTES: usize = 16 << 10;
 
 /// Identifies a stream between one gateway and one partition's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use lotus_ledger::encoding::Items;
 use lotus_partition::Partitions;
 use lotus_runtime::Address;
 use lotus_transport::PeerHandler;
-use lotus_types::{DisconnectPolicy, NodeId};
+use lotus_types::{DisconnectPolicy, NodeId, charge_reductions};
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
@@ -23,6 +23,7 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     /// Returns false for the attach of a revoked session, from a gateway whose records are older.
     fn admit_login(&self, &Attach { session, firm, login, policy, .. }: &Attach) -> bool {
+        charge_reductions(2);
         if let DisconnectPolicy::CancelOrders(timeouts) = policy {
             let _ = (self.presence)
                 .call(|presence, _| presence.handle_attach(session, login, timeouts));
@@ -41,6 +42,7 @@ impl Dispatcher {
                     Items::new(body).visit_all(
                         #[inline(always)]
                         |item| {
+                            charge_reductions(1);
                             let admit_login = |attach: &Attach| self.admit_login(attach);
                             applier.handle_upstream(from, stream.nonce, item, admit_login);
                         },
@@ -50,7 +52,10 @@ impl Dispatcher {
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
                 Items::new(body).visit_all(
                     #[inline(always)]
-                    |item| router.handle_downstream(from, stream, item),
+                    |item| {
+                        charge_reductions(1);
+                        router.handle_downstream(from, stream, item);
+                    },
                 )
             }),
             FrameHeader::Presence => self.presence.call(|presence, context| {

@@ -48,6 +48,8 @@ pub struct ChildStatus {
     pub strategy: Option<Strategy>,
     /// The number of its own children.
     pub child_count: usize,
+    /// How many of them are temporary.
+    pub temporary_child_count: usize,
     /// The restarts of all processes below it, including processes that have since been removed.
     pub descendant_restart_count: u64,
 }
@@ -70,7 +72,8 @@ pub struct ProcessTree {
 }
 
 impl ProcessTree {
-    fn from_process(process: &ProcessHandle) -> ProcessTree {
+    /// Returns the status of `process`, without its descendants.
+    pub fn from_process(process: &ProcessHandle) -> ProcessTree {
         ProcessTree {
             name: process.get_name().to_owned(),
             is_running: process.is_running(),
@@ -82,8 +85,30 @@ impl ProcessTree {
     }
 }
 
+/// Leaves out the descendants.
+impl From<ChildStatus> for ProcessTree {
+    fn from(status: ChildStatus) -> Self {
+        let ChildStatus {
+            name,
+            is_running,
+            restart_count,
+            mailbox_depth,
+            temporary_child_count,
+            ..
+        } = status;
+        Self {
+            name,
+            is_running,
+            restart_count,
+            mailbox_depth,
+            children: Vec::new(),
+            temporary_child_count,
+        }
+    }
+}
+
 impl Supervisor {
-    /// Returns the status of this supervisor and its descendants.
+    /// Returns the status of this supervisor and its descendants. It visits every process.
     pub fn get_tree(&self) -> ProcessTree {
         let children = self.0.children.borrow();
         let listed = children.values().filter(|child| child.restart != Restart::Temporary);
@@ -121,6 +146,7 @@ fn describe_child(key: u64, Child { process, restart, supervisor, .. }: &Child) 
         mailbox_depth: process.0.count_messages(),
         strategy: state.map(|state| state.options.strategy),
         child_count: state.map_or(0, |state| state.children.borrow().len()),
+        temporary_child_count: state.map_or(0, |state| state.temporary_child_count.get()),
         descendant_restart_count: state
             .and_then(|state| state.restart_counts.last())
             .map_or(0, |count| count.get()),

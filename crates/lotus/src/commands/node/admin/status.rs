@@ -1,11 +1,11 @@
 //! `GET /status`, `GET /events` and `GET /processes`.
 
-use super::{Answer, Api, RunningNode};
+use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use lotus_admin::StatusResponse;
-use lotus_runtime::{ProcessTree, TimelineEvent};
+use lotus_runtime::{ChildQuery, ProcessTree, Restart, TimelineEvent};
 use std::sync::Arc;
 
 /// The most events that the scheduler lists between two turns.
@@ -45,10 +45,34 @@ async fn get_events(State(api): State<Api>) -> Answer<Vec<TimelineEvent>> {
     }
 }
 
+/// Reads the descendants of the supervisor at `path`, one page in each step of the scheduler.
+async fn read_subtrees(api: &Api, path: Vec<u64>) -> Result<Vec<ProcessTree>, ApiError> {
+    let (mut trees, mut next_key) = (Vec::new(), Some(0));
+    while let Some(after_key) = next_key {
+        let query = ChildQuery { path: path.clone(), after_key };
+        let read_page = move |running: &mut RunningNode| {
+            running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
+        };
+        // The supervisor may have been removed since the last page.
+        let Some(page) = api.execute(read_page).await? else { break };
+        next_key = page.children.last().filter(|_| page.has_more).map(|child| child.key);
+        for child in page.children.into_iter().filter(|child| child.restart != Restart::Temporary) {
+            let children = match child.child_count > child.temporary_child_count {
+                true => Box::pin(read_subtrees(api, [&path[..], &[child.key]].concat())).await?,
+                false => Vec::new(),
+            };
+            trees.push(ProcessTree { children, ..child.into() });
+        }
+    }
+    Ok(trees)
+}
+
 async fn get_processes(State(api): State<Api>) -> Answer<ProcessTree> {
-    let get_tree =
-        |running: &mut RunningNode| running.driver.get_runtime().get_root_supervisor().get_tree();
-    let mut tree = api.execute(get_tree).await?;
+    let get_root = |running: &mut RunningNode| {
+        ProcessTree::from_process(&running.driver.get_runtime().get_root_supervisor().get_handle())
+    };
+    let mut tree = api.execute(get_root).await?;
+    tree.children = read_subtrees(&api, Vec::new()).await?;
     let feed_tree =
         api.execute_on_feed(|feed| feed.driver.get_runtime().get_root_supervisor().get_tree());
     tree.children.extend(feed_tree.await?.children);
