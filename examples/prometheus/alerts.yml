@@ -64,3 +64,12 @@ groups:
         expr: lotus_disk_level > 1
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} is below disk_reserve_size" }
+      - alert: LotusArchiveFailing
+        expr: max by (instance) (lotus_partition_archive_failing) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot archive a closed day" }
+      - alert: LotusCertificateExpiring
+        expr: lotus_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within 30 days" }

@@ -37,6 +37,12 @@ async function checkInstrument(page) {
     await waitForText(page, "#summary", `AAPL: ${phase}`);
   }
   assert.deepEqual((await page.locator("#trades td").allTextContents()).slice(1), ["187.50", "40"]);
+  await clickButton(page, "Halt all");
+  await clickButton(page, "Confirm");
+  await waitForText(page, "#summary", "Market halted: 301 instruments");
+  await clickButton(page, "Resume all");
+  await clickButton(page, "Confirm");
+  await waitForText(page, "#summary", "Reopening auctionand 297 more");
 }
 
 /** @param {Page} page */

@@ -22,6 +22,8 @@ const MARKET_TIMEOUT: Duration = Duration::from_secs(10);
 enum Action {
     Halt { symbol: String },
     Resume { symbol: String },
+    HaltAll,
+    ResumeAll,
     Drain { node: u16 },
     Undrain { node: u16 },
     CrashProcess { node: u16, name: String },
@@ -60,6 +62,14 @@ impl Console {
                     auction_ms: None,
                 })?;
                 describe_resumption(&symbol, &statuses[0])
+            }
+            Action::HaltAll => {
+                execute_request(MarketRequest::HaltAll)?;
+                "Every instrument is halted.".to_owned()
+            }
+            Action::ResumeAll => {
+                let statuses = execute_request(MarketRequest::ResumeAll { auction_ms: None })?;
+                describe_resumption("The market", &statuses[0])
             }
             Action::Drain { node } => {
                 set_node_state(node, NodeState::Draining)?;

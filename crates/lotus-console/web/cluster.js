@@ -41,7 +41,9 @@ function renderSummary(overview) {
   const phases = new Set(
     markets.map((market) => `Day ${market.day_number} · ${formatName(market.phase)}`),
   );
-  const interruptions = markets.flatMap((market) => market.interruptions);
+  const allInterruptions = markets.flatMap((market) => market.interruptions);
+  const interruptions = allInterruptions.filter((found) => !found.is_halted_with_all);
+  const haltedCount = allInterruptions.length - interruptions.length;
   const unlistedCount = interruptions.splice(MAX_LISTED_INTERRUPTIONS).length;
   const name = overview.demo ? "Demo cluster" : `Cluster ${overview.cluster_id.slice(0, 8)}`;
   document.title = `${label} · Lotus Exchange`;
@@ -50,10 +52,17 @@ function renderSummary(overview) {
     ...[name, `${formatCount(overview.symbol_count)} instruments`, ...phases].map((text) =>
       createElement("span.muted", text),
     ),
+    ...(haltedCount ? [createElement("span.badge.bad", `Market halted: ${formatCount(haltedCount)} instruments`)] : []),
     ...interruptions.map(({ symbol, phase }) =>
       createElement("button.warning", `${symbol}: ${formatName(phase)}`, { "data-symbol": symbol }),
     ),
     createElement("span.warning", unlistedCount ? `and ${unlistedCount} more` : ""),
+  ]);
+  const haltQuestion = "Halt every instrument? They accept only cancels until they are resumed.";
+  const resumeQuestion = "End the market's halt? Instruments that were halted singly stay halted.";
+  renderChildren("market-actions", [
+    ...(haltedCount ? [createActionButton("Resume all", { type: "resume_all" }, resumeQuestion)] : []),
+    createActionButton("Halt all", { type: "halt_all" }, haltQuestion),
   ]);
 }
 

@@ -25,7 +25,7 @@ let lastUpdateTime = 0;
  */
 function setSession(token, message = "") {
   setToken(token);
-  for (const id of ["dashboard", "summary", "clock", "logout"]) getElement(id).hidden = !token;
+  for (const id of ["dashboard", "summary", "market-actions", "clock", "logout"]) getElement(id).hidden = !token;
   getElement("login").hidden = Boolean(token);
   getElement("login-error").textContent = message;
   showConnectionError("");

@@ -56,6 +56,17 @@ pub enum MarketCommand {
         /// The time of the transition.
         scheduled_time: Timestamp,
     },
+    /// One instrument's part of a halt of all instruments. It leaves an earlier halt as it is.
+    HaltWithAll(InstrumentIndex),
+    /// Like `Resume`, but ends only a halt that `HaltWithAll` has caused.
+    ResumeWithAll {
+        /// The halted instrument.
+        instrument: InstrumentIndex,
+        /// The length of its reopening auction, if it has one.
+        auction_ms: Option<u32>,
+    },
+    /// Lets retention treat the log so far like a closed day, if exactly this many cuts precede it.
+    CutJournal(u32),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -72,6 +83,8 @@ impl Ledger {
         if let MarketCommand::Advance(instrument)
         | MarketCommand::PublishImbalance(instrument)
         | MarketCommand::Halt(instrument)
+        | MarketCommand::HaltWithAll(instrument)
+        | MarketCommand::ResumeWithAll { instrument, .. }
         | MarketCommand::Resume { instrument, .. } = command
             && self.skip_market_command(instrument, step)?
         {
@@ -120,7 +133,26 @@ impl Ledger {
             MarketCommand::Halt(instrument) => {
                 self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
             }
-            MarketCommand::Resume { instrument, .. } if self.is_delisted(instrument) => {}
+            MarketCommand::HaltWithAll(instrument) => {
+                if self.trading_day.instruments[instrument as usize].phase != TradingPhase::Halted {
+                    self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
+                    self.trading_day.instruments[instrument as usize].is_halted_with_all = true;
+                }
+            }
+            MarketCommand::CutJournal(cut_count) => {
+                let day = &mut self.trading_day;
+                if day.journal_cuts.len() == cut_count as usize {
+                    day.journal_cuts.push((day.get_day_number(), step.position.index));
+                }
+            }
+            MarketCommand::Resume { instrument, .. }
+            | MarketCommand::ResumeWithAll { instrument, .. }
+                if self.is_delisted(instrument) => {}
+            MarketCommand::ResumeWithAll { instrument, auction_ms } => {
+                if self.trading_day.instruments[instrument as usize].is_halted_with_all {
+                    self.resume_instrument(instrument, auction_ms, step)?;
+                }
+            }
             MarketCommand::Resume { instrument, auction_ms } => {
                 self.resume_instrument(instrument, auction_ms, step)?;
             }
@@ -291,7 +323,7 @@ impl Ledger {
         let is_timed =
             matches!(phase, TradingPhase::ReopeningAuction | TradingPhase::VolatilityAuction);
         let state = &mut day.instruments[instrument as usize];
-        (state.phase, state.extension) = (phase, None);
+        (state.phase, state.extension, state.is_halted_with_all) = (phase, None, false);
         state.auction_end = is_timed.then(|| add_milliseconds(now, day.rules.reopening_auction_ms));
         day.revision += 1;
     }

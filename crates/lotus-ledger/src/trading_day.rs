@@ -24,6 +24,8 @@ pub struct TradingDay {
     pub(super) ending: Option<DayEnding>,
     /// The end of every closed day, oldest first.
     pub boundaries: Vec<DayBoundary>,
+    /// The day number and log index of every cut of the journal within a day, oldest first.
+    pub journal_cuts: Vec<(u32, u64)>,
     /// By [`InstrumentIndex`].
     pub instruments: Vec<InstrumentDay>,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
@@ -44,6 +46,7 @@ impl Default for TradingDay {
             last_scheduled_time: None,
             ending: None,
             boundaries: Vec::new(),
+            journal_cuts: Vec::new(),
             instruments: Vec::new(),
             command_count: 0,
             revision: 0,
@@ -75,6 +78,8 @@ pub struct InstrumentDay {
     pub extension: Option<AuctionExtension>,
     /// The listing's latest reference price. Repeating it must not undo an operator's price.
     pub(crate) initial_price: Option<Price>,
+    /// Whether only a halt of all instruments keeps it halted.
+    pub is_halted_with_all: bool,
 }
 
 /// The state of an auction whose price was outside the collar.

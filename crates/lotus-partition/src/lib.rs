@@ -57,8 +57,8 @@ use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
 use lotus_options::{RulesParser, VenueOptions};
 use lotus_replication::{Group, Replicas};
 use lotus_runtime::{
-    Address, Class, ExitReason, JobPanic, ProcessHandle, ProcessOptions, Restart, Strategy,
-    Supervisor, SupervisorOptions, System,
+    Address, Class, Counter, CounterFamily, ExitReason, JobPanic, ProcessHandle, ProcessOptions,
+    Restart, Strategy, Supervisor, SupervisorOptions, System,
 };
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
@@ -66,6 +66,16 @@ use retention::Retention;
 use sequencer::Sequencer;
 use std::cell::Cell;
 use std::rc::Rc;
+
+/// Returns the counter of the trades in the partitions that the node leads.
+fn register_trade_counter(system: &System) -> Counter {
+    const TRADES: CounterFamily = CounterFamily {
+        name: "trades",
+        label: "role",
+        help: "Trades that this node has applied as the leader",
+    };
+    system.get_metrics().register_counter(&TRADES, "leader")
+}
 
 /// What all partitions of a node have in common.
 #[derive(Clone)]
@@ -104,6 +114,7 @@ pub struct Partition {
     retention: Address<Retention>,
     retention_options: RetentionOptions,
     hash_seed: u64,
+    trade_count: Counter,
     /// The command on which a book failed last, until a rebuild gets past it.
     last_failure: Cell<Option<CommandPosition>>,
 }
@@ -133,6 +144,7 @@ impl Partition {
         let partition = Rc::new(Self {
             id,
             group,
+            trade_count: register_trade_counter(system),
             applier: system.create_address(format!("applier-{id}"), applier_options),
             feed_queue: options.feed_queue,
             sequencer: system.create_address(format!("sequencer-{id}"), flush_options),

@@ -24,6 +24,8 @@ const BATCH_COST: usize = 128;
 /// The cost of a command apart from its orders.
 const COMMAND_COST: usize = 8;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// One repetition of a request for all instruments covers this many.
+const MAX_INSTRUMENTS_PER_REQUEST: usize = 2048;
 /// Nothing waits for the expiry, and each expired order is a report that a gateway must deliver.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
@@ -75,19 +77,19 @@ impl Partition {
 
     /// Does nothing unless this replica serves.
     pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
-        let mut result = Ok(None);
+        let mut result = Ok(());
         self.propose_commands(|_, ledger| {
-            result = convert_request(request, ledger);
-            result.ok().flatten().map(Command::Market)
+            let commands = convert_request(request, ledger).map_err(|error| result = Err(error));
+            commands.unwrap_or_default().into_iter().map(Command::Market)
         });
-        result.map(drop)
+        result
     }
 }
 
 fn convert_request(
     request: MarketRequest,
     ledger: &Ledger,
-) -> Result<Option<MarketCommand>, MarketError> {
+) -> Result<Vec<MarketCommand>, MarketError> {
     let find = |symbol| {
         let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
         index.ok_or(MarketError::UnknownSymbol(symbol))
@@ -102,7 +104,7 @@ fn convert_request(
         MarketRequest::EndDay { day_number }
             if day_number != ledger.trading_day.get_day_number() =>
         {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         MarketRequest::EndDay { day_number } => {
             MarketCommand::EndDay { day_number, scheduled_time: None }
@@ -111,8 +113,32 @@ fn convert_request(
         MarketRequest::Resume { symbol, auction_ms } => {
             MarketCommand::Resume { instrument: find(symbol)?, auction_ms }
         }
+        MarketRequest::HaltAll => {
+            let indexes = iterate_unhalted_instruments(ledger).take(MAX_INSTRUMENTS_PER_REQUEST);
+            return Ok(indexes.map(MarketCommand::HaltWithAll).collect());
+        }
+        MarketRequest::ResumeAll { auction_ms } => {
+            let halted = (0..)
+                .zip(&ledger.trading_day.instruments)
+                .filter(|(_, state)| state.is_halted_with_all);
+            let commands = halted
+                .map(|(instrument, _)| MarketCommand::ResumeWithAll { instrument, auction_ms });
+            return Ok(commands.take(MAX_INSTRUMENTS_PER_REQUEST).collect());
+        }
+        MarketRequest::CutJournal { cut_count } => {
+            MarketCommand::CutJournal(cut_count.min(ledger.trading_day.journal_cuts.len() as u32))
+        }
     };
-    Ok(Some(command))
+    Ok(vec![command])
+}
+
+/// Omits the probes, which measure availability also during a halt.
+fn iterate_unhalted_instruments(ledger: &Ledger) -> impl Iterator<Item = InstrumentIndex> {
+    let instruments =
+        (0..).zip(ledger.get_instruments().iter().zip(&ledger.trading_day.instruments));
+    instruments.filter_map(|(index, (instrument, state))| {
+        (state.phase != TradingPhase::Halted && !instrument.symbol.is_reserved()).then_some(index)
+    })
 }
 
 impl MarketController {
@@ -357,6 +383,7 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         .map(|(state, instrument)| Interruption {
             symbol: instrument.symbol,
             phase: state.phase,
+            is_halted_with_all: state.is_halted_with_all,
             remaining_ms: state.auction_end.map(|end| end.0.saturating_sub(now.0) / 1_000_000),
             price_outside_collar: state.extension.map(|extension| extension.price),
         });
@@ -368,6 +395,8 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
         pending_instrument_count: indexes.filter_map(|index| day.find_step(index, now)).count(),
+        unhalted_instrument_count: iterate_unhalted_instruments(ledger).count(),
+        cut_count: day.journal_cuts.len() as u32,
         interruptions: interruptions.collect(),
     }
 }

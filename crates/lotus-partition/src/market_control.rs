@@ -31,6 +31,18 @@ pub enum MarketRequest {
         /// Overrides the length of the auction, or shortens one that the collar has not extended.
         auction_ms: Option<u32>,
     },
+    /// Halts every listed instrument.
+    HaltAll,
+    /// Ends the halts of `HaltAll`. An instrument that was also halted by itself stays halted.
+    ResumeAll {
+        /// Overrides the length of the auctions.
+        auction_ms: Option<u32>,
+    },
+    /// Lets retention archive and remove the journal so far, while the day continues.
+    CutJournal {
+        /// Only a partition that has had at most this many cuts makes another.
+        cut_count: u32,
+    },
 }
 
 /// The committed state of one partition's trading day, as one replica has applied it.
@@ -50,6 +62,10 @@ pub struct MarketStatus {
     pub has_day_opened: bool,
     /// The instruments that have yet to take a step that is due, such as their uncross.
     pub pending_instrument_count: usize,
+    /// The instruments that are not halted.
+    pub unhalted_instrument_count: usize,
+    /// The cuts of the journal so far.
+    pub cut_count: u32,
     /// The instruments that are halted, reopening or in an extended auction.
     pub interruptions: Vec<Interruption>,
 }
@@ -62,10 +78,19 @@ pub struct Interruption {
     pub symbol: Symbol,
     /// Its phase.
     pub phase: TradingPhase,
+    /// Whether only [`MarketRequest::HaltAll`] has halted it.
+    pub is_halted_with_all: bool,
     /// Time until its uncross, unless it is halted.
     pub remaining_ms: Option<u64>,
     /// The price for which its auction was extended, unless it has a newer reference price.
     pub price_outside_collar: Option<Price>,
+}
+
+impl MarketStatus {
+    /// Returns the number of instruments that only [`MarketRequest::HaltAll`] has halted.
+    pub fn count_halted_with_all(&self) -> usize {
+        self.interruptions.iter().filter(|found| found.is_halted_with_all).count()
+    }
 }
 
 impl MarketRequest {
@@ -73,7 +98,7 @@ impl MarketRequest {
     pub fn get_symbol(&self) -> Option<Symbol> {
         match *self {
             Self::Halt { symbol } | Self::Resume { symbol, .. } => Some(symbol),
-            Self::SetPhase { .. } | Self::EndDay { .. } => None,
+            _ => None,
         }
     }
 
@@ -88,9 +113,12 @@ impl MarketRequest {
                     && !status.is_ending_day
             }
             Self::EndDay { day_number } => status.day_number > day_number,
-            Self::Halt { .. } => {
-                interruption.is_some_and(|found| found.phase == TradingPhase::Halted)
-            }
+            Self::HaltAll => status.unhalted_instrument_count == 0,
+            Self::ResumeAll { .. } => status.count_halted_with_all() == 0,
+            Self::CutJournal { cut_count } => status.cut_count > cut_count,
+            Self::Halt { .. } => interruption.is_some_and(|found| {
+                found.phase == TradingPhase::Halted && !found.is_halted_with_all
+            }),
             Self::Resume { auction_ms, .. } => interruption.is_none_or(|found| {
                 let limit = auction_ms.map_or(u64::MAX, u64::from);
                 found.price_outside_collar.is_some()

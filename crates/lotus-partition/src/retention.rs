@@ -1,7 +1,7 @@
 //! The process that runs the work for a replica's closed days, in paced background jobs.
 
 use super::Partition;
-use crate::history::{ClosedDays, HistoryError};
+use crate::history::{ClosedDays, HistoryError, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
 use lotus_runtime::{Context, ExitReason, Job, Outcome, Process};
@@ -31,11 +31,11 @@ impl Retention {
     /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
     fn find_work(&self) -> Option<ClosedDays> {
         let partition = &self.partition;
-        let boundaries = partition.applier.call(|applier, _| {
-            let boundaries = applier.get_day_boundaries();
-            (boundaries.len() > self.status.finished_day_count).then(|| boundaries.to_vec())
-        });
-        let boundaries = boundaries.ok()??;
+        let boundaries = partition.access_ledger(|ledger| {
+            let day = &ledger.trading_day;
+            let count = day.boundaries.len() + day.journal_cuts.len();
+            (count > self.status.finished_day_count).then(|| list_period_ends(day))
+        })??;
         if partition.group.get_archived_index() < boundaries.last()?.index {
             partition.group.request_archiving();
             return None;

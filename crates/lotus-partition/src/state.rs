@@ -105,6 +105,12 @@ impl PartitionState {
         };
         streams.flush();
         self.publisher.publish(partition, ledger, reports, feed_messages);
+        if !feed_messages.is_empty() && partition.group.get_serving_term().is_some() {
+            feed_messages
+                .iter()
+                .filter(|message| message.is_trade())
+                .for_each(|_| partition.trade_count.increment());
+        }
         feed_messages.clear();
         partition.group.set_applied_index(ledger.applied_index);
         if !self.meter.charges.is_empty() {

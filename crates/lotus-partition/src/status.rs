@@ -24,7 +24,7 @@ pub struct PartitionStatus {
 /// How far a replica is with the snapshots, copies and removals that follow closed days.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RetentionStatus {
-    /// The closed days for which it has finished.
+    /// The closed days and cuts of the journal for which it has finished.
     pub finished_day_count: usize,
     /// Why the last attempt for the next day failed.
     pub error: Option<String>,

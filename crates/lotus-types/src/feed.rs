@@ -18,6 +18,17 @@ pub struct FeedMessage {
     pub event: FeedEvent,
 }
 
+impl FeedMessage {
+    /// Returns true for exactly one message of each trade between members.
+    #[inline]
+    pub fn is_trade(&self) -> bool {
+        matches!(
+            self.event,
+            FeedEvent::Executed { .. } | FeedEvent::AuctionExecuted { side: Side::Buy, .. }
+        ) && !self.symbol.is_reserved()
+    }
+}
+
 /// A change to the visible book.
 ///
 /// A resting order's public `reference` is the sequence number of the [`Added`](Self::Added) or

@@ -262,7 +262,7 @@ pub enum RejectReason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RefuseReason {
     /// The deadline passed, or too little of it was left to commit.
-    #[error("the request could not be sequenced before its deadline")]
+    #[error("the request could not be sequenced before its deadline (order_deadline)")]
     DeadlineExpired,
     /// A queue or the firm's share of it is full.
     #[error("the instrument or the firm's share of it is overloaded")]

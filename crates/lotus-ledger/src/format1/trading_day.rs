@@ -87,6 +87,7 @@ impl From<InstrumentDay> for trading_day::InstrumentDay {
             is_probe: old.is_probe,
             extension: None,
             initial_price: None,
+            is_halted_with_all: false,
         }
     }
 }

@@ -136,11 +136,6 @@ impl Applier {
             .is_some()
     }
 
-    /// Returns the end of every closed day, or nothing during a rebuild.
-    pub(super) fn get_day_boundaries(&self) -> &[lotus_types::DayBoundary] {
-        self.get_state().map_or(&[], |state| &state.ledger.trading_day.boundaries)
-    }
-
     /// Closes the stream from `node`, whose link went up or down.
     pub fn handle_link_change(&mut self, node: NodeId) {
         self.streams.handle_link_change(node);

@@ -6,9 +6,9 @@
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
 use lotus_journal::ArchiveCopy;
+use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
-use lotus_types::DayBoundary;
 use std::path::PathBuf;
 
 /// What happens to the journal of closed trading days. The default keeps it in the data directory.
@@ -22,10 +22,40 @@ pub struct RetentionOptions {
     pub retained_day_count: Option<u32>,
 }
 
+/// The end of a day, or of a part of one whose journal was cut.
+pub(crate) struct PeriodEnd {
+    pub index: u64,
+    day_number: u32,
+    /// From 1, or `None` for a whole day.
+    part_number: Option<u32>,
+}
+
+impl PeriodEnd {
+    fn format_name(&self) -> String {
+        let suffix = self.part_number.map(|number| format!("-part-{number:06}"));
+        format!("day-{:06}{}", self.day_number, suffix.unwrap_or_default())
+    }
+}
+
+/// Returns the ends of the closed days and the cuts, oldest first.
+pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
+    let day_ends = day.boundaries.iter().map(|end| (end.day_number, end.index, true));
+    let cuts = day.journal_cuts.iter().map(|&(day_number, index)| (day_number, index, false));
+    let (mut ends, mut periods) = (Vec::from_iter(day_ends.chain(cuts)), Vec::new());
+    ends.sort_unstable();
+    for parts in ends.chunk_by(|left, right| left.0 == right.0) {
+        for (number, &(day_number, index, is_day_end)) in (1..).zip(parts) {
+            let part_number = (number > 1 || !is_day_end).then_some(number);
+            periods.push(PeriodEnd { index, day_number, part_number });
+        }
+    }
+    periods
+}
+
 /// The work for a partition's closed days, oldest first. It blocks, so it runs in jobs.
 pub(crate) struct ClosedDays {
     history: History,
-    boundaries: Vec<DayBoundary>,
+    boundaries: Vec<PeriodEnd>,
     name: CopyName,
     options: RetentionOptions,
     venue_options: VenueOptions,
@@ -40,7 +70,7 @@ impl ClosedDays {
     /// The archive of `history` must reach the last of `boundaries`.
     pub fn new(
         history: History,
-        boundaries: Vec<DayBoundary>,
+        boundaries: Vec<PeriodEnd>,
         name: CopyName,
         options: RetentionOptions,
         venue_options: VenueOptions,
@@ -105,7 +135,7 @@ impl ClosedDays {
             self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
 
         if let Some(directory) = &self.options.archive_directory {
-            let path = directory.join(format!("day-{:06}/{}", day.day_number, self.name));
+            let path = directory.join(format!("{}/{}", day.format_name(), self.name));
             if !archive.has_copy(&path, day.index)? {
                 self.missing_snapshot =
                     previous_index.filter(|index| archive.verify_snapshot(*index).is_err());

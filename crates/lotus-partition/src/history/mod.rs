@@ -14,8 +14,8 @@ mod ring;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use closed_days::ClosedDays;
 pub use closed_days::RetentionOptions;
+pub(crate) use closed_days::{ClosedDays, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, get_skipped_position};
 pub use queries::History;

@@ -47,6 +47,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if is_restart {
         change_venue_settings(cluster.get_config(), &arguments.creation)?;
     }
+    // The file has any setting that was just changed.
+    let config = ClusterConfig::load(&cluster.get_config().path)?;
+    if let Some(warning) = super::doctor::find_deadline_warning(&config) {
+        writeln!(io::stderr(), "warning: {warning}")?;
+    }
     if arguments.detach {
         cluster.detach()?;
         return print_usage(&cluster, &arguments);

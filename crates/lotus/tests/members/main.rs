@@ -13,6 +13,7 @@ mod http;
 mod inspection;
 mod itch;
 mod itch_limits;
+mod live_market;
 mod manual;
 mod monitoring;
 mod operations;

@@ -10,7 +10,7 @@ use lotus_transport::NodeState;
 use lotus_types::Side;
 use std::process::Command;
 
-fn scrape_node(venue: &Venue, node: usize) -> String {
+pub fn scrape_node(venue: &Venue, node: usize) -> String {
     let response = venue.send_http(node, "GET /metrics", &[&venue.format_admin_header()]);
     assert!(response.head.contains("application/openmetrics-text"), "{}", response.head);
     response.body

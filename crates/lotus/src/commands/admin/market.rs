@@ -29,17 +29,17 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Make an instrument accept only cancels, until it is resumed
+    /// Make one instrument or all accept only cancels, until they are resumed
     Halt {
-        /// The instrument
-        symbol: Symbol,
+        #[command(flatten)]
+        selection: InstrumentSelection,
         #[command(flatten)]
         target: Target,
     },
-    /// Reopen a halted instrument through an auction
+    /// Reopen a halted instrument through an auction, or all that `halt --all` has halted
     Resume {
-        /// The instrument
-        symbol: Symbol,
+        #[command(flatten)]
+        selection: InstrumentSelection,
         /// Length of the auction; also shortens one that is not extended [default: reopening_auction]
         #[arg(long = "auction", value_name = "SECONDS", value_parser = parse_seconds)]
         auction_length: Option<Duration>,
@@ -51,6 +51,21 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Archive and expire the journal so far like a closed day, while the trading day continues
+    CutJournal {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct InstrumentSelection {
+    /// The instrument
+    symbol: Option<Symbol>,
+    /// Every instrument
+    #[arg(long)]
+    all: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -91,22 +106,34 @@ pub fn run(command: Command) -> Result<()> {
             lines.extend(extensions.map(format_interruption));
             (lines.join("\n"), statuses)
         }
-        Command::Halt { symbol, target } => {
-            let statuses = target.execute_request(MarketRequest::Halt { symbol })?;
-            (format_instrument(symbol, &statuses[0]), statuses)
-        }
-        Command::Resume { symbol, auction_length, target } => {
+        Command::Halt { selection, target } => target.halt_or_resume(match selection.symbol {
+            Some(symbol) => MarketRequest::Halt { symbol },
+            None => MarketRequest::HaltAll,
+        })?,
+        Command::Resume { selection, auction_length, target } => {
             let auction_ms = auction_length.map(|length| length.as_millis().try_into()).transpose();
             let auction_ms = auction_ms.context("--auction exceeds 49 days")?;
-            let statuses = target.execute_request(MarketRequest::Resume { symbol, auction_ms })?;
-            (format_instrument(symbol, &statuses[0]), statuses)
+            target.halt_or_resume(match selection.symbol {
+                Some(symbol) => MarketRequest::Resume { symbol, auction_ms },
+                None => MarketRequest::ResumeAll { auction_ms },
+            })?
         }
         Command::EndDay { target } => end_day(&target)?,
+        Command::CutJournal { target } => cut_journal(&target)?,
     };
     print_result(text, statuses)
 }
 
 impl Target {
+    fn halt_or_resume(&self, request: MarketRequest) -> Result<(String, Vec<MarketStatus>)> {
+        let statuses = self.execute_request(request)?;
+        let text = match request.get_symbol() {
+            Some(symbol) => format_instrument(symbol, &statuses[0]),
+            None => format_market(&statuses, statuses.len() as u16),
+        };
+        Ok((text, statuses))
+    }
+
     fn execute_request(&self, request: MarketRequest) -> Result<Vec<MarketStatus>> {
         let config = &self.load_config()?;
         run_with_progress("Waiting for the partitions", || {
@@ -133,6 +160,19 @@ fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     Ok((text, statuses))
 }
 
+/// Brings every partition to one cut more than any has had.
+fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
+    let config = &target.load_config()?;
+    let statuses = wait_for_market_status(config, target.timeout)?;
+    let cut_count = statuses.iter().map(|status| status.cut_count).max().unwrap_or_default();
+    let statuses = target.execute_request(MarketRequest::CutJournal { cut_count })?;
+    let effect = match config.settings.retained_days {
+        Some(count) => format!("The data directories keep the last {count} closed days or parts."),
+        None => "No disk space is freed until retained_days is set.".to_owned(),
+    };
+    Ok((format!("The journal is cut, and the trading day continues. {effect}"), statuses))
+}
+
 fn list_missing_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {
     let is_missing = |id: &u16| statuses.iter().all(|status| status.partition.0 != *id);
     (0..partition_count).filter(is_missing).collect()
@@ -152,7 +192,10 @@ fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
         _ => format!("{state} (partitions {partitions:?})"),
     });
     let interruptions = statuses.iter().flat_map(|status| &status.interruptions);
-    states.chain(interruptions.map(format_interruption)).collect::<Vec<_>>().join("\n")
+    let (halted, others): (Vec<_>, _) = interruptions.partition(|found| found.is_halted_with_all);
+    let summary = format!("{} instruments: halted until `lotus admin resume --all`", halted.len());
+    let states = states.chain((!halted.is_empty()).then_some(summary));
+    states.chain(others.into_iter().map(format_interruption)).collect::<Vec<_>>().join("\n")
 }
 
 fn format_instrument(symbol: Symbol, status: &MarketStatus) -> String {
@@ -161,7 +204,7 @@ fn format_instrument(symbol: Symbol, status: &MarketStatus) -> String {
 }
 
 fn format_interruption(interruption: &Interruption) -> String {
-    let Interruption { symbol, phase, remaining_ms, price_outside_collar } = *interruption;
+    let Interruption { symbol, phase, remaining_ms, price_outside_collar, .. } = *interruption;
     match (remaining_ms.map(|remaining_ms| remaining_ms.div_ceil(1000)), price_outside_collar) {
         (Some(seconds), Some(price)) => format!(
             "{symbol}: {phase}, extended for {seconds} s because {price} is outside the collar; \

@@ -107,6 +107,18 @@ pub fn assess_machine(
     }
 }
 
+impl Assessment {
+    /// Returns the effect, cause and remedy, unless the machine can meet the deadline.
+    pub fn describe_missed_deadline(&self) -> Option<String> {
+        let problem = self.problems.first().filter(|_| !self.can_meet_deadline)?;
+        Some(format!(
+            "orders may be refused, because a slow acknowledgement takes about {:.1} ms here and \
+             order_deadline is {} ms: {problem}",
+            self.estimated_latency_ms, self.order_deadline_ms
+        ))
+    }
+}
+
 impl fmt::Display for Assessment {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let machine = &self.measurements;

@@ -15,6 +15,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 const EXIT_PROBLEM_FOUND: u8 = 6;
+const BRIEF_DURATION: Duration = Duration::from_millis(200);
 
 /// Measure the disk, the network and the limits, and say whether the order deadline can be met
 #[derive(clap::Args)]
@@ -45,6 +46,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let assessment = assess_machine(measurements, &settings, arguments.connection_count);
     print_result(&assessment, &assessment)?;
     Ok(if assessment.problems.is_empty() { ExitCode::SUCCESS } else { EXIT_PROBLEM_FOUND.into() })
+}
+
+/// Measures briefly, and returns a warning if this machine cannot meet the cluster's deadline.
+pub(super) fn find_deadline_warning(config: &ClusterConfig) -> Option<String> {
+    let directory = &config.iterate_members().next()?.data_directory;
+    let measurements = measure_machine(directory, &[], BRIEF_DURATION).ok()?;
+    assess_machine(measurements, &config.settings, 0).describe_missed_deadline()
 }
 
 fn measure_machine(

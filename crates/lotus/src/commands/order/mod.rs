@@ -112,6 +112,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             (describe_rejection(action.get_order_id(), reason), EXIT_REJECTED)
         }
         Ok(Outcome::Refused { reason, .. }) => {
+            if reason == lotus_types::RefuseReason::DeadlineExpired && !action.is_cancel() {
+                let deadline = client.get_state().get_order_deadline();
+                eprintln!(
+                    "hint: order_deadline is {deadline:?}; `lotus doctor` shows whether the disk can meet it"
+                );
+            }
             (describe_failure("refused", order_id, &format!("{reason:?}"), &reason), EXIT_REFUSED)
         }
         Ok(Outcome::Voided) => {

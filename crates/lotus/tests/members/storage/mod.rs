@@ -80,6 +80,36 @@ fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
 }
 
 #[test]
+fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
+    });
+    venue.run_command("order new sell AAPL 100 99 --order-id 1", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+
+    venue.run_operator_command("admin cut-journal", 0);
+
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    venue.cluster.stop().unwrap();
+    assert!(list_trade_quantities(venue.directory.path()).is_empty());
+    venue.cluster.wipe_node(1).unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_until_replicated();
+    // The day order still rests, and the market is still open.
+    venue.run_command(&format!("order new buy AAPL 4 99 --session 1 {RETRIES}"), 0);
+    assert_eq!(receive_report(&mut venue.connect_client(0, 1)).number, 3);
+    let path = venue.directory.path().join("trades.csv");
+    let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 1);
+    assert!(text.contains("no longer retained"), "{text}");
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 2);
+    let mut clusters = fs::read_dir(venue.directory.path().join("archive")).unwrap();
+    let archive = clusters.next().unwrap().unwrap().path();
+    assert_eq!(list_trade_quantities(&archive.join("day-000001-part-000001")), [3]);
+    assert_eq!(list_trade_quantities(&archive.join("day-000001-part-000002")), [4]);
+}
+
+#[test]
 fn exports_the_firm_of_a_session_that_attached_before_the_retained_history() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));

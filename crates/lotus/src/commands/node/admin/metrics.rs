@@ -7,15 +7,17 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use lotus_config::ClusterConfig;
 use lotus_node::NodeStatus;
-use lotus_partition::{PartitionPhase, PartitionStatus};
+use lotus_partition::{MarketStatus, PartitionPhase, PartitionStatus};
 use lotus_runtime::{ACTIVATION_HISTORY, LongestActivations, MetricsSnapshot};
+use lotus_types::TradingPhase;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -40,7 +42,10 @@ const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
 ];
 
-const PARTITION_GAUGES: [Gauge<PartitionStatus>; 9] = [
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 10] = [
+    ("partition_archive_failing", "1 while a closed day cannot be archived", |status| {
+        Some(status.retention.error.is_some().into())
+    }),
     ("partition_trading", "Whether this replica accepts orders", |status| {
         Some((status.phase == PartitionPhase::Trading).into())
     }),
@@ -69,8 +74,28 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 9] = [
     ),
 ];
 
-pub(super) fn create_routes() -> Router<Api> {
-    Router::new().route("/metrics", get(get_metrics)).route("/activations", post(find_activations))
+/// Returns the Unix time in seconds from which clients refuse the node's certificate. Verifying it
+/// at different times also covers the rest of its chain.
+fn find_certificate_expiry(config: &ClusterConfig, node_id: u16) -> Option<u64> {
+    let node = &config.nodes[usize::from(node_id)];
+    let load_server =
+        |seconds| config.load_tls_server(node, UNIX_EPOCH + Duration::from_secs(seconds));
+    let mut last_valid_time = UNIX_EPOCH.elapsed().ok()?.as_secs();
+    load_server(last_valid_time).ok()??;
+    for step in (0..32).rev().map(|exponent| 1 << exponent) {
+        if load_server(last_valid_time + step).is_ok() {
+            last_valid_time += step;
+        }
+    }
+    Some(last_valid_time + 1)
+}
+
+pub(super) fn create_routes(config: &ClusterConfig, node_id: u16) -> Router<Api> {
+    // The node keeps the certificate that it has loaded at its start.
+    let certificate_expiry = find_certificate_expiry(config, node_id);
+    Router::new()
+        .route("/metrics", get(move |api| get_metrics(api, certificate_expiry)))
+        .route("/activations", post(find_activations))
 }
 
 async fn find_activations(
@@ -83,10 +108,15 @@ async fn find_activations(
         .map(Json)
 }
 
-async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
+async fn get_metrics(
+    State(api): State<Api>,
+    certificate_expiry: Option<u64>,
+) -> Result<impl IntoResponse, ApiError> {
     let file_difference_count = api.file_report.borrow().difference_count as u64;
     let copy_values = move |running: &mut RunningNode| Scrape {
         file_difference_count,
+        certificate_expiry,
+        markets: running.node.get_market_status(),
         metrics: running.get_system().get_metrics().take_snapshot(),
         activations: running.driver.get_runtime().find_longest_activations(ACTIVATION_HISTORY),
         status: running.node.get_status(),
@@ -100,6 +130,8 @@ async fn get_metrics(State(api): State<Api>) -> Result<impl IntoResponse, ApiErr
 #[derive(Debug)]
 struct Scrape {
     file_difference_count: u64,
+    certificate_expiry: Option<u64>,
+    markets: Vec<MarketStatus>,
     metrics: MetricsSnapshot,
     activations: LongestActivations,
     status: NodeStatus,
@@ -109,6 +141,7 @@ impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_counters(&mut encoder)?;
         self.encode_gauges(&mut encoder)?;
+        self.encode_markets(&mut encoder)?;
         self.encode_activations(&mut encoder)?;
         self.encode_stages(&mut encoder)
     }
@@ -147,6 +180,10 @@ impl Scrape {
             ("file_differences", "Settings and rows in its files that are not in effect");
         let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         metric.encode_gauge(&self.file_difference_count)?;
+        let (name, help) =
+            ("certificate_expiry_timestamp_seconds", "When the node's TLS certificate expires");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        self.certificate_expiry.iter().try_for_each(|expiry| metric.encode_gauge(expiry))?;
         for (name, help, get_value) in PARTITION_GAUGES {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             for status in &self.status.partitions {
@@ -160,6 +197,25 @@ impl Scrape {
             let Some(round_trip_us) = link.round_trip_us else { continue };
             let seconds = round_trip_us as f64 / 1e6;
             metric.encode_family(&[("peer", link.node.0)])?.encode_gauge(&seconds)?;
+        }
+        Ok(())
+    }
+
+    fn encode_markets(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (name, help) = ("market_phase", "1 for the phase of a partition that this node leads");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for MarketStatus { partition, phase, .. } in &self.markets {
+            let labels = [("partition", partition.to_string()), ("phase", phase.to_string())];
+            metric.encode_family(&labels)?.encode_gauge(&1_u64)?;
+        }
+        let (name, help) =
+            ("halted_instruments", "Halted instruments of a partition that this node leads");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for MarketStatus { partition, interruptions, .. } in &self.markets {
+            let halted = interruptions.iter().filter(|found| found.phase == TradingPhase::Halted);
+            metric
+                .encode_family(&[("partition", partition.0)])?
+                .encode_gauge(&(halted.count() as u64))?;
         }
         Ok(())
     }
@@ -197,5 +253,29 @@ impl Scrape {
             )?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_admin::{LocalCluster, LocalClusterOptions};
+
+    #[test]
+    fn finds_the_first_second_at_which_the_certificate_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = LocalClusterOptions {
+            node_count: 3,
+            partition_count: Some(1),
+            settings: lotus_config::Settings { force_tls: true, ..Default::default() },
+            reference_data: crate::arguments::create_samples(),
+        };
+        let cluster = LocalCluster::create(directory.path(), &options).unwrap();
+        let config = cluster.get_config();
+
+        let expiry = UNIX_EPOCH + Duration::from_secs(find_certificate_expiry(config, 0).unwrap());
+
+        assert!(config.load_tls_server(&config.nodes[0], expiry - Duration::from_secs(1)).is_ok());
+        assert!(config.load_tls_server(&config.nodes[0], expiry).is_err());
     }
 }

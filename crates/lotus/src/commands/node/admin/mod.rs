@@ -124,7 +124,7 @@ pub(super) fn start_server(
         .merge(faults::create_routes())
         .merge(inspection::create_routes(config.partition_count))
         .merge(market::create_routes())
-        .merge(metrics::create_routes())
+        .merge(metrics::create_routes(config, node_id))
         .merge(protection::create_routes())
         .merge(nodes::create_routes(config))
         .merge(recovery::create_routes())
