@@ -12,11 +12,13 @@ mod interrupt;
 mod journals;
 mod local_cluster;
 mod market;
+mod members;
 mod nodes;
 mod ports;
 mod process;
 mod protection;
 mod reference;
+mod replicas;
 mod status;
 mod threads;
 mod trades;
@@ -35,6 +37,10 @@ pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     MarketResponse, execute_market_request, fetch_market_status, wait_for_market_status,
+};
+pub use members::{
+    ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, TraceView, cancel_order,
+    fetch_connections, fetch_open_orders, fetch_traces,
 };
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
 pub use ports::reserve_addresses;

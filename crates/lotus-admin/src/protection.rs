@@ -8,11 +8,13 @@ use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
 use lotus_types::{FirmId, OperatorAction, PartitionId};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-/// Merges the answers of all nodes until every partition has given one.
+/// Merges the answers of all nodes until each of `partitions` has given one.
 fn collect_partitions<T: Send>(
     config: &ClusterConfig,
+    partitions: Range<u16>,
     timeout: Duration,
     call: impl Fn(&AdminClient) -> Result<BTreeMap<PartitionId, T>> + Sync,
 ) -> Result<BTreeMap<PartitionId, T>> {
@@ -20,7 +22,7 @@ fn collect_partitions<T: Send>(
     retry_until(timeout, || {
         answers.extend(call_all_nodes(config, NODE_TIMEOUT, &call)?.into_values().flatten());
         let is_missing = |&partition: &u16| !answers.contains_key(&PartitionId(partition));
-        let missing: Vec<_> = (0..config.partition_count).filter(is_missing).collect();
+        let missing: Vec<_> = partitions.clone().filter(is_missing).collect();
         ensure!(missing.is_empty(), "all partitions but {missing:?} confirmed within {timeout:?}");
         Ok(())
     })?;
@@ -35,7 +37,14 @@ pub fn execute_operator_action(
 ) -> Result<u64> {
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
     let command = OperatorCommand { command_id, action };
-    let counts = collect_partitions::<u64>(config, timeout, |client| {
+    let partitions = match action {
+        OperatorAction::CancelOrder { symbol, .. } => {
+            let PartitionId(id) = symbol.get_partition(config.partition_count);
+            id..id + 1
+        }
+        _ => 0..config.partition_count,
+    };
+    let counts = collect_partitions::<u64>(config, partitions, timeout, |client| {
         client.post_json("/operator-commands", &command)
     })?;
     Ok(counts.values().sum())
@@ -46,5 +55,7 @@ pub fn fetch_firm_risks(
     config: &ClusterConfig,
     timeout: Duration,
 ) -> Result<BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>>> {
-    collect_partitions(config, timeout, |client| client.get_json("/firm-risks"))
+    collect_partitions(config, 0..config.partition_count, timeout, |client| {
+        client.get_json("/firm-risks")
+    })
 }

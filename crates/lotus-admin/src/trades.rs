@@ -1,8 +1,7 @@
 //! Reads a trading day's trades from a running cluster.
 
-use crate::AdminClient;
-use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Context, Result};
+use crate::replicas::Replicas;
+use anyhow::Result;
 use lotus_config::ClusterConfig;
 use lotus_partition::{TradePage, TradeQuery, TradeSide};
 use lotus_types::PartitionId;
@@ -20,22 +19,9 @@ pub fn visit_trades(
     mut visit: impl FnMut(TradeSide) -> Result<()>,
 ) -> Result<bool> {
     let path = format!("/partitions/{partition}/trades");
-    let find_replica = |client: &AdminClient| {
-        let applied_index: u64 = client.get_json(&path)?;
-        Ok((applied_index, client.clone().with_timeout(TRADE_PAGE_TIMEOUT)))
-    };
-    let replicas = retry_until(timeout, || call_all_nodes(config, NODE_TIMEOUT, find_replica))?;
-    let mut replicas = Vec::from_iter(replicas.into_values());
-    replicas.sort_by_key(|(applied_index, _)| *applied_index);
+    let mut replicas = Replicas::find(config, partition, timeout)?;
     loop {
-        let (_, client) = replicas.last().context("no node answers")?;
-        let page: TradePage = match client.post_json(&path, &query) {
-            Err(_) if replicas.len() > 1 => {
-                replicas.pop();
-                continue;
-            }
-            result => result?,
-        };
+        let page: TradePage = replicas.post_json(&path, &query, TRADE_PAGE_TIMEOUT)?;
         page.sides.into_iter().try_for_each(&mut visit)?;
         let Some(next_index) = page.next_index else { return Ok(page.has_day_ended) };
         query.after_index = next_index;

@@ -90,6 +90,12 @@ impl Selection {
         self.next_order.is_none()
     }
 
+    /// Adds the order that `session` calls `order_id`, if it rests in `book`.
+    pub fn add_order(&mut self, book: BookRef<'_>, session: SessionId, order_id: OrderId) {
+        let slot = book.find_slot(session, order_id);
+        self.runs.extend(slot.map(|slot| Run::new(book.store.pool, slot, false)));
+    }
+
     /// Returns the book of the next order.
     #[inline]
     pub fn get_next_book(&self) -> Option<BookIndex> {

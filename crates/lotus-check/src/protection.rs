@@ -256,6 +256,15 @@ impl JournalModel {
                         && session.unwrap_or(order.session) == order.session
                 });
             }
+            ProtectionEvent::Operator(OperatorAction::CancelOrder {
+                symbol,
+                session,
+                order_id,
+            }) => {
+                self.cancel_orders(timestamp, Some(symbol), CancelReason::Operator, |_, order| {
+                    (order.session, order.order_id) == (session, order_id)
+                });
+            }
             // A control record follows if it takes effect.
             ProtectionEvent::Operator(OperatorAction::SetReferencePrice { .. }) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {

@@ -59,6 +59,21 @@ async function checkProcesses(page) {
 }
 
 /** @param {Page} page */
+async function checkMembers(page) {
+  await clickButton(page, "Connections");
+  await waitForText(page, "#search-results", "order-entry connections");
+  await page.getByLabel("Firm", { exact: true }).fill("1");
+  await clickButton(page, "Open orders");
+  await waitForText(page, "#search-results", /1 of 1 open orders.*AAPLbuy187.25/);
+  await clickButton(page, "Cancel", "#search-results");
+  await clickButton(page, "Confirm");
+  await waitForText(page, "#search-results", "0 of 0 open orders");
+  await page.getByLabel("Order id").fill("2");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#search-results", /Canceled: AAPL, session 1.*7 removed \(operator\)/);
+}
+
+/** @param {Page} page */
 async function checkDrain(page) {
   await clickButton(page, "Drain", selectNodeRow(2));
   await clickButton(page, "Confirm");
@@ -87,6 +102,7 @@ await runInBrowser(process.argv[2], async (page) => {
   await checkLogin(page);
   await checkInstrument(page);
   await checkProcesses(page);
+  await checkMembers(page);
   await checkDrain(page);
   await checkTextAndOutage(page);
   await clickButton(page, "Log out");

@@ -10,7 +10,7 @@ use lotus_admin::{
 };
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
-use lotus_types::TradingPhase;
+use lotus_types::{SessionId, TradingPhase};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,7 @@ enum Action {
     Drain { node: u16 },
     Undrain { node: u16 },
     CrashProcess { node: u16, name: String },
+    CancelOrder { symbol: String, session: SessionId, order_id: String },
     SetFault { node: u16, fault: Option<DemoFault> },
     SubmitOrder { ticket: OrderTicket },
     CancelOrders { symbol: String },
@@ -78,6 +79,16 @@ impl Console {
             Action::Undrain { node } => {
                 set_node_state(node, NodeState::Active)?;
                 format!("Node {node} is active.")
+            }
+            Action::CancelOrder { symbol, session, order_id } => {
+                lotus_admin::cancel_order(
+                    &self.config,
+                    symbol.parse()?,
+                    session,
+                    &order_id,
+                    MARKET_TIMEOUT,
+                )?;
+                "The order is canceled.".to_owned()
             }
             Action::CrashProcess { node, name } => {
                 let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);

@@ -9,7 +9,7 @@ macro_rules! embed_files {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../web/", $name)))),*] };
 }
 
-const SCRIPTS: [(&str, &str); 12] = embed_files!(
+const SCRIPTS: [(&str, &str); 13] = embed_files!(
     "actions.js",
     "api.js",
     "chart.js",
@@ -18,6 +18,7 @@ const SCRIPTS: [(&str, &str); 12] = embed_files!(
     "format.js",
     "instrument.js",
     "main.js",
+    "members.js",
     "metrics.js",
     "processes.js",
     "ticket.js",

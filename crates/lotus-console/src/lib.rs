@@ -10,6 +10,7 @@ mod cache;
 mod demo;
 mod errors;
 mod history;
+mod members;
 mod overview;
 mod poller;
 mod queries;
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 
 const MAX_BODY_LENGTH: usize = 4 << 10;
-/// Of queries, and separately of actions. Each occupies a thread, and further ones wait.
+/// Of queries, of searches and of actions. Each occupies a thread, and further ones wait.
 const MAX_CONCURRENT_CALLS: usize = 8;
 
 /// The status code and plain text of an error response.
@@ -47,6 +48,7 @@ pub struct Console {
     caches: QueryCaches,
     query_permits: Arc<Semaphore>,
     action_permits: Arc<Semaphore>,
+    search_permits: Arc<Semaphore>,
 }
 
 impl Console {
@@ -65,6 +67,7 @@ impl Console {
             poller: Poller::default(),
             caches: QueryCaches::default(),
             query_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
+            search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
             action_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
         });
         if console.demo.is_some() {
@@ -81,6 +84,7 @@ impl Console {
     /// Returns the routes `/` and `/console/…`, which do their own authentication.
     pub fn create_router(self: &Arc<Self>) -> Router {
         let api = (queries::create_routes().merge(actions::create_routes()))
+            .merge(members::create_routes())
             .route("/logout", post(authentication::log_out))
             .layer(middleware::from_fn_with_state(self.clone(), authentication::require_session))
             .route("/login", post(authentication::log_in));

@@ -78,7 +78,9 @@ export async function callApi(name, body, token = getToken()) {
     method: "POST",
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(name === "action" ? ACTION_TIMEOUT_MS : QUERY_TIMEOUT_MS),
+    signal: AbortSignal.timeout(
+      ["action", "search"].includes(name) ? ACTION_TIMEOUT_MS : QUERY_TIMEOUT_MS,
+    ),
   }).catch(throwConnectionError);
   const text = await response.text().catch(throwConnectionError);
   if (response.ok) return JSON.parse(text);

@@ -52,7 +52,9 @@ function renderSummary(overview) {
     ...[name, `${formatCount(overview.symbol_count)} instruments`, ...phases].map((text) =>
       createElement("span.muted", text),
     ),
-    ...(haltedCount ? [createElement("span.badge.bad", `Market halted: ${formatCount(haltedCount)} instruments`)] : []),
+    ...(haltedCount
+      ? [createElement("span.badge.bad", `Market halted: ${formatCount(haltedCount)} instruments`)]
+      : []),
     ...interruptions.map(({ symbol, phase }) =>
       createElement("button.warning", `${symbol}: ${formatName(phase)}`, { "data-symbol": symbol }),
     ),
@@ -61,7 +63,9 @@ function renderSummary(overview) {
   const haltQuestion = "Halt every instrument? They accept only cancels until they are resumed.";
   const resumeQuestion = "End the market's halt? Instruments that were halted singly stay halted.";
   renderChildren("market-actions", [
-    ...(haltedCount ? [createActionButton("Resume all", { type: "resume_all" }, resumeQuestion)] : []),
+    ...(haltedCount
+      ? [createActionButton("Resume all", { type: "resume_all" }, resumeQuestion)]
+      : []),
     createActionButton("Halt all", { type: "halt_all" }, haltQuestion),
   ]);
 }

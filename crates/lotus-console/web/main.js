@@ -6,6 +6,7 @@ import { renderCluster, renderUnknownHealth } from "./cluster.js";
 import { getElement, getField } from "./dom.js";
 import { formatTime } from "./format.js";
 import { refreshInstrument, refreshSymbols } from "./instrument.js";
+import "./members.js";
 import { renderMetrics } from "./metrics.js";
 import { refreshProcesses, renderNodeOptions } from "./processes.js";
 import { renderReports } from "./ticket.js";
@@ -25,7 +26,8 @@ let lastUpdateTime = 0;
  */
 function setSession(token, message = "") {
   setToken(token);
-  for (const id of ["dashboard", "summary", "market-actions", "clock", "logout"]) getElement(id).hidden = !token;
+  for (const id of ["dashboard", "summary", "show-members", "market-actions", "clock", "logout"])
+    getElement(id).hidden = !token;
   getElement("login").hidden = Boolean(token);
   getElement("login-error").textContent = message;
   showConnectionError("");

@@ -17,6 +17,7 @@ mod attachment;
 mod claims;
 mod fix;
 mod forwarder;
+mod inspection;
 mod member;
 mod metrics;
 mod moves;
@@ -31,6 +32,7 @@ mod session;
 mod throttle;
 mod window;
 
+pub use inspection::ConnectionView;
 pub use presence::{Announcements, compute_native_timeouts, convert_to_milliseconds};
 pub use router::Router;
 

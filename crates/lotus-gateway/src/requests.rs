@@ -217,7 +217,9 @@ impl Member {
         entry: &mut InFlight,
     ) -> Option<DeclineReason> {
         let now = self.get_time();
-        if now >= entry.deadline || entry.is_overtaken {
+        if now >= entry.deadline && entry.sent.is_none() {
+            return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
+        } else if now >= entry.deadline || entry.is_overtaken {
             return Some(DeclineReason::Refused(RefuseReason::Unavailable));
         }
         charge_reductions(1);
@@ -255,7 +257,11 @@ impl Member {
                 }
             };
             if now >= timeout {
-                return Some(DeclineReason::Refused(RefuseReason::Unavailable));
+                // With an open stream, the request has only waited for its attach to commit.
+                return Some(DeclineReason::Refused(match open_nonce {
+                    Some(_) => RefuseReason::DeadlineExpired,
+                    None => RefuseReason::Unavailable,
+                }));
             }
             next_check_time = next_check_time.min(timeout);
             let pending_time = entry.arrival_time + options.order_deadline * 2;

@@ -19,6 +19,7 @@ mod reference;
 mod status;
 
 pub use lotus_feed::{FeedLink, FeedServer};
+pub use lotus_gateway::ConnectionView;
 pub use node::Node;
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};

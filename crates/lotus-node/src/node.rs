@@ -23,7 +23,7 @@ use std::rc::Rc;
 
 /// A running node. The real driver and the simulator both run it.
 pub struct Node {
-    root: Supervisor,
+    pub(crate) root: Supervisor,
     peers: Peers,
     journal: Journal,
     replicas: Replicas,
@@ -169,6 +169,11 @@ impl Node {
 
     pub(crate) fn list_partitions(&self) -> Vec<Rc<Partition>> {
         self.dispatcher.partitions.list_partitions()
+    }
+
+    /// Returns the node's gateway, if it has that role.
+    pub fn get_gateway(&self) -> Option<&Gateway> {
+        self.dispatcher.gateway.as_deref()
     }
 
     /// Returns the node's replicas, including that of the control group.

@@ -1,15 +1,14 @@
-//! The operator's kill switch, mass cancel and trade queries.
+//! The operator's kill switch, mass cancel and history queries.
 //!
 //! They go to the partitions directly, so they work while the control group does not.
 
 use crate::node::Node;
 use lotus_ledger::{Command, FirmRisk, ProtectionCommand};
-use lotus_partition::{History, HistoryError, Partition, TradePage, TradeQuery};
+use lotus_partition::History;
 use lotus_runtime::{JobQueue, Waker};
 use lotus_types::{FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 /// An operator's action, which can be repeated without taking effect twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,27 +37,14 @@ impl Node {
         counts
     }
 
-    fn capture_history(&self, id: PartitionId) -> Option<(Rc<Partition>, History)> {
-        let partition = self.find_partition(id).filter(|partition| partition.is_current())?;
-        partition.capture_history().map(|history| (partition, history))
+    /// Captures the applied log of this node's replica, if it follows a live leader.
+    pub fn capture_history(&self, id: PartitionId) -> Option<History> {
+        self.find_partition(id).filter(|partition| partition.is_current())?.capture_history()
     }
 
-    /// Returns how far this node's replica has applied the log, if it follows a live leader.
-    pub fn get_applied_index(&self, partition: PartitionId) -> Option<u64> {
-        Some(self.capture_history(partition)?.1.get_last_index())
-    }
-
-    /// Calls `reply` from a background job, or drops it if this node has no current replica.
-    pub fn query_trades(
-        &self,
-        partition: PartitionId,
-        query: TradeQuery,
-        reply: impl FnOnce(Result<TradePage, HistoryError>) + Send + 'static,
-    ) {
-        if let Some((partition, history)) = self.capture_history(partition) {
-            let find = move || reply(history.find_trades(query));
-            drop(partition.system.spawn_job(JobQueue::Scan, Waker::noop(), find));
-        }
+    /// Runs `scan` on the background thread for long reads.
+    pub fn spawn_scan(&self, scan: impl FnOnce() + Send + 'static) {
+        drop(self.root.get_system().spawn_job(JobQueue::Scan, Waker::noop(), scan));
     }
 
     /// Returns, for each partition that this node leads, the firms whose state is not the default.

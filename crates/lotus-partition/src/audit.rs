@@ -6,6 +6,7 @@
 //! is read from the archives of the others.
 
 use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
+use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
 use lotus_journal::{GroupId, LogPosition, StoreContents};
 use lotus_ledger::{OutputSink, Replay, RoutedReport};
@@ -143,6 +144,22 @@ impl ClusterJournals {
         let is_before_commit = |replay: &Replay| replay.ledger.applied_index < replica.commit_index;
         replay_replica(partition, replica, replicas, &mut RecordSink(visit), is_before_commit)
             .map(drop)
+    }
+
+    /// Returns the orders of the partition's retained history that `filter` selects.
+    pub fn trace_orders(
+        &self,
+        partition: PartitionId,
+        filter: TraceFilter,
+    ) -> Result<Vec<OrderTrace>, AuditError> {
+        let (replicas, mut tracer) = (self.get_replicas(partition)?, Tracer::new(filter));
+        loop {
+            tracer.start_pass(&self.load_start(partition)?);
+            replay_replica(partition, &replicas[0], replicas, &mut tracer, |_| true)?;
+            if !tracer.finish_pass() {
+                return Ok(tracer.traces.into_values().collect());
+            }
+        }
     }
 
     /// Returns the index of the snapshot with which the partition's retained history starts, or 0.

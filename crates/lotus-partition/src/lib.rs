@@ -41,9 +41,11 @@ mod status;
 mod streams;
 #[cfg(test)]
 mod testing;
+mod trace;
 
 pub use applier::Applier;
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
+pub use history::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
@@ -51,6 +53,7 @@ pub use publication::{
     CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
 };
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
+pub use trace::{OrderState, OrderTrace, TraceFilter};
 
 use instrument::Owners;
 use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};

@@ -17,6 +17,12 @@ pub type ClientOrderId = ArrayString<MAX_CLIENT_ORDER_ID_LENGTH>;
 pub type Account = ArrayString<32>;
 
 impl OrderId {
+    /// Reads `text` as any order id in canonical decimal form, or else as a `ClOrdID`.
+    pub fn from_operator_text(text: &str) -> Self {
+        let number = text.parse().ok().filter(|number: &u64| number.to_string() == text);
+        number.map_or_else(|| Self::from_client_order_id(text), Self)
+    }
+
     /// Returns the number by which books know `client_order_id`. A decimal number below 2^63
     /// without a leading zero is itself. Any other text gets 63 bits of its BLAKE3 hash, plus 2^63.
     pub fn from_client_order_id(client_order_id: &str) -> Self {
@@ -155,6 +161,15 @@ pub struct ReportLabels {
     pub target: TargetState,
     /// Whether a command of format 1 caused the report, which then keeps its id of that release.
     pub is_format_1: bool,
+}
+
+impl ReportLabels {
+    /// Returns the `ClOrdID` and the `Account` of the report in FIX. Each is empty if it has none.
+    pub fn get_names(&self) -> (ClientOrderId, Account) {
+        let request = self.request.map(|request| (request.client_order_id, request.account));
+        let order = self.order.map(|order| (order.client_order_id, order.account));
+        (request.or(order).unwrap_or_default().0, order.or(request).unwrap_or_default().1)
+    }
 }
 
 /// A report with its labels. They are boxed, so that a report without any grows by one word.

@@ -89,6 +89,15 @@ pub enum OperatorAction {
         /// The new reference price.
         price: Price,
     },
+    /// Cancels one order, if it is open.
+    CancelOrder {
+        /// The instrument.
+        symbol: Symbol,
+        /// The owner.
+        session: SessionId,
+        /// The order's current id.
+        order_id: OrderId,
+    },
 }
 
 /// A journaled change to a partition's protection state that is not a member request.

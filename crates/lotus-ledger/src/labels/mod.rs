@@ -36,6 +36,18 @@ pub(crate) struct PendingRequest {
     previous_order_ids: Box<[OrderId]>,
 }
 
+impl crate::Ledger {
+    /// Returns the label of a live order, if it was entered or replaced with one.
+    pub fn find_order_label(
+        &self,
+        session: SessionId,
+        order_id: OrderId,
+        symbol: Symbol,
+    ) -> Option<OrderLabel> {
+        self.sessions.labels.orders.get(&(session, order_id, symbol)).copied()
+    }
+}
+
 impl LabelTable {
     /// Returns the index of the session's word in the filter, and its bit.
     #[inline]

@@ -193,6 +193,17 @@ impl Ledger {
                 let reason = CancelReason::Operator;
                 self.start_sweep(OrderFilter { scope, instruments, side: None, reason }, requester);
             }
+            OperatorAction::CancelOrder { symbol, session, order_id } => {
+                let filter = OrderFilter {
+                    scope: Scope::Order(session, order_id),
+                    instruments: self
+                        .find_instrument(symbol)
+                        .map_or(0..0, |index| index..index + 1),
+                    side: None,
+                    reason: CancelReason::Operator,
+                };
+                self.start_sweep(filter, requester);
+            }
             OperatorAction::SetReferencePrice { symbol, price } => {
                 let is_set = self.set_reference_price(symbol, price, step)?;
                 self.complete_request(requester, is_set.into(), step);

@@ -12,7 +12,8 @@
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, Owner, Selection};
 use lotus_types::{
-    CancelReason, FirmId, ReportKind, RequestId, SessionId, Side, Symbol, charge_reductions,
+    CancelReason, FirmId, OrderId, ReportKind, RequestId, SessionId, Side, Symbol,
+    charge_reductions,
 };
 use std::ops::Range;
 
@@ -22,6 +23,7 @@ pub(super) enum Scope {
     /// The sessions that belong to this firm now.
     Firm(FirmId),
     Sessions(Vec<SessionId>),
+    Order(SessionId, OrderId),
 }
 
 /// Selects the orders of a sweep.
@@ -84,7 +86,7 @@ impl Ledger {
 
     fn get_owner(&self, scope: &Scope, index: usize) -> Option<Owner> {
         let sessions = match *scope {
-            Scope::AllSessions => return None,
+            Scope::AllSessions | Scope::Order(..) => return None,
             Scope::Firm(firm) if self.has_moved_sessions => self.sessions.firms.get_sessions(firm),
             Scope::Firm(firm) => return (index == 0).then_some(Owner::Firm(firm)),
             Scope::Sessions(ref sessions) => sessions,
@@ -120,6 +122,11 @@ impl Ledger {
             },
             Stage::FindBook => self.find_book(sweep, step)?,
             Stage::SelectBook => {
+                if let Scope::Order(session, order_id) = *scope {
+                    step.read_book(instruments.start, |book| {
+                        sweep.selection.add_order(book, session, order_id)
+                    })?;
+                }
                 let is_selected = !matches!(scope, Scope::AllSessions)
                     || step.read_book(instruments.start, |book| sweep.selection.add_book(book))?;
                 step.position.offset += u32::from(is_selected);
@@ -157,7 +164,7 @@ impl Ledger {
         let Range { start, end } = filter.instruments;
         let target = match (selection.get_next_book(), &filter.scope) {
             (Some(instrument), _) => instrument,
-            (None, Scope::AllSessions) => start,
+            (None, Scope::AllSessions | Scope::Order(..)) => start,
             (None, _) if *covers_all_books => end,
             (None, _) => return Ok(Stage::CheckOwner(0)),
         };

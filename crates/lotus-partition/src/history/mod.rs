@@ -6,6 +6,7 @@
 mod closed_days;
 mod firm_queries;
 mod log_view;
+mod order_queries;
 mod queries;
 mod rebuild;
 mod replay;
@@ -18,6 +19,7 @@ pub use closed_days::RetentionOptions;
 pub(crate) use closed_days::{ClosedDays, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, get_skipped_position};
+pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
 pub(crate) use rebuild::{Rebuilt, SnapshotSchedule, rebuild_partition, write_due_snapshots};
 pub(crate) use replay::{apply_log, apply_log_slices, load_latest_state, load_snapshot};

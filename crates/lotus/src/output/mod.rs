@@ -1,9 +1,11 @@
 //! Results on standard output, as text or JSON, and progress on standard error.
 
 mod feed;
+mod orders;
 mod report;
 
 pub use feed::write_feed_message;
+pub use orders::{create_order_view, create_trace_view, print_trace};
 pub use report::{describe_failure, describe_rejection, describe_report};
 
 use anyhow::Result;

@@ -74,7 +74,9 @@ fn console_accepts_only_its_own_sessions_and_origin() {
     let overview = "POST /console/api/overview";
 
     assert_eq!(get_status(overview, &[header]), 200);
-    for name in ["overview", "symbols", "instrument", "children", "action", "login", "logout"] {
+    for name in
+        ["overview", "symbols", "instrument", "children", "search", "action", "login", "logout"]
+    {
         assert_eq!(get_status(&format!("POST /console/api/{name}"), &[]), 401, "{name}");
     }
     assert_eq!(get_status("GET /status", &[header]), 401);

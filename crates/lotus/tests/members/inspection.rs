@@ -5,7 +5,7 @@ use crate::venue::*;
 use serde_json::{Value, json};
 
 /// Returns the lines of standard output, each of which must be JSON.
-fn run_json(venue: &Venue, arguments: &str, expected_status: i32) -> Vec<Value> {
+pub fn run_json(venue: &Venue, arguments: &str, expected_status: i32) -> Vec<Value> {
     let mut command = create_command(&format!("{arguments} --json --dir"));
     let [output, error] = capture_output(command.arg(venue.directory.path()), expected_status);
     assert!(!error.contains('\r'), "{arguments} drew progress on a pipe");

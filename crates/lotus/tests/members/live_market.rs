@@ -1,10 +1,13 @@
 //! What an operator sees and does while the market trades.
 
 use crate::common::{Workspace, capture_output};
+use crate::fix::RawSession;
+use crate::inspection::run_json;
 use crate::monitoring::{scrape_node, sum_series};
 use crate::venue::*;
 use lotus_testing::wait_until;
 use lotus_types::Side;
+use serde_json::json;
 
 #[test]
 fn halts_every_instrument_and_resumes_only_those_that_were_not_halted_singly() {
@@ -61,4 +64,59 @@ fn up_and_order_name_a_deadline_that_the_machine_cannot_meet() {
         4,
         "order_deadline is 1",
     );
+}
+
+#[test]
+fn lists_traces_and_cancels_a_fix_order_by_its_names() {
+    let venue = Venue::start();
+    let mut member = RawSession::log_on(&venue, 1, [2, 2], 1);
+    member.send("D", "11=first|1==fund|55=AAPL|54=1|38=9|40=2|44=100|59=1");
+    member.send("G", "11=second|41=first|55=AAPL|54=1|38=8|40=2|44=101");
+    member.expect_messages(&["35=A", "150=0|37=AAPL-1", "150=5"]);
+    venue.run_command("order new sell AAPL 3 101 --session 1", 0);
+    venue.run_command("order new sell AAPL 5 200 --session 1 --order-id 7 --time-in-force gtc", 0);
+    member.expect_messages(&["150=F"]);
+    let query = |arguments: &str| run_json(&venue, &format!("admin {arguments}"), 0).remove(0);
+
+    let connections = query("connections --firm 2")["connections"].take();
+    assert_eq!(connections.as_array().unwrap().len(), 1);
+    assert_eq!(json!([connections[0]["node"], connections[0]["protocol"]]), json!([1, "fix"]));
+    let expected = json!([{
+    "symbol": "AAPL", "firm": 2, "session": 2, "side": "buy", "price": "101.00",
+    "order_id": lotus_types::OrderId::from_client_order_id("second").to_string(),
+    "client_order_id": "second", "venue_order_id": "AAPL-1", "account": "=fund",
+    "open_quantity": "5", "executed_quantity": "3",
+    }]);
+    assert_eq!(query("orders --firm 2")["orders"], expected);
+    assert_eq!(query("orders --session 1 --symbol AAPL")["orders"][0]["order_id"], "7");
+    assert!(venue.run_operator_command("admin orders --limit 1", 0).contains("1 of 2 open orders"));
+    assert!(venue.run_operator_command("admin orders --symbol aapl", 1).contains("not listed"));
+
+    venue.run_operator_command("admin cancel-order AAPL second --session 1", 1);
+    venue.run_operator_command("admin cancel-order AAPL second --session 2", 0);
+
+    member.expect_messages(&["150=4|11=second|58=Operator"]);
+    assert_eq!(query("orders")["total_count"], 1);
+    let text = venue.run_operator_command("admin trace first", 0);
+    for expected in [
+        "canceled, OrderID AAPL-1",
+        "order first is now second",
+        "order second, 3 at 101.00",
+        "Account \"=fund\"",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
+    for id in ["second", "AAPL-1"] {
+        assert_eq!(venue.run_operator_command(&format!("admin trace {id}"), 0), text);
+    }
+    let path = venue.directory.path().join("trades.csv");
+    venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+    assert!(std::fs::read_to_string(path).unwrap().contains(",#second,#=fund"));
+
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    assert_eq!(query("trace first")["events"].as_array().unwrap().len(), 4);
+    assert!(venue.run_operator_command("admin trace first --from-day 2", 1).contains("no order"));
+    let carried = query("trace 7 --from-day 2");
+    assert_eq!(json!([carried["state"], carried["is_carried"]]), json!(["open", true]));
 }

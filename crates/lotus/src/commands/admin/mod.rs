@@ -2,6 +2,7 @@
 
 mod directory;
 mod market;
+mod members;
 mod metrics_secret;
 pub mod nodes;
 mod protection;
@@ -34,6 +35,8 @@ enum Command {
     Reference(reference::Command),
     #[command(flatten)]
     Settings(settings::Command),
+    #[command(flatten)]
+    Members(members::Command),
     MetricsSecret(metrics_secret::Arguments),
     TradeFile(trade_file::Arguments),
     #[command(flatten)]
@@ -49,6 +52,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Directory(command) => directory::run(command),
         Command::Reference(command) => reference::run(command),
         Command::Settings(command) => settings::run(command),
+        Command::Members(command) => members::run(command),
         Command::MetricsSecret(arguments) => metrics_secret::run(&arguments),
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),

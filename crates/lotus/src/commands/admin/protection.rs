@@ -6,6 +6,7 @@ use crate::output::print_result;
 use anyhow::{Result, bail, ensure};
 use lotus_access::{RecordKey, ReferenceRecord};
 use lotus_admin::{Directory, ReferenceFiles, execute_operator_action};
+use lotus_config::ClusterConfig;
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
@@ -74,16 +75,21 @@ pub fn run(command: Command) -> Result<()> {
         }
     };
     let config = target.load_config()?;
+    check_action(&config, action)?;
+    let count = execute_operator_action(&config, action, target.timeout)?;
+    print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
+}
+
+/// Fails if `action` names a firm, session or symbol that does not exist.
+pub(super) fn check_action(config: &ClusterConfig, action: OperatorAction) -> Result<()> {
     // The files usually suffice, and asking the cluster can wait for a paused node.
     let has_session = matches!(action, OperatorAction::MassCancel { session: Some(_), .. });
     let (load_files, fetch_directory): (fn(_) -> _, fn(_) -> _) = match has_session {
         true => (ReferenceFiles::load, Directory::fetch_with_logins),
         false => (ReferenceFiles::load_without_logins, Directory::fetch),
     };
-    (load_files(&config).and_then(|files| check_names(&files.create_directory(), action)))
-        .or_else(|_| check_names(&fetch_directory(&config)?, action))?;
-    let count = execute_operator_action(&config, action, target.timeout)?;
-    print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
+    (load_files(config).and_then(|files| check_names(&files.create_directory(), action)))
+        .or_else(|_| check_names(&fetch_directory(config)?, action))
 }
 
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
@@ -110,6 +116,7 @@ fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
     let (firm, session, symbol) = match action {
         OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
         OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
+        OperatorAction::CancelOrder { symbol, session, .. } => (None, Some(session), Some(symbol)),
         OperatorAction::SetReferencePrice { symbol, .. } => (None, None, Some(symbol)),
     };
     if let Some(session) = session {

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 const COLUMNS: &str = "day time trade_id symbol side quantity price liquidity firm firm_name \
-    session order_id client_order_id";
+    session order_id client_order_id account";
 
 /// Write a trading day's trades as CSV, with one row for each side
 #[derive(clap::Args)]
@@ -91,6 +91,9 @@ fn format_row(
         (
             format!("#{order_id}"),
             label.map(|label| escape_cell(&format!("#{}", label.client_order_id))),
+            label
+                .filter(|label| !label.account.is_empty())
+                .map(|label| escape_cell(&format!("#{}", label.account))),
         ),
     ))
 }

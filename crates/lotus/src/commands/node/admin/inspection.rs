@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use lotus_admin::{InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, TradeView};
 use lotus_admin::{NodeSample, SampleCursor};
 use lotus_feed::RecentTrade;
+use lotus_node::ConnectionView;
 use lotus_runtime::{ChildPage, ChildQuery};
 use lotus_types::{PartitionId, Price};
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
     let start_id = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     Router::new()
         .route("/sample", post(move |api, cursor| take_sample(api, cursor, start_id)))
+        .route("/connections", get(list_connections))
         .route("/processes/children", post(list_children))
         .route("/partitions/{partition}/symbols", get(list_symbols))
         .route("/instrument", post(move |api, query| read_instrument(api, query, partition_count)))
@@ -88,6 +90,22 @@ async fn list_children(
         }
     }
     Ok(Json(page))
+}
+
+async fn list_connections(State(api): State<Api>) -> Answer<Vec<ConnectionView>> {
+    const PAGE_LENGTH: usize = 256;
+    let sessions =
+        api.execute(|running| Some(running.node.get_gateway()?.copy_session_ids())).await?;
+    let mut connections = Vec::new();
+    for page in sessions.unwrap_or_default().chunks(PAGE_LENGTH) {
+        let page = page.to_vec();
+        let describe_page = move |running: &mut RunningNode| {
+            let describe = |session| running.node.get_gateway()?.describe_connection(session);
+            Vec::from_iter(page.into_iter().filter_map(describe))
+        };
+        connections.extend(api.execute(describe_page).await?);
+    }
+    Ok(Json(connections))
 }
 
 async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec<String>> {

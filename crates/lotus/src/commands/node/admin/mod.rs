@@ -5,6 +5,7 @@ mod backup;
 mod faults;
 mod file_monitor;
 mod health;
+mod history;
 mod inspection;
 mod market;
 mod metrics;
@@ -13,7 +14,6 @@ mod protection;
 mod recovery;
 mod reference;
 mod status;
-mod trades;
 
 use super::RunningNode;
 use super::feed_thread::RunningFeed;
@@ -130,7 +130,7 @@ pub(super) fn start_server(
         .merge(recovery::create_routes())
         .merge(reference::create_routes())
         .merge(status::create_routes())
-        .merge(trades::create_routes())
+        .merge(history::create_routes())
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
         .merge(health::create_routes())

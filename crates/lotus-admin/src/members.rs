@@ -1,0 +1,180 @@
+//! Reads the members' connections and orders from a running cluster.
+
+use crate::broadcast::call_all_nodes;
+use crate::replicas::Replicas;
+use crate::{discover_nodes, execute_operator_action, fetch_market_status, map_concurrently};
+use anyhow::{Result, ensure};
+use lotus_config::ClusterConfig;
+use lotus_node::ConnectionView;
+use lotus_partition::{OrderQuery, OrderState, TraceFilter, TraceQuery};
+use lotus_types::{FirmId, OperatorAction, OrderId, PartitionId, SessionId, Symbol};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
+
+/// The most orders in an [`OrderList`].
+pub const MAX_ORDER_COUNT: usize = 100_000;
+const CONCURRENT_PARTITION_COUNT: usize = 8;
+const CONNECTIONS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The order-entry connections of a cluster.
+#[derive(Clone, Debug, Serialize)]
+pub struct ConnectionList {
+    /// By session.
+    pub connections: Vec<ConnectionView>,
+    /// The nodes whose connections are missing.
+    pub unanswered_nodes: Vec<u16>,
+}
+
+/// The open orders that a query selects.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OrderList {
+    /// By partition and instrument, and then in priority order.
+    pub orders: Vec<OrderView>,
+    /// It includes the orders beyond the query's `max_count`.
+    pub total_count: usize,
+}
+
+/// An open order. Numbers that may exceed 53 bits are decimal text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderView {
+    /// The instrument.
+    pub symbol: String,
+    /// The owner's firm.
+    pub firm: FirmId,
+    /// The owner.
+    pub session: SessionId,
+    /// The number by which the book knows it.
+    pub order_id: String,
+    /// FIX's `ClOrdID`.
+    pub client_order_id: Option<String>,
+    /// FIX's `OrderID`.
+    pub venue_order_id: Option<String>,
+    /// FIX's `Account`.
+    pub account: Option<String>,
+    /// `buy` or `sell`.
+    pub side: String,
+    /// The limit price.
+    pub price: String,
+    /// Including any hidden part.
+    pub open_quantity: String,
+    /// Also under earlier order ids.
+    pub executed_quantity: String,
+}
+
+/// The life of one order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceView {
+    /// The instrument.
+    pub symbol: String,
+    /// The owner.
+    pub session: SessionId,
+    /// FIX's `OrderID`.
+    pub venue_order_id: Option<String>,
+    /// The state after the last event.
+    pub state: OrderState,
+    /// Whether the order is older than the searched history, so that its first events are missing.
+    pub is_carried: bool,
+    /// Its reports, each with a `time` and a `description`.
+    pub events: Vec<serde_json::Value>,
+}
+
+/// Returns the connections that match every filter that is given.
+pub fn fetch_connections(
+    config: &ClusterConfig,
+    firm: Option<FirmId>,
+    session: Option<SessionId>,
+) -> Result<ConnectionList> {
+    let answers = call_all_nodes::<Vec<ConnectionView>>(config, CONNECTIONS_TIMEOUT, |client| {
+        client.get_json("/connections")
+    })?;
+    let nodes = discover_nodes(config).into_iter().map(|node| node.id);
+    let unanswered_nodes = nodes.filter(|node| !answers.contains_key(node)).collect();
+    let mut connections = Vec::from_iter(answers.into_values().flatten().filter(|view| {
+        firm.is_none_or(|only| only == view.firm) && session.is_none_or(|only| only == view.session)
+    }));
+    connections.sort_by_key(|view| view.session);
+    Ok(ConnectionList { connections, unanswered_nodes })
+}
+
+/// Sends `query` to the partition of `symbol`, or else to all, and passes on each answer.
+fn query_partitions<T: DeserializeOwned + Send>(
+    config: &ClusterConfig,
+    symbol: Option<Symbol>,
+    (name, query): (&str, &(impl Serialize + Sync)),
+    timeout: Duration,
+    mut handle_answer: impl FnMut(T),
+) -> Result<()> {
+    let partitions = match symbol {
+        Some(symbol) => vec![symbol.get_partition(config.partition_count)],
+        None => (0..config.partition_count).map(PartitionId).collect(),
+    };
+    let query_partition = |&partition: &PartitionId| {
+        let path = format!("/partitions/{partition}/{name}");
+        Replicas::find(config, partition, timeout)?.post_json(&path, query, timeout)
+    };
+    for batch in partitions.chunks(CONCURRENT_PARTITION_COUNT) {
+        for answer in map_concurrently(batch, query_partition) {
+            handle_answer(answer?);
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless every partition that `query` concerns answers.
+pub fn fetch_open_orders(
+    config: &ClusterConfig,
+    query: OrderQuery,
+    timeout: Duration,
+) -> Result<OrderList> {
+    let mut list = OrderList::default();
+    query_partitions(config, query.symbol, ("orders", &query), timeout, |answer: OrderList| {
+        list.total_count += answer.total_count;
+        list.orders.extend(answer.orders);
+        list.orders.truncate(query.max_count);
+    })?;
+    Ok(list)
+}
+
+/// Searches from `first_day_number`, by default the previous day. Fails if it finds no order.
+pub fn fetch_traces(
+    config: &ClusterConfig,
+    filter: TraceFilter,
+    first_day_number: Option<u32>,
+    timeout: Duration,
+) -> Result<Vec<TraceView>> {
+    let current_day = fetch_market_status(config)?.iter().map(|status| status.day_number).max();
+    let first_day_number = first_day_number.unwrap_or(current_day.unwrap_or_default().max(2) - 1);
+    let (query, mut traces) = (TraceQuery { filter, first_day_number }, Vec::new());
+    query_partitions(
+        config,
+        query.filter.symbol,
+        ("traces", &query),
+        timeout,
+        |answer: Vec<_>| traces.extend(answer),
+    )?;
+    ensure!(
+        !traces.is_empty(),
+        "the retained journal has no order {:?} since day {first_day_number}; \
+         a refused request is never journaled",
+        query.filter.id
+    );
+    Ok(traces)
+}
+
+/// Cancels one order, which `order_id` names by its number or its `ClOrdID`. Fails unless it is open.
+pub fn cancel_order(
+    config: &ClusterConfig,
+    symbol: Symbol,
+    session: SessionId,
+    order_id: &str,
+    timeout: Duration,
+) -> Result<()> {
+    let action = OperatorAction::CancelOrder {
+        symbol,
+        session,
+        order_id: OrderId::from_operator_text(order_id),
+    };
+    let canceled_count = execute_operator_action(config, action, timeout)?;
+    ensure!(canceled_count > 0, "session {session} has no open order {order_id:?} in {symbol}");
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! An operator's searches for orders. These block, so they run as background jobs.
+
+use super::{History, HistoryError, apply_log_slices};
+use crate::trace::{OrderTrace, TraceFilter, Tracer};
+use lotus_book::RestingOrder;
+use lotus_ledger::{Ledger, Replay};
+use lotus_types::{FirmId, OrderLabel, SessionId, Symbol};
+use serde::{Deserialize, Serialize};
+
+/// A step of a trace ends after this much log, so that other jobs get their turn.
+const STEP_LOG_BYTES: u64 = 4 << 20;
+
+/// Selects the open orders that match every filter that is given.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderQuery {
+    /// Only this firm's orders.
+    pub firm: Option<FirmId>,
+    /// Only this session's orders.
+    pub session: Option<SessionId>,
+    /// Only this instrument's orders.
+    pub symbol: Option<Symbol>,
+    /// Further orders are only counted.
+    pub max_count: usize,
+}
+
+/// An order in a book.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenOrder {
+    /// The instrument.
+    pub symbol: Symbol,
+    /// Its state.
+    pub order: RestingOrder,
+    /// Its FIX identifiers.
+    pub label: Option<OrderLabel>,
+}
+
+/// A trace on a running node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TraceQuery {
+    /// The orders.
+    pub filter: TraceFilter,
+    /// The replay starts no later than this trading day, as far as the history is retained.
+    pub first_day_number: u32,
+}
+
+impl History {
+    /// Returns the selected orders, by instrument and in priority order, and their total count.
+    pub fn find_open_orders(
+        &self,
+        query: OrderQuery,
+    ) -> Result<(Vec<OpenOrder>, usize), HistoryError> {
+        let Replay { ledger, books, .. } = &self.advance_state(None)?;
+        let mut orders = (books.iterate_books().zip(ledger.get_instruments()))
+            .filter(|(_, instrument)| query.symbol.is_none_or(|only| only == instrument.symbol))
+            .flat_map(|(book, instrument)| {
+                let selected = book.iterate_orders().filter(|order| {
+                    query.session.is_none_or(|only| only == order.session)
+                        && query.firm.is_none_or(|only| only == order.firm)
+                });
+                Vec::from_iter(selected.map(|order| (instrument.symbol, order)))
+            });
+        let listed =
+            Vec::from_iter(orders.by_ref().take(query.max_count).map(|(symbol, order)| {
+                OpenOrder {
+                    symbol,
+                    order,
+                    label: ledger.find_order_label(order.session, order.order_id, symbol),
+                }
+            }));
+        let total_count = listed.len() + orders.count();
+        Ok((listed, total_count))
+    }
+}
+
+/// A trace that proceeds in steps.
+pub struct TraceSearch {
+    history: History,
+    first_day_number: u32,
+    tracer: Tracer,
+    /// `None` between two passes.
+    replay: Option<Replay>,
+}
+
+impl TraceSearch {
+    /// Prepares the search without reading anything.
+    pub fn new(history: History, TraceQuery { filter, first_day_number }: TraceQuery) -> Self {
+        Self { history, first_day_number, tracer: Tracer::new(filter), replay: None }
+    }
+
+    /// Returns the number of orders and reports that the search holds.
+    pub fn count_results(&self) -> usize {
+        self.tracer.traces.values().map(|trace| 1 + trace.reports.len()).sum()
+    }
+
+    /// Replays the next part of the log. Returns the traces after the last step.
+    pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
+        let Self { history, tracer, .. } = self;
+        let Some(replay) = &mut self.replay else {
+            let replay = history.start_replay(|Ledger { trading_day, sessions, .. }| {
+                let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
+                (trading_day.get_day_number(), sessions.get_report_count())
+                    <= (self.first_day_number, day_start)
+            })?;
+            tracer.start_pass(self.replay.insert(replay));
+            return Ok(None);
+        };
+        let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
+        apply_log_slices(replay, &history.log, tracer, |ledger, _| {
+            ledger.applied_bytes < end_bytes
+        })?;
+        let ended =
+            self.replay.take_if(|replay| replay.ledger.applied_index >= history.get_last_index());
+        let is_complete = ended.is_some() && !tracer.finish_pass();
+        Ok(is_complete.then(|| std::mem::take(&mut tracer.traces).into_values().collect()))
+    }
+}

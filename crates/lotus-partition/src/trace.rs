@@ -1,0 +1,194 @@
+//! Collects the reports of the orders that have had an id, from a replay of the log.
+//!
+//! An order may get the id at its last replace. So a first pass finds the orders, and a second
+//! stores their reports and those of no others.
+
+use lotus_book::RestingOrder;
+use lotus_ledger::{OutputSink, Replay, RoutedReport};
+use lotus_types::{LabeledReport, OrderId, ReportKind, Sequence, SessionId, Symbol};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+
+/// Lower numbers belong to the orders that rest at the start of the replay.
+const FIRST_REPORT_NUMBER: u64 = 1 << 32;
+
+/// Selects the orders of a trace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TraceFilter {
+    /// A native order id, a `ClOrdID`, or the venue's `OrderID`, such as `AAPL-17`.
+    pub id: String,
+    /// Only this instrument's orders.
+    pub symbol: Option<Symbol>,
+    /// Only this session's orders.
+    pub session: Option<SessionId>,
+}
+
+/// The life of one order, across replaces.
+#[derive(Clone, Debug)]
+pub struct OrderTrace {
+    /// The instrument.
+    pub symbol: Symbol,
+    /// The owner.
+    pub session: SessionId,
+    /// Whether it already rested at the start of the replay, so that its first reports are missing.
+    pub is_carried: bool,
+    /// Oldest first.
+    pub reports: Vec<LabeledReport>,
+}
+
+/// What has become of an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderState {
+    /// It rests in the book.
+    Open,
+    /// All of it has traded.
+    Filled,
+    /// Its member or the venue has removed it.
+    Canceled,
+    /// It never entered the book.
+    Rejected,
+}
+
+impl OrderTrace {
+    /// Returns the state after the last report.
+    pub fn get_state(&self) -> OrderState {
+        let state = self.reports.iter().rev().find_map(|labeled| get_state(&labeled.report.kind));
+        state.unwrap_or(if self.is_carried { OrderState::Open } else { OrderState::Rejected })
+    }
+
+    /// Returns the number in the venue's `OrderID`, unless the reports do not show it.
+    pub fn find_entry_sequence(&self) -> Option<Sequence> {
+        self.reports.iter().find_map(find_entry_sequence)
+    }
+}
+
+fn find_entry_sequence(LabeledReport { report, labels }: &LabeledReport) -> Option<Sequence> {
+    match report.kind {
+        ReportKind::Accepted { sequence, .. } => Some(sequence),
+        _ => Some(labels.as_ref()?.order?.entry_sequence),
+    }
+}
+
+/// Returns the order's state after a report, or `None` if the report changes nothing.
+fn get_state(kind: &ReportKind) -> Option<OrderState> {
+    match kind {
+        ReportKind::Executed { open_quantity, .. } if open_quantity.0 == 0 => {
+            Some(OrderState::Filled)
+        }
+        ReportKind::Accepted { .. } | ReportKind::Replaced { .. } | ReportKind::Executed { .. } => {
+            Some(OrderState::Open)
+        }
+        ReportKind::Canceled { .. } => Some(OrderState::Canceled),
+        _ => None,
+    }
+}
+
+pub(crate) struct Tracer {
+    filter: TraceFilter,
+    /// The id as a `ClOrdID`, and as a number.
+    order_ids: [OrderId; 2],
+    /// The id as the venue's `OrderID`.
+    entry: Option<(Symbol, Sequence)>,
+    /// Gives the reports of one order the same number, across replaces and the reuse of ids.
+    live_numbers: HashMap<(Symbol, SessionId, OrderId), u64>,
+    /// Whether this is the second pass.
+    is_collecting: bool,
+    pub traces: BTreeMap<u64, OrderTrace>,
+}
+
+impl Tracer {
+    pub fn new(filter: TraceFilter) -> Self {
+        let id = filter.id.as_str();
+        let entry = id.rsplit_once('-').and_then(|(symbol, sequence)| {
+            Some((symbol.parse().ok()?, Sequence(sequence.parse().ok()?)))
+        });
+        Self {
+            order_ids: [OrderId::from_client_order_id(id), OrderId::from_operator_text(id)],
+            entry,
+            filter,
+            live_numbers: HashMap::new(),
+            is_collecting: false,
+            traces: BTreeMap::new(),
+        }
+    }
+
+    /// Numbers the orders that rest in the state from which a pass starts.
+    pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
+        for book in books.iterate_books() {
+            let symbol = book.get_instrument().symbol;
+            for RestingOrder { session, order_id, .. } in book.iterate_orders() {
+                if !self.is_in_scope(symbol, session) {
+                    continue;
+                }
+                let number = self.live_numbers.len() as u64;
+                self.live_numbers.insert((symbol, session, order_id), number);
+                let label = ledger.find_order_label(session, order_id, symbol);
+                if self.order_ids.contains(&order_id)
+                    || label.is_some_and(|label| self.entry == Some((symbol, label.entry_sequence)))
+                {
+                    self.traces.insert(
+                        number,
+                        OrderTrace { symbol, session, is_carried: true, reports: Vec::new() },
+                    );
+                }
+            }
+        }
+    }
+
+    fn is_in_scope(&self, symbol: Symbol, session: SessionId) -> bool {
+        self.filter.symbol.is_none_or(|only| only == symbol)
+            && self.filter.session.is_none_or(|only| only == session)
+    }
+
+    /// Ends a pass. Returns whether the same reports must be replayed again.
+    pub fn finish_pass(&mut self) -> bool {
+        self.live_numbers.clear();
+        !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty()
+    }
+
+    fn has_selected_id(&self, routed: &RoutedReport, order_ids: [OrderId; 2]) -> bool {
+        let request = routed.labels.as_ref().and_then(|labels| labels.request.as_ref());
+        order_ids.iter().any(|order_id| self.order_ids.contains(order_id))
+            || request.is_some_and(|request| request.client_order_id == *self.filter.id)
+            || self.entry.is_some_and(|(symbol, sequence)| {
+                symbol == routed.report.symbol
+                    && find_entry_sequence(&routed.to_labeled_report()) == Some(sequence)
+            })
+    }
+}
+
+impl OutputSink for Tracer {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        let (symbol, session, kind) = (routed.report.symbol, routed.session, &routed.report.kind);
+        if !self.is_in_scope(symbol, session) {
+            return;
+        }
+        let order_ids = match *kind {
+            ReportKind::Replaced { order_id, new_order_id, .. } => [order_id, new_order_id],
+            ReportKind::Accepted { order_id, .. }
+            | ReportKind::Canceled { order_id, .. }
+            | ReportKind::Executed { order_id, .. }
+            | ReportKind::Rejected { order_id, .. } => [order_id; 2],
+            ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => return,
+        };
+        let live_number = self.live_numbers.remove(&(symbol, session, order_ids[0]));
+        let number = live_number.unwrap_or(FIRST_REPORT_NUMBER + routed.position);
+        if get_state(kind).map_or(live_number.is_some(), |state| state == OrderState::Open) {
+            self.live_numbers.insert((symbol, session, order_ids[1]), number);
+        }
+        if self.is_collecting {
+            self.traces
+                .entry(number)
+                .and_modify(|trace| trace.reports.push(routed.to_labeled_report()));
+        } else if self.has_selected_id(routed, order_ids) {
+            self.traces.entry(number).or_insert(OrderTrace {
+                symbol,
+                session,
+                is_carried: number < FIRST_REPORT_NUMBER,
+                reports: Vec::new(),
+            });
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The subcommands of `lotus admin` that show the members' connections and orders.
+
+use super::Target;
+use super::protection::check_action;
+use crate::output::{print_result, print_trace, run_with_progress};
+use anyhow::Result;
+use lotus_admin::{
+    ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, cancel_order, fetch_connections,
+    fetch_open_orders, fetch_traces,
+};
+use lotus_partition::{OrderQuery, TraceFilter};
+use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the sessions that are connected for order entry
+    Connections {
+        #[command(flatten)]
+        owner: Owner,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the open orders that match every filter
+    Orders {
+        #[command(flatten)]
+        owner: Owner,
+        /// Only this instrument's
+        #[arg(long)]
+        symbol: Option<Symbol>,
+        /// Further orders are only counted
+        #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=MAX_ORDER_COUNT as i64))]
+        limit: u32,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Cancel one open order
+    CancelOrder {
+        /// The instrument
+        symbol: Symbol,
+        /// The order's current id or ClOrdID
+        order_id: String,
+        /// The session that owns it
+        #[arg(long, value_name = "ID")]
+        session: u32,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show an order's acceptance, replaces, rejected requests, fills and end
+    Trace {
+        /// An order id, a ClOrdID or the venue's OrderID
+        id: String,
+        /// Only this instrument's orders, which spares the replay of the other partitions
+        #[arg(long)]
+        symbol: Option<Symbol>,
+        /// Only this session's orders
+        #[arg(long, value_name = "ID")]
+        session: Option<u32>,
+        /// The first trading day to search [default: the previous one]
+        #[arg(long = "from-day", value_name = "NUMBER")]
+        first_day_number: Option<u32>,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Owner {
+    /// Only this firm's
+    #[arg(long, value_name = "ID")]
+    firm: Option<u32>,
+    /// Only this session's
+    #[arg(long, value_name = "ID")]
+    session: Option<u32>,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Connections { owner: Owner { firm, session }, target } => {
+            let (firm, session) = (firm.map(FirmId), session.map(SessionId));
+            print_connections(&fetch_connections(&target.load_config()?, firm, session)?)
+        }
+        Command::Orders { owner: Owner { firm, session }, symbol, limit, target } => {
+            let (config, firm, session) =
+                (target.load_config()?, firm.map(FirmId), session.map(SessionId));
+            let query = OrderQuery { firm, session, symbol, max_count: limit as usize };
+            let list = run_with_progress("Reading the books", || {
+                fetch_open_orders(&config, query, target.timeout)
+            })?;
+            if list.total_count == 0 {
+                check_action(&config, OperatorAction::MassCancel { firm, session, symbol })?;
+            }
+            print_orders(&list)
+        }
+        Command::CancelOrder { symbol, order_id, session, target } => {
+            cancel_order(
+                &target.load_config()?,
+                symbol,
+                SessionId(session),
+                &order_id,
+                target.timeout,
+            )?;
+            print_result(format!("Canceled order {order_id}."), json!({ "canceled_count": 1 }))
+        }
+        Command::Trace { id, symbol, session, first_day_number, target } => {
+            let filter = TraceFilter { id, symbol, session: session.map(SessionId) };
+            let traces = run_with_progress("Replaying the journal", || {
+                fetch_traces(&target.load_config()?, filter, first_day_number, target.timeout)
+            })?;
+            traces.iter().try_for_each(print_trace)
+        }
+    }
+}
+
+fn print_connections(list: &ConnectionList) -> Result<()> {
+    if !list.unanswered_nodes.is_empty() {
+        eprintln!("warning: nodes {:?} did not answer", list.unanswered_nodes);
+    }
+    let mut text = "session     firm  node  protocol  address\n".to_owned();
+    for view in &list.connections {
+        text += &format!(
+            "{:>7}  {:>7}  {:>4}  {:<8}  {}\n",
+            view.session.0, view.firm.0, view.node, view.protocol, view.address
+        );
+    }
+    print_result(format!("{text}{} connections.", list.connections.len()), list)
+}
+
+fn print_orders(list: &OrderList) -> Result<()> {
+    let mut text =
+        "symbol     firm  session  side       price      open  executed  order\n".to_owned();
+    for view in &list.orders {
+        let OrderView {
+            symbol, firm: FirmId(firm), session: SessionId(session), side, price, ..
+        } = view;
+        let name = view.client_order_id.as_ref().unwrap_or(&view.order_id).escape_debug();
+        text += &format!(
+            "{symbol:<8}  {firm:>5}  {session:>7}  {side:<4}  {price:>10}  {:>8}  {:>8}  {name}",
+            view.open_quantity, view.executed_quantity
+        );
+        text.extend(view.venue_order_id.iter().map(|id| format!(", OrderID {id}")));
+        text.extend(view.account.iter().map(|account| format!(", Account {account:?}")));
+        text.push('\n');
+    }
+    print_result(format!("{text}{} of {} open orders.", list.orders.len(), list.total_count), list)
+}

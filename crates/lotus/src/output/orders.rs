@@ -1,0 +1,89 @@
+//! How the operator's commands show open orders and traces.
+
+use super::{describe_report, format_side, print_result};
+use anyhow::Result;
+use lotus_admin::{OrderView, TraceView};
+use lotus_partition::{OpenOrder, OrderTrace};
+use lotus_types::{Account, ClientOrderId, LabeledReport, Report};
+use serde_json::Value;
+use std::time::{Duration, UNIX_EPOCH};
+
+pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> OrderView {
+    OrderView {
+        symbol: symbol.to_string(),
+        firm: order.firm,
+        session: order.session,
+        order_id: order.order_id.to_string(),
+        client_order_id: label.map(|label| label.client_order_id.to_string()),
+        venue_order_id: label.map(|label| format!("{symbol}-{}", label.entry_sequence)),
+        account: label.map(|label| label.account.to_string()).filter(|text| !text.is_empty()),
+        side: format_side(order.side).to_owned(),
+        price: order.price.format_decimal(),
+        open_quantity: order.open_quantity.to_string(),
+        executed_quantity: order.executed_quantity.to_string(),
+    }
+}
+
+/// Like [`describe_report`], with those of the FIX identifiers that are not empty.
+pub fn describe_named_report(
+    report: &Report,
+    (client_order_id, account): (ClientOrderId, Account),
+) -> (String, Value) {
+    let (mut text, mut value) = describe_report(report);
+    for (key, tag, name) in
+        [("client_order_id", "ClOrdID", &*client_order_id), ("account", "Account", &*account)]
+    {
+        if !name.is_empty() {
+            text += &format!(", {tag} {name:?}");
+            value[key] = name.into();
+        }
+    }
+    (text, value)
+}
+
+pub fn create_trace_view(trace: &OrderTrace) -> TraceView {
+    let mut previous_name = None;
+    let describe_event = |LabeledReport { report, labels }: &LabeledReport| {
+        let labels = labels.as_deref().copied().unwrap_or_default();
+        let (mut text, mut event) = describe_named_report(report, labels.get_names());
+        let order_name = labels.order.map(|order| order.client_order_id);
+        let request_names = labels
+            .request
+            .map(|request| [request.client_order_id, request.original_client_order_id]);
+        for name in request_names.into_iter().flatten().chain(order_name).chain(previous_name) {
+            let order_id = lotus_types::OrderId::from_client_order_id(&name).to_string();
+            text = text.replace(&order_id, &name.escape_debug().to_string());
+        }
+        previous_name = order_name.or(previous_name);
+        let time = UNIX_EPOCH + Duration::from_nanos(report.timestamp.0);
+        event["time"] = humantime::format_rfc3339_micros(time).to_string().into();
+        event["timestamp_ns"] = report.timestamp.0.into();
+        event["description"] = text.into();
+        event
+    };
+    TraceView {
+        symbol: trace.symbol.to_string(),
+        session: trace.session,
+        venue_order_id: trace
+            .find_entry_sequence()
+            .map(|number| format!("{}-{number}", trace.symbol)),
+        state: trace.get_state(),
+        is_carried: trace.is_carried,
+        events: trace.reports.iter().map(describe_event).collect(),
+    }
+}
+
+pub fn print_trace(view: &TraceView) -> Result<()> {
+    let state = format!("{:?}", view.state).to_lowercase();
+    let mut text = format!("{}, session {}: {state}", view.symbol, view.session);
+    text.extend(view.venue_order_id.iter().map(|id| format!(", OrderID {id}")));
+    if view.is_carried {
+        text += "\n  (entered before the searched history)";
+    }
+    for event in &view.events {
+        let [time, description] =
+            ["time", "description"].map(|key| event[key].as_str().unwrap_or_default());
+        text += &format!("\n  {time} {description}");
+    }
+    print_result(text, view)
+}
