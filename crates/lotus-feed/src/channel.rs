@@ -118,6 +118,12 @@ impl Channel {
         })
     }
 
+    /// Returns what the last report said, however old. A stall then delays a request, and does not
+    /// reject it.
+    pub fn accepts_requests(&self) -> bool {
+        self.report.get().is_some_and(|(report, _)| report.is_current)
+    }
+
     pub fn get_stream(&self, encoding: Encoding) -> Rc<Stream> {
         self.streams.borrow_mut().entry(encoding).or_default().clone()
     }

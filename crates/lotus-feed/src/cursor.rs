@@ -114,7 +114,7 @@ impl Cursor {
 
     /// Returns whether a current replica has yet to start publishing this encoding.
     pub fn is_starting(&self) -> bool {
-        self.stream.get_live().is_none() && self.channel.is_current()
+        self.stream.get_live().is_none() && self.channel.accepts_requests()
     }
 
     pub fn is_awaiting_task(&self) -> bool {

@@ -153,9 +153,10 @@ impl SoupConnection {
         sequence: u64,
         context: &Context<Self>,
     ) -> Option<(Cursor, Phase)> {
-        if !cursor.channel.is_current() {
+        if !cursor.channel.accepts_requests() {
             return None;
-        } else if cursor.is_discarded(name.day, sequence.max(1))
+        } else if cursor.channel.is_current()
+            && cursor.is_discarded(name.day, sequence.max(1))
             && (sequence > 0 || name.content != Content::Native)
         {
             send_packet(&self.socket, ServerPacket::Debug(HISTORY_CHANGED_TEXT.as_bytes()));

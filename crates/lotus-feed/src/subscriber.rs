@@ -175,7 +175,7 @@ impl Subscriber {
     /// Rejects the request unless this node has a current replica of partition `id`.
     fn find_current_channel(&self, id: PartitionId) -> Option<&Rc<Channel>> {
         let reason = match self.server.find_channel(id) {
-            Some(channel) if channel.is_current() => return Some(channel),
+            Some(channel) if channel.accepts_requests() => return Some(channel),
             Some(_) => SubscribeRejectReason::Unavailable,
             None => SubscribeRejectReason::NotHosted,
         };

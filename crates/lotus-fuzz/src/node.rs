@@ -13,9 +13,7 @@ use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_replication::ReplicaOptions;
 use lotus_runtime::testing::Harness;
 use lotus_runtime::{Socket, Waker};
-use lotus_transport::{
-    ClusterId, ClusterOptions, DetectorOptions, GroupId, Placement, PlacementNode,
-};
+use lotus_transport::{ClusterId, ClusterOptions, DetectorOptions, Placement, PlacementNode};
 use lotus_types::{Action, FirmId, NodeId, OrderId, Request, RequestId, Secret, SessionId, Side};
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -38,8 +36,11 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let index = harness.add_node();
     let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: node };
     let (disk, directory) = (Arc::new(MemoryFileSystem::new()), Path::new("/data"));
-    let configuration = lotus_replication::create_configuration(&[0, 1, 2].map(NodeId));
-    create_store(disk.clone(), directory, identity, &[(GroupId(0), configuration)]).unwrap();
+    let nodes: Vec<_> =
+        (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
+    let placement = Placement::new(&nodes, 1).unwrap();
+    let groups = lotus_replication::list_founded_groups(&placement, NodeId(node));
+    create_store(disk.clone(), directory, identity, &groups).unwrap();
     let mut store = open_store(disk, directory, identity, StoreOptions::for_simulation()).unwrap();
     let (mut backend, system) =
         (SimulatedLogBackend::new(store.get_log_device()), harness.get_system(index));
@@ -48,8 +49,6 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         backend.poll_completions(system.get_time())
     });
     let list_addresses = |first| (first..first + NODE_COUNT).map(get_address).collect();
-    let nodes: Vec<_> =
-        (0..NODE_COUNT).map(|zone| PlacementNode { zone, is_matching: true }).collect();
     let options = NodeOptions {
         rules_parser: RulesParser::new(|_| Ok(Default::default())),
         retention: Default::default(),
@@ -59,7 +58,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
             secret: [2; 32],
             random_seed: [node as u8; 32],
             addresses: list_addresses(0),
-            placement: Placement::new(&nodes, 1).unwrap(),
+            placement,
             detector: DetectorOptions::default(),
         },
         control: lotus_placement::ControlOptions::default(),
@@ -103,7 +102,10 @@ fn create_records() -> Vec<ReferenceRecord> {
 pub fn start_cluster() -> (Harness, Vec<Node>) {
     let mut harness = Harness::new(1);
     let nodes: Vec<_> = (0..NODE_COUNT).map(|node| start_node(&mut harness, node)).collect();
-    let is_open = |node: &Node| node.get_status().gateway.unwrap().open_partition_count == 1;
+    let is_open = |node: &Node| {
+        let status = node.get_status();
+        status.has_reference_data && status.gateway.unwrap().open_partition_count == 1
+    };
     assert!(harness.run_until(TIMEOUT, || nodes.iter().all(is_open)), "the cluster did not start");
     (harness, nodes)
 }

@@ -22,9 +22,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const RETRANSMISSION_COUNT: u64 = 20_000;
+/// A slow reader takes this much with each heartbeat, which is about enough to stay connected.
 const READ_SIZE: usize = 256 << 10;
-/// A slow reader takes this much with each heartbeat, which is just enough to stay connected.
-const SLOW_READ_SIZE: usize = 96 << 10;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ReaderBehavior {
@@ -162,6 +161,7 @@ impl Reader {
                 }
             }
             ServerMessage::SubscribeRejected { reason, .. } => {
+                summary.add_count("reader_rejections", 1);
                 ensure!(reason == SubscribeRejectReason::Expired, "a request was rejected");
             }
             _ => {}
@@ -268,7 +268,6 @@ impl FeedReaders {
         }
         reader.send_requests(&mut connection, now)?;
         let is_slow = reader.plan.behavior == ReaderBehavior::SlowSnapshots;
-        let buffer = &mut buffer[..if is_slow { SLOW_READ_SIZE } else { READ_SIZE }];
         let has_more = (is_due || !is_slow)
             && reader.read_input(&mut connection, buffer, environment.partition_count, summary)?;
         reader.connection = Some(connection);

@@ -37,6 +37,8 @@ impl super::SimulatedNode {
         if now < *resume_time {
             return network.wake_host(self.host, *resume_time);
         }
+        // On a slow processor, a turn takes as long as this many activations of the scheduler.
+        *resume_time = now + 16 * self.faults.activation_cost;
         clock.advance_to(now);
         sockets.deliver_segments(Thread::Feed, network, clock, now);
         let is_disk_hung = self.faults.hang_count > 0;
@@ -68,6 +70,11 @@ impl super::SimulatedNode {
     /// Stalls only the feed thread of the running node.
     pub fn stall_feed(&mut self, resume_time: u64) {
         self.incarnation.as_mut().unwrap().feed.resume_time = resume_time;
+    }
+
+    /// Stalls only the scheduler of the running node, between two turns.
+    pub fn stall_scheduler(&mut self, resume_time: u64) {
+        self.incarnation.as_ref().unwrap().clock.advance_to(resume_time);
     }
 
     /// Returns how many jobs the feed thread of the running node has started.

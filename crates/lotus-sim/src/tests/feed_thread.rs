@@ -129,6 +129,7 @@ fn trades_while_every_feed_thread_is_stalled_and_then_continues_each_stream_with
 fn stops_claiming_to_be_current_while_the_scheduler_is_stalled() {
     run_feed_script(|simulation, node| {
         let mut readers = [Reader::open(simulation, node, false, create_subscription(0))];
+        let endpoint = readers[0].endpoint;
         let mut list_claims = |simulation: &mut Simulation, duration| {
             receive_input(simulation, &mut readers, duration).unwrap();
             let mut claims = Vec::new();
@@ -142,10 +143,15 @@ fn stops_claiming_to_be_current_while_the_scheduler_is_stalled() {
         };
         assert_eq!(list_claims(simulation, 200 * MILLISECOND), [true]);
 
-        simulation.nodes[node].schedule_pause(0, SECOND);
+        simulation.nodes[node].stall_scheduler(simulation.now + SECOND);
         list_claims(simulation, 70 * MILLISECOND);
 
         assert_eq!(list_claims(simulation, 500 * MILLISECOND), [false]);
+        let mut bytes = Vec::new();
+        create_subscription(0).encode(&mut bytes);
+        simulation.network.send(endpoint, &bytes, simulation.now);
+        list_claims(simulation, 70 * MILLISECOND);
+        assert_eq!(list_claims(simulation, 100 * MILLISECOND), [false], "a request was rejected");
         Ok(())
     });
 }
