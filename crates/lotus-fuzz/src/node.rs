@@ -107,6 +107,7 @@ pub fn start_cluster() -> (Harness, Vec<Node>) {
         status.has_reference_data && status.gateway.unwrap().open_partition_count == 1
     };
     assert!(harness.run_until(TIMEOUT, || nodes.iter().all(is_open)), "the cluster did not start");
+    nodes.iter().for_each(Node::update_feed);
     (harness, nodes)
 }
 

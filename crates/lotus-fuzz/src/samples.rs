@@ -165,8 +165,6 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
     let (partition, symbol, timestamp) = (PARTITION, SYMBOL, WALL_TIME);
     let mut messages = vec![
         ServerMessage::FeedLoginAccepted { partition_count: 1, heartbeat_interval_ms: 10_000 },
-        ServerMessage::GatewayList { addresses: vec![get_address(0), get_address(2)] },
-        ServerMessage::MoveRequest,
         ServerMessage::ChannelInfo { partition, addresses: vec![get_address(0), get_address(1)] },
         ServerMessage::SnapshotInstrument {
             instrument: INSTRUMENT,
@@ -192,5 +190,9 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
         partition,
         reason: SubscribeRejectReason::NotHosted,
     });
+    messages.extend([
+        ServerMessage::GatewayList { addresses: vec![get_address(0), get_address(2)] },
+        ServerMessage::MoveRequest,
+    ]);
     messages
 }

@@ -171,6 +171,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         create_step(0, &manifest),
         create_frame(1, 0, &stream[..20]),
         create_frame(2, 20, &stream[20..]),
+        // A segment whose records reach its end counts as truncated.
+        create_step(RAW | 1, &[0; 2 * FRAME_ALIGNMENT]),
+        create_step(RAW | 2, &[0; 2 * FRAME_ALIGNMENT]),
         create_frame(3, 1, &encode(&create_entry(1))),
         create_frame(3, 2, &encode(&create_entry(2))),
         create_frame(4, 3, &encode(&create_entry(3))),
