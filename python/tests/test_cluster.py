@@ -98,6 +98,9 @@ async def test_trades_with_every_kind_of_request(venue):
 
         for side, price in ((Side.BUY, PRICE), (Side.BUY, PRICE), (Side.SELL, PRICE + TICK)):
             await enter_order(maker, side, 1, price)
+        for symbol in ("AAPL", None):
+            sides = [order.side for order in await maker.fetch_open_orders(symbol)]
+            assert sides == [Side.BUY, Side.BUY, Side.SELL]
         outcomes = await maker.cancel_all_orders(side=Side.BUY)
         assert sorted(outcome.canceled_count for outcome in outcomes) == [0, 0, 2]
         assert sum(outcome.canceled_count for outcome in await maker.set_kill_switch(True)) == 1

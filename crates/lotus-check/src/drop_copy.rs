@@ -30,9 +30,10 @@ impl DropCopies {
     ) {
         let number = self.report_counts.entry(firm).or_default();
         *number = self.generation.max(*number) + 1;
-        let expected = DropCopy { number: *number, session, report };
+        let expected = DropCopy { number: *number, session, report, names: None };
         for actual in self.received.remove(&(firm, *number)).unwrap_or_default() {
-            if actual != expected {
+            // The journal's records have no FIX names.
+            if (actual.session, actual.report) != (session, report) {
                 add_violation!(
                     violations,
                     "firm {firm} received {actual:?}, but the journal has {expected:?}"

@@ -6,7 +6,7 @@ use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CancelReason, CancelScope, DisconnectPolicy, FirmId,
     OperatorAction, OrderId, Price, ProtectionAction, ProtectionEvent, RejectReason, Report,
-    ReportKind, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+    ReportKind, RequestId, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
     TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -113,6 +113,19 @@ impl ProtectionModel {
     }
 }
 
+fn create_status(request_id: RequestId, order: &ReferenceOrder) -> ReportKind {
+    ReportKind::OrderStatus {
+        request_id,
+        order_id: order.order_id,
+        side: order.side,
+        price: order.price,
+        open_quantity: order.open_quantity,
+        executed_quantity: order.executed_quantity,
+        average_price: order.get_average_price(),
+        time_in_force: order.time_in_force,
+    }
+}
+
 impl JournalModel {
     /// Returns why the request must not reach its book, if it must not.
     pub(crate) fn find_limit_violation(&self, applied: &AppliedRequest) -> Option<RejectReason> {
@@ -206,16 +219,32 @@ impl JournalModel {
                 let order =
                     self.books.get(&symbol).and_then(|book| book.get_order(session, order_id));
                 let order = order.ok_or(RejectReason::UnknownOrder)?;
-                ReportKind::OrderStatus {
-                    request_id,
-                    order_id,
-                    side: order.side,
-                    price: order.price,
-                    open_quantity: order.open_quantity,
-                    executed_quantity: order.executed_quantity,
-                    average_price: order.get_average_price(),
-                    time_in_force: order.time_in_force,
+                create_status(request_id, &order)
+            }
+            ProtectionAction::MassStatus { side } => {
+                let mut orders = Vec::new();
+                for &listed in &self.protection.symbols {
+                    let is_selected = listed == symbol || symbol.get_wildcard_partition().is_some();
+                    let Some(book) = self.books.get(&listed).filter(|_| is_selected) else {
+                        continue;
+                    };
+                    let mut own = Vec::from_iter(book.iterate_orders().filter(|order| {
+                        order.session == session && side.unwrap_or(order.side) == order.side
+                    }));
+                    own.sort_by_key(|order| order.reference);
+                    orders.extend(own.into_iter().map(|order| (listed, order)));
                 }
+                let last_index = orders.len().checked_sub(1).ok_or(RejectReason::UnknownOrder)?;
+                for (index, (listed, order)) in orders.into_iter().enumerate() {
+                    let request_id = if index == last_index { request_id } else { RequestId(0) };
+                    self.output.add_report(
+                        timestamp,
+                        listed,
+                        session,
+                        create_status(request_id, order),
+                    );
+                }
+                return Ok(Sequence(0));
             }
         };
         self.output.add_report(timestamp, symbol, session, kind);

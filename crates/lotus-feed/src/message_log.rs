@@ -8,10 +8,11 @@ use std::ops::Range;
 const MAX_CHUNK_LENGTH: usize = 128;
 
 pub(crate) fn encode_drop_copy(
-    DropCopy { number, session, report }: DropCopy,
+    DropCopy { number, session, report, names }: DropCopy,
     output: &mut Vec<u8>,
 ) {
-    ServerMessage::DropCopy { number, session }.encode(output);
+    let names = names.map(|names| *names).unwrap_or_default();
+    ServerMessage::DropCopy { number, session, names }.encode(output);
     ServerMessage::Report(report).encode(output);
 }
 

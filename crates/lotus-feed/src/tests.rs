@@ -68,7 +68,7 @@ fn create_copy(number: u64) -> DropCopy {
     let (request_id, order_id) = (RequestId(number), OrderId(number));
     let kind = ReportKind::Rejected { request_id, order_id, reason: RejectReason::InternalError };
     let report = Report { number, timestamp: Timestamp(1), symbol: "A".parse().unwrap(), kind };
-    DropCopy { number, session: SessionId(1), report }
+    DropCopy { number, session: SessionId(1), report, names: None }
 }
 
 #[test]

@@ -19,3 +19,4 @@ pub const NEWS: &str = "B";
 pub const BUSINESS_MESSAGE_REJECT: &str = "j";
 pub const ORDER_MASS_CANCEL_REQUEST: &str = "q";
 pub const ORDER_MASS_CANCEL_REPORT: &str = "r";
+pub const ORDER_MASS_STATUS_REQUEST: &str = "AF";

@@ -73,9 +73,12 @@ pub const MASS_CANCEL_REJECT_REASON: u32 = 532;
 pub const TOTAL_AFFECTED_ORDERS: u32 = 533;
 pub const MATURITY_DATE: u32 = 541;
 pub const PASSWORD: u32 = 554;
+pub const MASS_STATUS_REQ_ID: u32 = 584;
+pub const MASS_STATUS_REQ_TYPE: u32 = 585;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
 pub const LAST_LIQUIDITY_IND: u32 = 851;
+pub const LAST_RPT_REQUESTED: u32 = 912;
 /// User-defined, in a `Logon`: Y or N.
 pub const CANCEL_ON_DISCONNECT: u32 = 9001;
 /// User-defined, in a `Logon`: whole seconds.

@@ -4,7 +4,7 @@
 //! on where a slice ends, and no snapshot holds a continuation.
 
 use super::day_end::DayEnd;
-use super::protection::Sweep;
+use super::protection::{MassStatus, Sweep};
 use super::uncross::Uncross;
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
@@ -15,6 +15,7 @@ use lotus_types::{FirmId, RequestId};
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
     Sweep(Sweep),
+    MassStatus(MassStatus),
     Uncross(Uncross),
     DayEnd(DayEnd),
     /// An incoming order with many trades.
@@ -53,6 +54,7 @@ impl Ledger {
     ) -> Result<bool, ApplyError> {
         match continuation {
             Continuation::Sweep(sweep) => self.continue_sweep(sweep, step),
+            Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
             Continuation::Match(instrument, request_id) => {

@@ -2,8 +2,8 @@
 
 use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim};
 use lotus_types::{
-    AppliedRequest, BookControl, DayBoundary, FeedMessage, Instrument, LabeledReport, NodeId,
-    ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp, TradingPhase,
+    AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, Instrument, LabeledReport,
+    NodeId, ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,13 @@ pub struct RoutedReport {
 }
 
 impl RoutedReport {
+    /// Returns the report as message `number` of its firm's drop copy.
+    #[inline]
+    pub fn to_drop_copy(&self, number: u64) -> DropCopy {
+        let names = self.labels.as_ref().and_then(|labels| labels.get_names().into_boxed());
+        DropCopy { number, session: self.session, report: self.report, names }
+    }
+
     /// Returns the report and its labels, without the routing.
     #[inline(always)]
     pub fn to_labeled_report(&self) -> LabeledReport {

@@ -7,6 +7,7 @@
 use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids};
 use super::allowances::Allowances;
+use super::allowances::listings::PendingListings;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
@@ -39,6 +40,7 @@ pub(super) struct Sequencer {
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
     barriers: Barriers,
+    pub listings: PendingListings,
     pub allowances: Allowances,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
@@ -61,6 +63,7 @@ impl Sequencer {
             mailbox_request_count: 0,
             barriers: Barriers::default(),
             allowances: Allowances::default(),
+            listings: PendingListings::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),
@@ -79,6 +82,7 @@ impl Sequencer {
         self.batch.clear();
         self.batch_command_count = 0;
         self.window = CommitWindow::default();
+        self.listings = PendingListings::default();
         self.unblock_owners();
     }
 
@@ -165,6 +169,10 @@ impl Sequencer {
                 return self.refuse(&cancel, RefuseReason::Unavailable);
             } else if queued_count >= options.mailbox_capacity {
                 return self.refuse(&cancel, RefuseReason::Overloaded);
+            } else if let Action::Protection(ProtectionAction::MassStatus { .. }) =
+                cancel.command.action
+            {
+                return self.sequence_mass_status(cancel, now);
             }
         }
         let target = self.queued.find_target(&cancel);
@@ -188,6 +196,20 @@ impl Sequencer {
         };
         if let Some(cancel) = rejected {
             self.refuse(&cancel, RefuseReason::Overloaded);
+        }
+    }
+
+    /// It may span instruments, so it passes through no owner's mailbox.
+    fn sequence_mass_status(&mut self, submission: Submission, now: Time) {
+        let key = (submission.command.session, submission.command.instrument);
+        if self.listings.has_request(key) {
+            return self.refuse(&submission, RefuseReason::Overloaded);
+        }
+        let (index, count) =
+            (self.partition.group.get_last_index() + 1, self.get_uncommitted_count());
+        self.sequence_request(submission, now);
+        if self.get_uncommitted_count() > count {
+            self.listings.insert_request(key, index);
         }
     }
 

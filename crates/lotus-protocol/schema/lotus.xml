@@ -24,6 +24,8 @@
     </composite>
     <type name="Symbol" primitiveType="char" length="8" description="ASCII, padded with NUL"/>
     <type name="OptionalSymbol" primitiveType="char" length="8" description="Eight NULs mean all symbols"/>
+    <type name="ClientOrderId" primitiveType="char" length="40" description="FIX's ClOrdID, padded with NUL"/>
+    <type name="Account" primitiveType="char" length="32" description="FIX's Account, padded with NUL"/>
     <type name="Secret" primitiveType="uint8" length="32"/>
     <type name="IpAddress" primitiveType="uint8" length="16" description="IPv6, or IPv4 as ::ffff:a.b.c.d"/>
     <type name="Timestamp" primitiveType="uint64" description="Nanoseconds since the Unix epoch"/>
@@ -220,6 +222,13 @@
 
   <sbe:message name="Probe" id="10" blockLength="0" sinceVersion="2" description="Asks before Login whether the gateway is ready"/>
 
+  <sbe:message name="MassStatusRequest" id="11" blockLength="25" sinceVersion="2" description="Asks for the session's live orders in one instrument, or with the symbol *N in all of partition N">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="side" id="201" type="OptionalSide" offset="24"/>
+  </sbe:message>
+
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
@@ -392,9 +401,11 @@
     <field name="time_in_force" id="16" type="TimeInForce" offset="73"/>
   </sbe:message>
 
-  <sbe:message name="DropCopy" id="119" blockLength="12" description="Directly precedes each report of a drop copy channel">
+  <sbe:message name="DropCopy" id="119" blockLength="84" description="Directly precedes each report of a drop copy channel">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="session" id="2" type="uint32" offset="8"/>
+    <field name="client_order_id" id="240" type="ClientOrderId" offset="12" sinceVersion="2"/>
+    <field name="account" id="241" type="Account" offset="52" sinceVersion="2"/>
   </sbe:message>
 
   <sbe:message name="MoveRequest" id="120" blockLength="0" sinceVersion="2" description="Log in at another gateway; this one serves the session meanwhile"/>

@@ -2,9 +2,9 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    Auction, AveragePrice, CancelReason, CancelScope, FirmId, Liquidity, OrderId, PartitionId,
-    Price, Quantity, RefuseReason, RejectReason, RequestId, Secret, SelfTradePrevention, Sequence,
-    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Account, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FirmId, Liquidity,
+    OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason, RequestId, Secret,
+    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -55,6 +55,18 @@ macro_rules! define_newtypes {
     };
 }
 
+fn pad_text<const LENGTH: usize>(text: &str) -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    bytes[..text.len()].copy_from_slice(text.as_bytes());
+    bytes
+}
+
+/// Reads ASCII characters up to the first NUL or other byte.
+fn parse_text<T: std::str::FromStr + Default>(bytes: &[u8]) -> T {
+    let length = bytes.iter().take_while(|byte| (1..0x80).contains(*byte)).count();
+    String::from_utf8_lossy(&bytes[..length]).parse().unwrap_or_default()
+}
+
 /// The SBE null value of `uint64`.
 const NULL_PRICE: u64 = u64::MAX;
 
@@ -63,6 +75,8 @@ define_fields! {
     u32 as "uint32" [4]: u32::to_le_bytes, u32::from_le_bytes;
     u64 as "uint64" [8]: u64::to_le_bytes, u64::from_le_bytes;
     Symbol as "Symbol" [8]: |symbol| symbol.0, Symbol;
+    ClientOrderId as "ClientOrderId" [40]: |text| pad_text(&text), |bytes| parse_text(&bytes);
+    Account as "Account" [32]: |text| pad_text(&text), |bytes| parse_text(&bytes);
     Secret as "Secret" [32]: |secret| secret.0, Secret;
     Ipv6Addr as "IpAddress" [16]: |address| address.octets(), Ipv6Addr::from;
     // A limit price equal to the null value must stay an invalid limit price. Encoded as it is, it

@@ -13,10 +13,11 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Action, Auction, AveragePrice, CancelReason, CancelScope, FeedEvent, FeedMessage, FirmId, Fork,
-    Instrument, Liquidity, OrderId, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
-    RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
-    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Account, Action, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FeedEvent,
+    FeedMessage, FirmId, Fork, Instrument, Liquidity, OrderId, OrderNames, OrderOptions,
+    PartitionId, Price, ProtectionAction, Quantity, RefuseReason, RejectReason, Report, ReportKind,
+    Request, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol,
+    TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -202,6 +203,11 @@ define_codec! { ClientMessage:
 
     10 Probe {} = [Self::Probe]
 
+    11 MassStatusRequest { request_id: RequestId, symbol: Symbol, expiry: u64, side: Option<Side> }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::MassStatus { side }),
+    } }]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
@@ -311,7 +317,10 @@ define_codec! { ServerMessage:
         time_in_force,
     } })]
 
-    119 DropCopy { number: u64, session: SessionId } = [Self::DropCopy { number, session }]
+    119 DropCopy {
+        number: u64, session: SessionId, client_order_id: ClientOrderId = ClientOrderId::new(),
+        account: Account = Account::new(),
+    } = [Self::DropCopy { number, session, names: OrderNames { client_order_id, account } }]
 
     120 MoveRequest {} = [Self::MoveRequest]
 

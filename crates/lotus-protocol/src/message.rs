@@ -221,6 +221,8 @@ pub enum ServerMessage {
         number: u64,
         /// The session that received the report.
         session: SessionId,
+        /// The names that the report has in FIX.
+        names: lotus_types::OrderNames,
     },
     /// Starts one instrument of a snapshot.
     SnapshotInstrument {

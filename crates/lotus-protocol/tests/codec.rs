@@ -88,6 +88,9 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             })),
             create_request(Action::Protection(ProtectionAction::KillSwitch { is_engaged: is_set })),
             create_request(Action::Protection(ProtectionAction::OrderStatus { order_id })),
+            create_request(Action::Protection(ProtectionAction::MassStatus {
+                side: is_set.then_some(side),
+            })),
             ClientMessage::FeedLogin { protocol_version, session, secret },
             ClientMessage::Subscribe { partition, from_number: numbers[0], count: numbers[1] },
             ClientMessage::SnapshotRequest { partition, symbol: is_set.then_some(symbol) },
@@ -222,7 +225,14 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
             Heartbeat { client_time: numbers[0], gateway_time },
             Logout { reason: LogoutReason::Move, value: numbers[0], text },
-            ServerMessage::DropCopy { number: numbers[0], session: SessionId(numbers[1] as u32) },
+            ServerMessage::DropCopy {
+                number: numbers[0],
+                session: SessionId(numbers[1] as u32),
+                names: OrderNames {
+                    client_order_id: numbers[0].to_string().parse().unwrap(),
+                    account: "A".repeat(32).parse().unwrap(),
+                },
+            },
             FeedLoginAccepted { partition_count, heartbeat_interval_ms },
             GatewayList { addresses: Vec::clone(&addresses) },
             MoveRequest,

@@ -74,6 +74,22 @@ pub enum RequestKind {
     CancelInstrument,
     /// One partition's part of a mass cancel in all instruments.
     CancelAll,
+    /// A mass status request in one instrument.
+    ListInstrument,
+    /// One partition's part of a mass status request in all instruments.
+    ListAll,
+}
+
+impl RequestKind {
+    /// Returns whether the request lists orders.
+    pub fn is_mass_status(self) -> bool {
+        matches!(self, Self::ListInstrument | Self::ListAll)
+    }
+
+    /// Returns whether every partition gets a part of the request.
+    pub fn covers_all_partitions(self) -> bool {
+        matches!(self, Self::CancelAll | Self::ListAll)
+    }
 }
 
 /// What a response must repeat of its request, whichever gateway sends it.
@@ -163,12 +179,32 @@ pub struct ReportLabels {
     pub is_format_1: bool,
 }
 
+/// The member's names in a FIX report. Each is empty if the report has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderNames {
+    /// `ClOrdID`: that of the request that the report answers, or else of the order.
+    pub client_order_id: ClientOrderId,
+    /// `Account`.
+    pub account: Account,
+}
+
+impl OrderNames {
+    /// Returns `None` if both names are empty.
+    pub fn into_boxed(self) -> Option<Box<Self>> {
+        (self != Self::default()).then(|| Box::new(self))
+    }
+}
+
 impl ReportLabels {
-    /// Returns the `ClOrdID` and the `Account` of the report in FIX. Each is empty if it has none.
-    pub fn get_names(&self) -> (ClientOrderId, Account) {
-        let request = self.request.map(|request| (request.client_order_id, request.account));
+    /// Returns the names that the report has in FIX.
+    pub fn get_names(&self) -> OrderNames {
+        let request = self.request.filter(|request| !request.kind.is_mass_status());
+        let request = request.map(|request| (request.client_order_id, request.account));
         let order = self.order.map(|order| (order.client_order_id, order.account));
-        (request.or(order).unwrap_or_default().0, order.or(request).unwrap_or_default().1)
+        OrderNames {
+            client_order_id: request.or(order).unwrap_or_default().0,
+            account: order.or(request).unwrap_or_default().1,
+        }
     }
 }
 

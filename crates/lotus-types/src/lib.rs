@@ -30,7 +30,7 @@ pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
 pub use label::{
     Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,
-    OrderLabel, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
+    OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
 };
 pub use market::{
     Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,

@@ -24,6 +24,13 @@ pub enum ProtectionAction {
         /// The order.
         order_id: OrderId,
     },
+    /// Asks for the state of each of the session's live orders in the request's instrument, or in a
+    /// wildcard's partition. Only the last `OrderStatus` has the request's id, and the others have 0.
+    /// Without an order, the outcome is a rejection with `UnknownOrder`.
+    MassStatus {
+        /// One side, or `None` for both.
+        side: Option<Side>,
+    },
 }
 
 /// Whose orders a mass cancel removes.
@@ -130,7 +137,7 @@ pub enum ProtectionEvent {
 }
 
 /// A copy of a report to one of a firm's sessions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DropCopy {
     /// Position among the firm's reports from the symbol's partition: gap-free, starting at 1.
     pub number: u64,
@@ -138,4 +145,6 @@ pub struct DropCopy {
     pub session: SessionId,
     /// The report.
     pub report: Report,
+    /// `None` unless the report concerns a FIX order or request.
+    pub names: Option<Box<crate::OrderNames>>,
 }

@@ -144,6 +144,7 @@ impl ReportKind {
     /// Returns the request whose outcome this is, if any.
     pub fn get_request_id(&self) -> Option<RequestId> {
         match *self {
+            Self::OrderStatus { request_id: RequestId(0), .. } => None,
             Self::Accepted { request_id, .. }
             | Self::Replaced { request_id, .. }
             | Self::MassCanceled { request_id, .. }

@@ -19,6 +19,10 @@ class DropCopyReport:
     number: int
     session: int
     report: Report
+    client_order_id: str = ""
+    """FIX's `ClOrdID`, if the report has one."""
+    account: str = ""
+    """FIX's `Account`, if the report has one."""
 
 
 class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
@@ -46,4 +50,6 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
             raise ProtocolError(f"expected DropCopy and a report, not {message} and {report}")
         partition = get_partition(report.symbol, len(self._replicas))
         if self._advance_channel(address, partition, message.number):
-            self._queue_event(DropCopyReport(partition, message.number, message.session, report))
+            names = message.client_order_id, message.account
+            copy = DropCopyReport(partition, message.number, message.session, report, *names)
+            self._queue_event(copy)

@@ -15,6 +15,7 @@ from .messages import (
     GenerationStarted,
     Invalid,
     LoginEntry,
+    OrderStatus,
     Pending,
     Refused,
     ReplayComplete,
@@ -44,6 +45,9 @@ class Ledger:
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
         self._requests: dict[int, _Request] = {}
+        self._partial_listings: dict[int, list[OrderStatus]] = {}
+        self.listings: dict[int, list[OrderStatus]] = {}
+        """The reports before the outcome of a mass status request, by request id."""
 
     def get_partition(self, symbol: str) -> int:
         """Returns the partition of `symbol`. It needs an earlier `accept_login`."""
@@ -124,6 +128,10 @@ class Ledger:
             raise ProtocolError(f"expected report {expected_number}, but received {report}")
         self.last_report_numbers[partition] = report.number
         request_id = getattr(report, "request_id", None) or 0
+        if isinstance(report, OrderStatus) and request_id == 0:
+            self._partial_listings.setdefault(partition, []).append(report)
+            return
+        listing = self._partial_listings.pop(partition, None)
         request = self._requests.get(request_id)
         # A replayed report with the id of this connection's request is from an earlier client.
         if (
@@ -131,6 +139,8 @@ class Ledger:
             and request.partition == partition
             and (request.is_in_doubt or partition in self._replayed_partitions)
         ):
+            if listing and not request.outcome.cancelled():
+                self.listings[request_id] = listing
             self._resolve_request(request_id, report)
 
     def _skip_reports(self, message: ReportsExpired) -> None:
@@ -138,6 +148,7 @@ class Ledger:
         if partition >= len(numbers) or partition in self._replayed_partitions:
             raise ProtocolError(f"unexpected {message}")
         numbers[partition] = max(numbers[partition], message.last_report_number)
+        self._partial_listings.pop(partition, None)
         # The skipped reports may answer these requests, so they must not be voided.
         for request_id, request in list(self._requests.items()):
             if request.is_in_doubt and request.partition == partition:
@@ -150,6 +161,7 @@ class Ledger:
         if partition >= len(numbers) or numbers[partition] != message.last_number:
             raise ProtocolError(f"unexpected {message}")
         numbers[partition] = message.generation
+        self._partial_listings.pop(partition, None)
 
     def _complete_replay(self, message: ReplayComplete) -> None:
         partition, numbers = message.partition, self.last_report_numbers

@@ -17,6 +17,10 @@ Symbol = Annotated[str, Scalar("8s")]
 """ASCII, padded with NUL."""
 OptionalSymbol = Annotated[str, Scalar("8s")]
 """Eight NULs mean all symbols."""
+ClientOrderId = Annotated[str, Scalar("40s")]
+"""FIX's ClOrdID, padded with NUL."""
+Account = Annotated[str, Scalar("32s")]
+"""FIX's Account, padded with NUL."""
 Secret = Annotated[bytes, Scalar("32s")]
 IpAddress = Annotated[bytes, Scalar("16s")]
 """IPv6, or IPv4 as ::ffff:a.b.c.d."""
@@ -272,6 +276,18 @@ class Probe:
     """Asks before Login whether the gateway is ready."""
 
     TEMPLATE_ID: ClassVar[int] = 10
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MassStatusRequest:
+    """Asks for the session's live orders in one instrument, or with the symbol *N in all of
+    partition N."""
+
+    TEMPLATE_ID: ClassVar[int] = 11
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    side: OptionalSide
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -540,6 +556,8 @@ class DropCopy:
     TEMPLATE_ID: ClassVar[int] = 119
     number: Uint64
     session: Uint32
+    client_order_id: ClientOrderId = ""
+    account: Account = ""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -793,6 +811,7 @@ ClientMessage = (
     | KillSwitch
     | OrderStatusRequest
     | Probe
+    | MassStatusRequest
     | FeedLogin
     | Subscribe
     | SnapshotRequest

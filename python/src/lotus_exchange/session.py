@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from .errors import LotusError
 from .events import Outcome
 from .failover import FailoverSession
 from .messages import (
@@ -10,9 +11,13 @@ from .messages import (
     CancelScope,
     KillSwitch,
     MassCancel,
+    MassStatusRequest,
     NewOrder,
     OptionalSide,
+    OrderStatus,
     OrderStatusRequest,
+    Rejected,
+    RejectReason,
     Replace,
     SelfTradePrevention,
     Side,
@@ -102,6 +107,24 @@ class Session(FailoverSession):
     async def fetch_order_status(self, symbol: str, order_id: int) -> Outcome:
         """Returns `OrderStatus` for a live order, and `Rejected` for any other."""
         return await self._submit_request(OrderStatusRequest, symbol, order_id=order_id)
+
+    async def fetch_open_orders(self, symbol: str | None = None) -> list[OrderStatus]:
+        """Returns the session's live orders in `symbol`, or in all instruments.
+
+        Raises `LotusError` if a partition does not list its orders. It is safe to repeat.
+        """
+        symbols = await self._list_wildcards() if symbol is None else [symbol]
+        listings = await asyncio.gather(*map(self._fetch_listing, symbols))
+        return [order for listing in listings for order in listing]
+
+    async def _fetch_listing(self, symbol: str) -> list[OrderStatus]:
+        outcome = await self._submit_request(MassStatusRequest, symbol, side=OptionalSide.NONE)
+        listing = self._ledger.listings.pop(getattr(outcome, "request_id", 0), [])
+        if isinstance(outcome, OrderStatus):
+            return [*listing, outcome]
+        if isinstance(outcome, Rejected) and outcome.reason is RejectReason.UNKNOWN_ORDER:
+            return []
+        raise LotusError(f"the orders in {symbol} were not listed: {outcome}")
 
     async def cancel_all_orders(
         self,

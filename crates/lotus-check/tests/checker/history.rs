@@ -199,7 +199,7 @@ impl History {
         for event in &self.subscriber_events {
             recording.record_subscriber_event(SubscriberId(0), event.clone());
         }
-        for &(firm, copy) in &self.drop_copies {
+        for (firm, copy) in self.drop_copies.iter().cloned() {
             recording.record_drop_copy(firm, copy);
         }
         let mut checker = PartitionChecker::new(PartitionId(0), &recording, self.options);

@@ -116,7 +116,7 @@ fn detects_a_drop_copy_that_is_misnumbered_or_reaches_another_firm() {
     let receive_copy = |firm, number| {
         let mut history = create_history(DisconnectPolicy::KeepOrders);
         let JournalRecord::Report(session, report) = history.journal[3] else { unreachable!() };
-        history.drop_copies.push((FirmId(firm), DropCopy { number, session, report }));
+        history.drop_copies.push((FirmId(firm), DropCopy { number, session, report, names: None }));
         history
     };
     receive_copy(MAKER.0, 1).assert_correct();

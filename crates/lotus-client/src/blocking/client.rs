@@ -5,8 +5,8 @@ use crate::machine::convert_to_ns;
 use crate::session::RETRY_INTERVAL;
 use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind, Symbol,
-    Timestamp,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind,
+    RequestId, Symbol, Timestamp,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -126,6 +126,49 @@ impl Client {
             checked_count = self.driver.events.len();
         }
         Ok(canceled_count)
+    }
+
+    /// Returns an `OrderStatus` for each live order of the session in `symbol`, which may be a
+    /// [wildcard](Symbol::create_wildcard), or else the outcome that kept the venue from listing them.
+    pub fn list_open_orders(
+        &mut self,
+        symbol: Symbol,
+        timeout: Duration,
+    ) -> Result<Result<Vec<Report>, Outcome>, ClientError> {
+        let action = Action::Protection(ProtectionAction::MassStatus { side: None });
+        let outcome = self.submit(symbol, action, timeout)?;
+        Ok(self.take_listed_orders(outcome))
+    }
+
+    /// Like [`list_open_orders`](Self::list_open_orders), from the `outcome` that
+    /// [`submit`](Self::submit) has just returned for a mass status request.
+    pub fn take_listed_orders(&mut self, outcome: Outcome) -> Result<Vec<Report>, Outcome> {
+        let Outcome::Report(last) = outcome else { return Err(outcome) };
+        let mut reports = match last.kind {
+            ReportKind::OrderStatus { .. } => vec![last],
+            ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => {
+                return Ok(Vec::new());
+            }
+            _ => return Err(outcome),
+        };
+        let partition_count = self.get_state().get_position().last_report_numbers.len() as u16;
+        for event in std::mem::take(&mut self.driver.events).into_iter().rev() {
+            match event {
+                SessionEvent::Report { partition, report, .. }
+                    if partition == last.symbol.get_partition(partition_count)
+                        && report.number + reports.len() as u64 == last.number
+                        && matches!(
+                            report.kind,
+                            ReportKind::OrderStatus { request_id: RequestId(0), .. }
+                        ) =>
+                {
+                    reports.push(report)
+                }
+                event => self.driver.events.push_front(event),
+            }
+        }
+        reports.reverse();
+        Ok(reports)
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.

@@ -4,10 +4,11 @@
 //! message under a number, so a stream resumes at any of them. The caller filters out the replies
 //! to replaced requests, and the messages of a replaced stream are dropped until `Subscribed`.
 
+use super::link::CopyHeader;
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
-use lotus_types::{DropCopy, PartitionId, SessionId};
+use lotus_types::{DropCopy, PartitionId};
 use std::net::SocketAddr;
 
 /// What the subscriber must do after a channel handled a message.
@@ -122,7 +123,7 @@ impl Channel {
         &mut self,
         address: SocketAddr,
         message: &ServerMessage,
-        copy_header: Option<(u64, SessionId)>,
+        copy_header: Option<CopyHeader>,
         events: &mut Vec<SubscriberEvent>,
     ) -> Reaction {
         if let ServerMessage::SubscribeRejected { .. } = message {
@@ -143,7 +144,7 @@ impl Channel {
         &mut self,
         address: SocketAddr,
         message: &ServerMessage,
-        copy_header: Option<(u64, SessionId)>,
+        copy_header: Option<CopyHeader>,
         events: &mut Vec<SubscriberEvent>,
     ) -> Reaction {
         let partition = self.partition;
@@ -163,8 +164,10 @@ impl Channel {
                 (message.number, Some(SubscriberEvent::Message { partition, message }))
             }
             ServerMessage::Report(report) if assignment.is_streaming => {
-                let Some((number, session)) = copy_header else { return Reaction::Disconnect };
-                let copy = DropCopy { number, session, report };
+                let Some((number, session, names)) = copy_header else {
+                    return Reaction::Disconnect;
+                };
+                let copy = DropCopy { number, session, report, names };
                 (number, Some(SubscriberEvent::DropCopy { partition, copy }))
             }
             ServerMessage::GenerationStarted { fork, .. } if assignment.is_streaming => {

@@ -30,7 +30,7 @@ struct Connection {
     /// one to a channel's latest request may affect it.
     unanswered_counts: BTreeMap<PartitionId, u32>,
     /// The fields of the previous message, if it was a `DropCopy`.
-    copy_header: Option<(u64, SessionId)>,
+    copy_header: Option<CopyHeader>,
 }
 
 #[derive(Debug)]
@@ -108,10 +108,7 @@ impl Link {
         Some(*count)
     }
 
-    pub fn replace_copy_header(
-        &mut self,
-        header: Option<(u64, SessionId)>,
-    ) -> Option<(u64, SessionId)> {
+    pub fn replace_copy_header(&mut self, header: Option<CopyHeader>) -> Option<CopyHeader> {
         std::mem::replace(&mut self.connection.as_mut()?.copy_header, header)
     }
 
@@ -178,3 +175,6 @@ impl Link {
         }
     }
 }
+
+/// The fields of a `DropCopy` message.
+pub(super) type CopyHeader = (u64, SessionId, Option<Box<lotus_types::OrderNames>>);

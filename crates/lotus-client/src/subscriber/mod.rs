@@ -216,8 +216,12 @@ impl SubscriberState {
                 report.symbol.get_partition(partition_count)
             }
             _ if copy_header.is_some() => return Err(unexpected),
-            ServerMessage::DropCopy { number, session } if is_drop_copy => {
-                self.links[link_index].replace_copy_header(Some((number, session)));
+            ServerMessage::DropCopy { number, session, names } if is_drop_copy => {
+                self.links[link_index].replace_copy_header(Some((
+                    number,
+                    session,
+                    names.into_boxed(),
+                )));
                 return Ok(());
             }
             ServerMessage::Heartbeat { .. } => return Ok(()),

@@ -22,12 +22,21 @@ pub enum Decline {
     Invalid(RejectReason),
 }
 
-/// The partitions' outcomes of one mass cancel in all instruments.
+/// The partitions' outcomes of one request for which [`has_summary`] holds.
 #[derive(Debug, Default)]
 pub(super) struct MassCancel {
     outcome_count: usize,
     canceled_count: u64,
     refusal: Option<(RefuseReason, u32)>,
+}
+
+/// Returns whether the gateway writes the request's last response, from its partitions' outcomes.
+fn has_summary(kind: RequestKind) -> bool {
+    kind == RequestKind::CancelAll || kind.is_mass_status()
+}
+
+fn count_parts(kind: RequestKind, partition_count: usize) -> usize {
+    if kind.covers_all_partitions() { partition_count } else { 1 }
 }
 
 impl Acceptor {
@@ -95,7 +104,7 @@ impl Acceptor {
             // The gateway chose the id before it knew the partition's highest. A retry gets a new one.
             Decline::Invalid(reason)
                 if reason == RejectReason::DuplicateRequestId
-                    || label.kind == RequestKind::CancelAll =>
+                    || label.kind.covers_all_partitions() =>
             {
                 (RefuseReason::Unavailable, 0)
             }
@@ -114,7 +123,7 @@ impl Acceptor {
             }
         };
         match label.kind {
-            RequestKind::CancelAll => {
+            RequestKind::CancelAll | RequestKind::ListAll => {
                 application.collect_mass_cancel(sender, label, Err(refusal), false);
             }
             _ => application.refuse_request(sender, label, refusal, false),
@@ -169,9 +178,16 @@ impl Application {
         let response = Response { id, symbol, time: report.timestamp, labels };
         let delivery = Delivery { is_report: true, is_resend };
         match (&labels.request, report.kind) {
-            (Some(request), kind) if request.kind == RequestKind::CancelAll => {
+            (Some(request), kind) if has_summary(request.kind) => {
+                if let ReportKind::OrderStatus { .. } = kind {
+                    self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
+                        response.write_execution_report(writer, &kind);
+                    });
+                }
                 let outcome = match kind {
-                    _ if is_rewound => return,
+                    _ if is_rewound || kind.get_request_id().is_none() => return,
+                    ReportKind::OrderStatus { .. }
+                    | ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => Ok(0),
                     ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
                     _ => Err((RefuseReason::Unavailable, 0)),
                 };
@@ -215,16 +231,16 @@ impl Application {
         progress.outcome_count += 1;
         progress.canceled_count += outcome.unwrap_or(0);
         progress.refusal = progress.refusal.or(outcome.err());
-        if progress.outcome_count == self.partitions.len() {
+        if progress.outcome_count == count_parts(request.kind, self.partitions.len()) {
             self.answer_mass_cancel(sender, request, is_resend);
         }
     }
 
-    /// Answers a mass cancel in all instruments, once it can have no further effect.
+    /// Sends the summary of a request, once it can have no further effect.
     fn answer_mass_cancel(&mut self, sender: &mut Sender, request: &RequestLabel, is_resend: bool) {
         let progress = self.mass_cancels.remove(&(get_request_key(request), is_resend));
         let MassCancel { outcome_count, canceled_count, refusal } = progress.unwrap_or_default();
-        let is_interrupted = outcome_count < self.partitions.len();
+        let is_interrupted = outcome_count < count_parts(request.kind, self.partitions.len());
         let refusal = refusal.or(is_interrupted.then_some((RefuseReason::DeadlineExpired, 0)));
         self.in_doubt.record_outcome(request);
         if let (Some(refusal), 0) = (refusal, canceled_count) {
@@ -234,6 +250,11 @@ impl Application {
         let (symbol, labels) = (Symbol([0; 8]), &ReportLabels::default());
         let response = Response { id, symbol, time: sender.output.wall_time, labels };
         let delivery = Delivery { is_report: false, is_resend };
+        if request.kind.is_mass_status() {
+            return self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
+                response.write_mass_status_end(writer, request);
+            });
+        }
         self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
             response.write_mass_cancel_report(writer, request, canceled_count, refusal.is_none());
             if let Some((reason, _)) = refusal {
@@ -278,7 +299,7 @@ impl Application {
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
         match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
             (true, _) => {}
-            (false, false) if request.kind == RequestKind::CancelAll => {
+            (false, false) if has_summary(request.kind) => {
                 self.answer_mass_cancel(sender, request, true)
             }
             (false, false) => {

@@ -24,7 +24,7 @@ const UNSUPPORTED_ORDER_TAGS: [u32; 13] = [
 ];
 
 pub(super) struct DecodedRequest {
-    /// `None` for a mass cancel in all instruments.
+    /// `None` for a request in all instruments.
     pub symbol: Option<Symbol>,
     pub action: Action,
     pub label: RequestLabel,
@@ -37,6 +37,9 @@ pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
         RequestKind::Cancel => message_type::ORDER_CANCEL_REQUEST,
         RequestKind::Replace(_) => message_type::ORDER_CANCEL_REPLACE_REQUEST,
         RequestKind::Status => message_type::ORDER_STATUS_REQUEST,
+        RequestKind::ListInstrument | RequestKind::ListAll => {
+            message_type::ORDER_MASS_STATUS_REQUEST
+        }
         RequestKind::CancelInstrument | RequestKind::CancelAll => {
             message_type::ORDER_MASS_CANCEL_REQUEST
         }
@@ -61,6 +64,17 @@ pub(super) fn decode_request(
             RequestKind::Replace(RestatedTerms { time_in_force, display_quantity, is_post_only })
         }
         message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
+        message_type::ORDER_MASS_STATUS_REQUEST => {
+            // Ignoring this filter would list orders that the member did not ask for.
+            if message.find_field::<&str>(tag::ACCOUNT)?.is_some() {
+                return Err(FieldError { tag: tag::ACCOUNT, problem: FieldProblem::Unsupported });
+            }
+            match message.get_field(tag::MASS_STATUS_REQ_TYPE)? {
+                "1" => RequestKind::ListInstrument,
+                "7" => RequestKind::ListAll,
+                _ => return reject_value(tag::MASS_STATUS_REQ_TYPE),
+            }
+        }
         message_type::ORDER_MASS_CANCEL_REQUEST => {
             match message.get_field(tag::MASS_CANCEL_REQUEST_TYPE)? {
                 "1" => RequestKind::CancelInstrument,
@@ -77,11 +91,12 @@ pub(super) fn decode_request(
             };
         }
     };
+    let id_tag = if kind.is_mass_status() { tag::MASS_STATUS_REQ_ID } else { tag::CL_ORD_ID };
     let label = RequestLabel {
         kind,
         message_number,
         side: message.find_field(tag::SIDE)?,
-        client_order_id: message.get_field(tag::CL_ORD_ID)?,
+        client_order_id: message.get_field(id_tag)?,
         original_client_order_id: match kind {
             RequestKind::Cancel | RequestKind::Replace(_) => {
                 message.get_field(tag::ORIG_CL_ORD_ID)?
@@ -92,7 +107,7 @@ pub(super) fn decode_request(
         account: message.find_field(tag::ACCOUNT)?.unwrap_or_default(),
     };
     let symbol =
-        (kind != RequestKind::CancelAll).then(|| message.get_field(tag::SYMBOL)).transpose()?;
+        (!kind.covers_all_partitions()).then(|| message.get_field(tag::SYMBOL)).transpose()?;
     Ok(Some(DecodedRequest { symbol, action: decode_action(message, &label)?, label }))
 }
 
@@ -117,6 +132,9 @@ fn decode_action(message: &Message, label: &RequestLabel) -> Result<Action, Fiel
             price: decode_price(message)?.map_or(reject_value(tag::ORD_TYPE), Ok)?,
             quantity: message.get_field(tag::ORDER_QTY)?,
         },
+        RequestKind::ListInstrument | RequestKind::ListAll => {
+            Action::Protection(ProtectionAction::MassStatus { side: label.side })
+        }
         RequestKind::Status => {
             Action::Protection(ProtectionAction::OrderStatus { order_id: get_own_id() })
         }

@@ -123,7 +123,11 @@ impl Response<'_> {
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
         }
         let order = get_order_state(kind);
-        let request_name = self.labels.request.as_ref().map(|label| label.client_order_id.as_str());
+        let mut request = self.labels.request.as_ref();
+        if let Some(request) = request.take_if(|request| request.kind.is_mass_status()) {
+            writer.put_text(tag::MASS_STATUS_REQ_ID, request.client_order_id.as_str());
+        }
+        let request_name = request.map(|label| label.client_order_id.as_str());
         put_name(writer, tag::CL_ORD_ID, request_name.or(self.get_order_name()), order.order_id);
         let quantity = order.open_quantity.0 + order.executed_quantity.0 + removed_quantity;
         writer.put_value(tag::ORDER_QTY, quantity).put_optional(tag::PRICE, price);
@@ -170,6 +174,9 @@ impl Response<'_> {
             RequestKind::New(_) => message_type::EXECUTION_REPORT,
             RequestKind::CancelInstrument | RequestKind::CancelAll => {
                 message_type::ORDER_MASS_CANCEL_REPORT
+            }
+            RequestKind::ListInstrument | RequestKind::ListAll => {
+                message_type::BUSINESS_MESSAGE_REJECT
             }
             _ if self.find_target_status(kind).is_none() => message_type::BUSINESS_MESSAGE_REJECT,
             RequestKind::Status => message_type::EXECUTION_REPORT,
@@ -230,6 +237,15 @@ impl Response<'_> {
                 let code = (reason == RejectReason::UnknownSymbol).then_some(1_u32);
                 writer.put_optional(tag::MASS_CANCEL_REJECT_REASON, code);
                 self.write_mass_cancel_report(writer, request, 0, false);
+            }
+            (RequestKind::ListInstrument | RequestKind::ListAll, _) => {
+                let code = if reason == RejectReason::UnknownSymbol { 2 } else { 0 };
+                return write_business_reject(
+                    writer,
+                    request,
+                    code,
+                    format_args!("{reason:?}: {reason}"),
+                );
             }
             (_, None) => return self.write_rejection_without_status(writer, request, reason),
             (RequestKind::Status, Some(status)) => match self.get_finished_order() {
@@ -328,6 +344,26 @@ impl Response<'_> {
         writer
             .put_text(tag::CXL_REJ_RESPONSE_TO, request_code)
             .put_value(tag::CXL_REJ_REASON, code);
+        writer.put_time(tag::TRANSACT_TIME, self.time);
+    }
+
+    /// Writes the body of the `ExecutionReport` that ends a mass status. It describes no order.
+    pub fn write_mass_status_end(&self, writer: &mut Writer, request: &RequestLabel) {
+        writer.put_text(tag::MASS_STATUS_REQ_ID, request.client_order_id.as_str());
+        writer.put_value(tag::LAST_RPT_REQUESTED, true).put_value(tag::SECONDARY_ORDER_ID, self.id);
+        for (tag, text) in [
+            (tag::ORDER_ID, NO_ORDER_ID),
+            (tag::EXEC_ID, "0"),
+            (tag::EXEC_TYPE, "I"),
+            (tag::ORD_STATUS, REJECTED),
+            (tag::SYMBOL, "[N/A]"),
+            (tag::SIDE, "7"),
+            (tag::LEAVES_QTY, "0"),
+            (tag::CUM_QTY, "0"),
+            (tag::AVG_PX, "0"),
+        ] {
+            writer.put_text(tag, text);
+        }
         writer.put_time(tag::TRANSACT_TIME, self.time);
     }
 

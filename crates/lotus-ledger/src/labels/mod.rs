@@ -84,7 +84,12 @@ impl LabelTable {
     fn find_labels(&mut self, session: SessionId, report: &Report) -> Option<Box<ReportLabels>> {
         let pending =
             self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
-        let request = pending.as_ref().map(|request| request.label);
+        // Every report of a mass status repeats the request's label.
+        let is_status = matches!(report.kind, ReportKind::OrderStatus { .. });
+        let request = pending
+            .as_ref()
+            .or(self.request.as_ref().filter(|request| is_status && request.key.0 == session));
+        let request = request.map(|request| request.label);
         let order = self.update_order(session, report, request.as_ref());
         let mut labels = ReportLabels {
             request,

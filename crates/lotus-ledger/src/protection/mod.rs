@@ -2,9 +2,11 @@
 
 pub(crate) mod limits;
 mod reference;
+mod status;
 mod sweep;
 
 pub use limits::FirmRisk;
+pub(super) use status::MassStatus;
 pub(super) use sweep::Sweep;
 
 use super::{
@@ -12,9 +14,9 @@ use super::{
 };
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, OrderId, PartitionId, Price,
-    ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request, RiskLimits, Sequence,
-    SessionId, Symbol, charge_reductions,
+    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, PartitionId, Price,
+    ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits, Sequence, SessionId,
+    Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -259,6 +261,11 @@ impl Ledger {
             ProtectionAction::OrderStatus { order_id } => {
                 self.report_status(applied, instrument, order_id, step)?;
             }
+            ProtectionAction::MassStatus { side } => {
+                let filter =
+                    lotus_book::OrderFilter { books: instruments, side, is_day_only: false };
+                self.start_mass_status(applied, filter);
+            }
             ProtectionAction::KillSwitch { is_engaged } => {
                 step.sink.handle_request(&applied);
                 self.protection.risk.update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged);
@@ -275,39 +282,6 @@ impl Ledger {
             }
         }
         Ok(())
-    }
-
-    fn report_status(
-        &mut self,
-        applied: AppliedRequest,
-        instrument: InstrumentIndex,
-        order_id: OrderId,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let (session, request_id) = (applied.session, applied.request.request_id);
-        let symbol = self.get_symbol(instrument, step.position)?;
-        let found = match self.pending_skips.contains(&step.position) {
-            true => Err(RejectReason::InternalError),
-            false => (step.read_book(instrument, |book| book.get_order(session, order_id))?)
-                .ok_or(RejectReason::UnknownOrder),
-        };
-        step.sink
-            .handle_request(&AppliedRequest { outcome: found.and(applied.outcome), ..applied });
-        let kind = match found {
-            Ok(order) => ReportKind::OrderStatus {
-                request_id,
-                order_id,
-                side: order.side,
-                price: order.price,
-                open_quantity: order.open_quantity,
-                executed_quantity: order.executed_quantity,
-                average_price: order.get_average_price(),
-                time_in_force: order.time_in_force,
-            },
-            Err(reason) => ReportKind::Rejected { request_id, order_id, reason },
-        };
-        self.send_report(session, symbol, kind, step);
-        self.skip_if_declared(instrument, step).map(drop)
     }
 
     fn finish_kill_switch(

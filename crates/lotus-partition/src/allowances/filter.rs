@@ -130,7 +130,9 @@ impl CancelFilter {
                 firm.version += u64::from(has_allowance || session.credit_count > 0);
                 false
             }
-            Action::Protection(ProtectionAction::OrderStatus { .. }) => true,
+            Action::Protection(
+                ProtectionAction::OrderStatus { .. } | ProtectionAction::MassStatus { .. },
+            ) => true,
         };
         may_have_effect
             || has_allowance

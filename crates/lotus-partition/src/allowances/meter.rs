@@ -60,6 +60,7 @@ impl Meter {
             } => {
                 self.count_event(session);
             }
+            ReportKind::OrderStatus { .. } => self.count_event(session),
             ReportKind::MassCanceled { canceled_count: 0, .. } => {
                 self.add_charge(session, ChargeKind::NoOp);
             }

@@ -4,6 +4,7 @@
 //! accounts, so a debt outlives a failover. They decide only what is sequenced, and are not logged.
 
 mod filter;
+pub(crate) mod listings;
 mod meter;
 #[cfg(test)]
 mod tests;

@@ -99,9 +99,11 @@ impl Applier {
             (!state.ledger.is_delisted(index) || !is_order()).then_some(index)
         });
         let instrument = instrument.or_else(|| {
-            use ProtectionAction::{KillSwitch, MassCancel};
-            let accepts_wildcard =
-                matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }));
+            use ProtectionAction::{KillSwitch, MassCancel, MassStatus};
+            let accepts_wildcard = matches!(
+                action,
+                Action::Protection(MassCancel { .. } | KillSwitch { .. } | MassStatus { .. })
+            );
             let id = request.symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
         });
@@ -123,6 +125,9 @@ impl Applier {
         let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
+            if let (Action::Protection(_), Some(state)) = (action, self.get_state()) {
+                sequencer.listings.release_applied(state.ledger.applied_index);
+            }
             sequencer.admit_request(
                 Submission {
                     command,

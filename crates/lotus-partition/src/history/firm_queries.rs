@@ -3,7 +3,7 @@
 use super::queries::MAX_RESULT_COUNT;
 use super::{History, HistoryError, apply_log_slices};
 use lotus_ledger::{Ledger, OutputSink, RoutedReport};
-use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, SessionId};
+use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -51,10 +51,10 @@ impl History {
         firm: FirmId,
         numbers: Range<u64>,
     ) -> Result<Vec<DropCopy>, HistoryError> {
-        struct Collector(Vec<(SessionId, Report)>);
+        struct Collector(Vec<DropCopy>);
         impl OutputSink for Collector {
             fn handle_report(&mut self, routed: &RoutedReport) {
-                self.0.push((routed.session, routed.report));
+                self.0.push(routed.to_drop_copy(0));
             }
         }
         let count_reports = |ledger: &Ledger| ledger.sessions.count_firm_reports(firm);
@@ -67,10 +67,10 @@ impl History {
         let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
         let mut collector = Collector(Vec::new());
         apply_log_slices(&mut replay, &self.log, &mut collector, |ledger, Collector(reports)| {
-            for (session, report) in reports.drain(..) {
-                if ledger.sessions.get_firm(session) == firm {
+            for copy in reports.drain(..) {
+                if ledger.sessions.get_firm(copy.session) == firm {
                     number += 1;
-                    let copy = DropCopy { number, session, report };
+                    let copy = DropCopy { number, ..copy };
                     copies.extend(numbers.contains(&number).then_some(copy));
                 }
             }

@@ -56,8 +56,7 @@ impl CopySearch {
             }
             // The reader has the later ones, and the vector must not grow on this thread.
             if *number - self.first_number < self.copies.capacity() as u64 {
-                let (session, report) = (routed.session, routed.report);
-                self.copies.push(DropCopy { number: *number, session, report });
+                self.copies.push(routed.to_drop_copy(*number));
             }
             if *number == self.first_number {
                 return Some(SearchResult::Found(std::mem::take(&mut self.copies)));

@@ -5,7 +5,7 @@ use crate::Partition;
 use crate::history::Ring;
 use crate::state::PartitionState;
 use lotus_ledger::{Ledger, NumberedStream, RoutedReport};
-use lotus_types::{DropCopy, FeedMessage, FirmId, charge_reductions};
+use lotus_types::{FeedMessage, FirmId, charge_reductions};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -94,11 +94,11 @@ impl Publisher {
             return false;
         }
         let copies = positions.filter_map(|position| {
-            let &RoutedReport { session, report, .. } = reports.get(position)?;
-            let firm = ledger.sessions.get_firm(session);
+            let routed = reports.get(position)?;
+            let firm = ledger.sessions.get_firm(routed.session);
             let number = self.copy_numbers.get_mut(&firm)?;
             *number += 1;
-            Some(FeedItem::DropCopy(firm, DropCopy { number: *number, session, report }))
+            Some(FeedItem::DropCopy(firm, routed.to_drop_copy(*number)))
         });
         partition.feed_queue.append_items(partition.id, max_count, copies)
     }

@@ -1,7 +1,7 @@
 //! `lotus drop-copy`.
 
 use crate::arguments::{ConnectionArguments, StreamArguments};
-use crate::output::describe_report;
+use crate::output::describe_named_report;
 use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{DropCopy, PartitionId};
@@ -35,8 +35,9 @@ pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Resu
 }
 
 fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> String {
-    let DropCopy { number, session, report } = *copy;
-    let (text, mut value) = describe_report(&report);
+    let DropCopy { number, session, report, ref names } = *copy;
+    let (text, mut value) =
+        describe_named_report(&report, names.as_deref().copied().unwrap_or_default());
     if !is_json {
         return format!("{partition}:{number} session {session} {} {text}", report.symbol);
     }

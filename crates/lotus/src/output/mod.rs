@@ -5,7 +5,7 @@ mod orders;
 mod report;
 
 pub use feed::write_feed_message;
-pub use orders::{create_order_view, create_trace_view, print_trace};
+pub use orders::{create_order_view, create_trace_view, describe_named_report, print_trace};
 pub use report::{describe_failure, describe_rejection, describe_report};
 
 use anyhow::Result;

@@ -4,7 +4,7 @@ use super::{describe_report, format_side, print_result};
 use anyhow::Result;
 use lotus_admin::{OrderView, TraceView};
 use lotus_partition::{OpenOrder, OrderTrace};
-use lotus_types::{Account, ClientOrderId, LabeledReport, Report};
+use lotus_types::{LabeledReport, OrderId, OrderNames, Report};
 use serde_json::Value;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -27,7 +27,7 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
 /// Like [`describe_report`], with those of the FIX identifiers that are not empty.
 pub fn describe_named_report(
     report: &Report,
-    (client_order_id, account): (ClientOrderId, Account),
+    OrderNames { client_order_id, account }: OrderNames,
 ) -> (String, Value) {
     let (mut text, mut value) = describe_report(report);
     for (key, tag, name) in
@@ -50,8 +50,9 @@ pub fn create_trace_view(trace: &OrderTrace) -> TraceView {
         let request_names = labels
             .request
             .map(|request| [request.client_order_id, request.original_client_order_id]);
+        // The text shows each name instead of its hash.
         for name in request_names.into_iter().flatten().chain(order_name).chain(previous_name) {
-            let order_id = lotus_types::OrderId::from_client_order_id(&name).to_string();
+            let order_id = OrderId::from_client_order_id(&name).to_string();
             text = text.replace(&order_id, &name.escape_debug().to_string());
         }
         previous_name = order_name.or(previous_name);

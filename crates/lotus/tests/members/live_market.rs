@@ -109,6 +109,11 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
     for id in ["second", "AAPL-1"] {
         assert_eq!(venue.run_operator_command(&format!("admin trace {id}"), 0), text);
     }
+    let copy = run_json(&venue, "drop-copy --session 2 --today --count 3", 0).remove(2);
+    assert_eq!(
+        json!([copy["type"], copy["client_order_id"], copy["account"]]),
+        json!(["executed", "second", "=fund"])
+    );
     let path = venue.directory.path().join("trades.csv");
     venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
     assert!(std::fs::read_to_string(path).unwrap().contains(",#second,#=fund"));
@@ -119,4 +124,32 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
     assert!(venue.run_operator_command("admin trace first --from-day 2", 1).contains("no order"));
     let carried = query("trace 7 --from-day 2");
     assert_eq!(json!([carried["state"], carried["is_carried"]]), json!(["open", true]));
+}
+
+#[test]
+fn lists_only_the_members_own_orders_also_after_earlier_listings() {
+    let symbols = ["AAPL", "MSFT", "NVDA"].map(|text| text.parse().unwrap());
+    let venue = Venue::start_with(&symbols, |_| {});
+    venue.run_command("order new buy MSFT 1 10 --session 0", 0);
+    venue.run_command("order new buy AAPL 1 10 --session 1", 0);
+    let mut client = venue.connect_client(0, 0);
+    for order_id in 1..5000 {
+        client.send(SYMBOL, create_order(order_id, Side::Buy, 1, "10")).unwrap();
+        if order_id % 1000 == 0 {
+            submit_action(&mut client, create_order(order_id, Side::Buy, 1, "10"));
+        }
+    }
+    submit_action(&mut client, create_order(5000, Side::Buy, 1, "10"));
+
+    for _ in 0..2 {
+        let reports = client.list_open_orders(SYMBOL, TIMEOUT).unwrap().unwrap();
+        let order_ids = reports.iter().map(|report| match report.kind {
+            lotus_types::ReportKind::OrderStatus { order_id, .. } => order_id.0,
+            kind => panic!("{kind:?}"),
+        });
+        assert!(order_ids.eq(1..=5000));
+    }
+    assert_eq!(client.list_open_orders(symbols[2], TIMEOUT).unwrap(), Ok(Vec::new()));
+    assert_eq!(run_json(&venue, "order list --session 0", 0).len(), 5001);
+    venue.run_command("order list NOPE", 3);
 }

@@ -141,7 +141,7 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     let accepted = submit_action(&mut client, create_order(u64::MAX, Side::Sell, 10, "100"));
     assert_eq!(
         receive_copy(&mut live),
-        DropCopy { number: 1, session: SessionId(0), report: accepted }
+        DropCopy { number: 1, session: SessionId(0), report: accepted, names: None }
     );
     let status = lotus_admin::ClusterStatus::fetch(venue.cluster.get_config(), TIMEOUT);
     let leader = status.partitions[usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)].leader;

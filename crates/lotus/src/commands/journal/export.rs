@@ -106,6 +106,7 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
                 ProtectionAction::KillSwitch { is_engaged: true } => ("engage_kill_switch", None),
                 ProtectionAction::KillSwitch { is_engaged: false } => ("release_kill_switch", None),
                 ProtectionAction::OrderStatus { .. } => ("status", None),
+                ProtectionAction::MassStatus { side } => ("mass_status", side),
             };
             (name, side, None, None, None, None)
         }

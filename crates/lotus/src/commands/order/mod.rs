@@ -1,5 +1,6 @@
 //! `lotus order`.
 
+mod list;
 mod mass_cancel;
 mod request;
 mod retries;
@@ -54,6 +55,11 @@ enum Command {
         /// The order
         order_id: u64,
     },
+    /// List the session's live orders
+    List {
+        /// Only this instrument's
+        symbol: Option<Symbol>,
+    },
     #[command(flatten)]
     MassCancel(mass_cancel::Command),
 }
@@ -70,6 +76,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let order_id = OrderId(order_id);
             (Some(symbol), Action::Protection(ProtectionAction::OrderStatus { order_id }))
         }
+        Command::List { symbol } => {
+            (symbol, Action::Protection(ProtectionAction::MassStatus { side: None }))
+        }
         Command::MassCancel(ref command) => {
             let (symbol, action) = command.create_action();
             (symbol, Action::Protection(action))
@@ -81,6 +90,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options =
         SessionOptions { is_auxiliary: true, tls, ..SessionOptions::new(gateways, credentials) };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
+    if let Command::List { .. } = arguments.command {
+        return list::print_open_orders(&mut client, symbol, action, &arguments);
+    }
     let Some(symbol) = symbol else {
         let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };
         let result = client.submit_everywhere(action, arguments.connection.timeout);

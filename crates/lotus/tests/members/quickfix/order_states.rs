@@ -61,3 +61,25 @@ fn reports_no_state_of_an_order_from_the_native_protocol() {
     let replace = "35=G|41=7|11=b|55=AAPL|54=1|38=9|40=2|44=100.001";
     assert!(fix.exchange_messages(replace, "35=j|380=1")[&58].starts_with("InvalidPrice"));
 }
+
+#[test]
+fn lists_the_sessions_orders_in_a_mass_status() {
+    let venue = Venue::start();
+    submit_action(&mut venue.connect_client(1, 1), create_order(7, Side::Buy, 9, "100"));
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages("35=AF|584=none|585=7", "150=I|584=none|912=Y|37=NONE");
+    fix.exchange_messages(&format!("35=D|11=a|1=fund|{BUY}"), "150=0");
+    fix.exchange_messages("35=D|11=b|55=AAPL|54=2|38=4|40=2|44=101", "150=0");
+
+    for scope in ["585=7", "585=1|55=AAPL"] {
+        fix.exchange_messages(
+            &format!("35=AF|584=x|{scope}"),
+            "150=I|584=x|11=a|1=fund|39=0|151=9",
+        );
+        fix.expect_message("150=I|584=x|11=b|151=4");
+        fix.expect_message("584=x|912=Y");
+    }
+    fix.exchange_messages("35=AF|584=y|585=7|54=2", "150=I|584=y|11=b");
+    fix.expect_message("584=y|912=Y");
+    fix.exchange_messages("35=AF|584=z|585=1|55=NOPE", "35=j|372=AF|379=z|380=2");
+}

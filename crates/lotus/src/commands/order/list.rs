@@ -1,0 +1,45 @@
+//! `lotus order list`.
+
+use super::retries::submit_with_retries;
+use super::{Arguments, EXIT_REFUSED, EXIT_REJECTED};
+use crate::output::{describe_report, open_text_output, print_result};
+use lotus_client::{Client, Outcome};
+use lotus_types::{Action, PartitionId, Symbol};
+use std::process::ExitCode;
+use std::time::Instant;
+
+pub(super) fn print_open_orders(
+    client: &mut Client,
+    symbol: Option<Symbol>,
+    action: Action,
+    arguments: &Arguments,
+) -> anyhow::Result<ExitCode> {
+    let partition_count = client.get_state().get_position().last_report_numbers.len() as u16;
+    let symbols = match symbol {
+        Some(symbol) => vec![symbol],
+        None => (0..partition_count).map(PartitionId).map(Symbol::create_wildcard).collect(),
+    };
+    let mut reports = Vec::new();
+    for symbol in symbols {
+        let outcome = submit_with_retries(client, symbol, action, arguments, Instant::now())?;
+        let (cause, status) = match client.take_listed_orders(outcome) {
+            Ok(listed) => {
+                reports.extend(listed);
+                continue;
+            }
+            Err(Outcome::Report(report)) => (describe_report(&report).0, EXIT_REJECTED),
+            Err(Outcome::Invalid(reason)) => (reason.to_string(), EXIT_REJECTED),
+            Err(Outcome::Refused { reason, .. }) => (reason.to_string(), EXIT_REFUSED),
+            Err(Outcome::Voided) => ("the connection ended".to_owned(), EXIT_REFUSED),
+        };
+        eprintln!("cannot list the orders in {symbol}: {cause}");
+        return Ok(ExitCode::from(status));
+    }
+    for report in &reports {
+        let (text, mut value) = describe_report(report);
+        value["symbol"] = report.symbol.to_string().into();
+        print_result(format!("{} {text}", report.symbol), value)?;
+    }
+    writeln!(open_text_output(), "{} open orders.", reports.len())?;
+    Ok(ExitCode::SUCCESS)
+}
