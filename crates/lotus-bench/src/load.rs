@@ -60,8 +60,8 @@ impl Workers {
             last_sequences.resize(sequences.len(), 0);
             last_sequences.iter_mut().zip(sequences).for_each(|(last, own)| *last = own.max(*last));
         }
-        send_all(&mut self.subscribers, &Instruction::Drain(last_sequences))?;
         wait_for_notices(&mut self.auxiliaries, WORKER_TIMEOUT, check)?;
+        send_all(&mut self.subscribers, &Instruction::Drain(last_sequences))?;
         wait_for_notices(&mut self.subscribers, WORKER_TIMEOUT, check).map(drop)
     }
 }

@@ -14,6 +14,8 @@ use lotus_types::{PartitionId, Symbol};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
+const MAX_TIMELY_DELAY_NS: u64 = 500_000_000;
+
 pub(super) struct Subscriber {
     environment: Environment,
     plan: SubscriberPlan,
@@ -29,8 +31,10 @@ pub(super) struct Subscriber {
     last_sequences: LastSequences,
     /// Symbol indexes with an acknowledged sequence number that has not arrived.
     awaited_sequences: Vec<(usize, u64)>,
-    /// When a message of a measured symbol last arrived, or the drain began.
+    /// When a late message or one of a measured symbol last arrived, or the drain began.
     progress_time: u64,
+    /// Whether the last message of an unmeasured symbol was late, so that more may follow it.
+    is_lagging: bool,
     disconnect_count: u64,
     summary: WorkerSummary,
 }
@@ -52,6 +56,7 @@ impl Subscriber {
             last_sequences: vec![0; environment.symbols.len()],
             awaited_sequences: Vec::new(),
             progress_time: 0,
+            is_lagging: false,
             disconnect_count: 0,
             summary: WorkerSummary::default(),
             environment,
@@ -79,6 +84,12 @@ impl Worker for Subscriber {
                     if let Some(time_ns) = time.checked_sub(self.start_time) {
                         let sequence = message.sequence.0 as u32;
                         self.arrivals.push(FeedArrival { time_ns, symbol_index, sequence });
+                    }
+                } else if self.plan.is_from_start {
+                    // On a cluster that was already running, others may never stop trading.
+                    self.is_lagging = time > message.timestamp.0 + MAX_TIMELY_DELAY_NS;
+                    if self.is_lagging {
+                        self.progress_time = time;
                     }
                 }
             }
@@ -124,7 +135,7 @@ impl Worker for Subscriber {
         self.awaited_sequences.retain(|&(index, sequence)| self.last_sequences[index] < sequence);
         let is_stalled =
             self.source.get_time() > self.progress_time + DRAIN_TIMEOUT.as_nanos() as u64;
-        (self.awaited_sequences.is_empty() || is_stalled).then(Vec::new)
+        ((self.awaited_sequences.is_empty() && !self.is_lagging) || is_stalled).then(Vec::new)
     }
 
     fn send_results(mut self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
