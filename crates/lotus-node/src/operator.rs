@@ -9,6 +9,7 @@ use lotus_runtime::{JobQueue, Waker};
 use lotus_types::{FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 /// An operator's action, which can be repeated without taking effect twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,13 +48,16 @@ impl Node {
         drop(self.root.get_system().spawn_job(JobQueue::Scan, Waker::noop(), scan));
     }
 
-    /// Returns, for each partition that this node leads, the firms whose state is not the default.
-    pub fn list_firm_risks(&self) -> BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>> {
-        let risks = self.list_partitions().into_iter().filter_map(|partition| {
-            partition.read_serving_ledger(|ledger| {
-                (partition.id, ledger.protection.risk.get_firms().clone())
-            })
-        });
-        risks.collect()
+    /// Returns a page of the firms whose state is not the default, if this node leads `partition`.
+    pub fn list_firm_risks(
+        &self,
+        partition: PartitionId,
+        start: Bound<FirmId>,
+    ) -> Option<Vec<(FirmId, FirmRisk)>> {
+        const PAGE_LENGTH: usize = 1024;
+        self.find_partition(partition)?.read_serving_ledger(|ledger| {
+            let firms = ledger.protection.risk.get_firms().range((start, Bound::Unbounded));
+            firms.take(PAGE_LENGTH).map(|(&firm, &risk)| (firm, risk)).collect()
+        })
     }
 }

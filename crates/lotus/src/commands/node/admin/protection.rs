@@ -8,6 +8,7 @@ use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
 use lotus_types::{FirmId, PartitionId};
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
@@ -26,5 +27,20 @@ async fn poll_command(
 async fn list_firm_risks(
     State(api): State<Api>,
 ) -> Answer<BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>>> {
-    api.execute(|running| running.node.list_firm_risks()).await.map(Json)
+    let mut risks = BTreeMap::new();
+    for status in api.execute(|running| running.node.get_status().partitions).await? {
+        let (partition, mut firms, mut start) =
+            (status.partition, BTreeMap::new(), Bound::Unbounded);
+        while let Some(page) =
+            api.execute(move |running| running.node.list_firm_risks(partition, start)).await?
+        {
+            let Some(&(last_firm, _)) = page.last() else {
+                risks.insert(partition, firms);
+                break;
+            };
+            start = Bound::Excluded(last_firm);
+            firms.extend(page);
+        }
+    }
+    Ok(Json(risks))
 }
