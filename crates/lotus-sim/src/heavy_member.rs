@@ -219,7 +219,8 @@ impl Simulation {
 mod tests {
     use super::*;
     use crate::runner::run_simulation;
-    use lotus_types::Liquidity;
+    use lotus_types::{Liquidity, Timestamp, TradingCalendar, Transition, charge_reductions};
+    use std::sync::Arc;
 
     /// Runs `command` without faults, and checks that it had an event for every share.
     fn find_violations(
@@ -247,6 +248,24 @@ mod tests {
             Ok(())
         });
         result.violations
+    }
+
+    /// Plants a loop over the whole book, without a yield, in the process that reads the calendar.
+    #[derive(Debug)]
+    struct UnboundedCalendar;
+
+    impl TradingCalendar for UnboundedCalendar {
+        fn find_next_transition(&self, _: Timestamp) -> Option<(Timestamp, Transition)> {
+            charge_reductions(DEPTH as usize);
+            None
+        }
+    }
+
+    #[test]
+    fn catches_an_activation_that_charges_for_the_whole_book() {
+        let plant_loop = |plan: &mut Plan| plan.market.calendar = Some(Arc::new(UnboundedCalendar));
+        let violations = find_violations(0, HeavyCommand::Sweep, plant_loop).concat();
+        assert!(violations.contains("reductions, above the limit"), "{violations}");
     }
 
     #[test]
