@@ -12,11 +12,18 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is isolated, recovering or draining" }
+      - alert: LotusNodeNotScraped
+        expr: group by (node) (lotus_partition_leader) unless on (node) lotus_node_present
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Node {{ $labels.node }} leads a partition; add it to the targets" }
       - alert: LotusPartitionNotTrading
+        # A leader that is not scraped is judged by its peers.
         # The range keeps the alert firing when no replica of the partition is scraped any more.
         expr: >
           group by (partition) (last_over_time(lotus_partition_trading[1d]))
           unless on (partition) lotus_partition_trading == 1
+          unless on (partition) (lotus_partition_leader unless on (node) lotus_node_present)
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "Partition {{ $labels.partition }} has no leader" }

@@ -9,6 +9,11 @@ tests:
       - { series: 'lotus_partition_trading{partition="0",instance="a"}', values: 1+0x40 0+0x40 }
       - { series: 'lotus_partition_trading{partition="0",instance="b"}', values: 0+0x81 }
       - { series: 'lotus_partition_trading{partition="1",instance="a"}', values: 1+0x40 stale }
+      - { series: 'lotus_node_present{node="0"}', values: 1+0x81 }
+      - { series: 'lotus_partition_leader{partition="0",node="0"}', values: 1+0x81 }
+      # Partition 2 moves to a node that has joined, and keeps trading.
+      - { series: 'lotus_partition_trading{partition="2",instance="a"}', values: 1+0x40 stale }
+      - { series: 'lotus_partition_leader{partition="2",node="7"}', values: _x41 1+0x40 }
       - { series: 'lotus_partition_loss_proven{partition="0"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_partition_lagging_standbys{partition="0"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_stage_duration_seconds_bucket{stage="response",le="0.002048"}', values: 0+100x40 4000+0x40 }
@@ -31,6 +36,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LotusNodeDown"}', value: 1 }
           - { labels: '{alertname="LotusNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="LotusNodeNotScraped"}', value: 1 }
           - { labels: '{alertname="LotusPartitionNotTrading"}', value: 2 }
           - { labels: '{alertname="LotusPartitionLostData"}', value: 1 }
           - { labels: '{alertname="LotusStandbyLagging"}', value: 1 }

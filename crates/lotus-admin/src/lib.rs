@@ -42,7 +42,7 @@ pub use members::{
     ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, TraceView, cancel_order,
     fetch_connections, fetch_open_orders, fetch_traces,
 };
-pub use nodes::{NodeAdministration, discover_nodes, merge_nodes};
+pub use nodes::{NodeAdministration, discover_nodes, merge_nodes, refresh_nodes};
 pub use ports::reserve_addresses;
 pub use protection::{execute_operator_action, fetch_firm_risks};
 pub use reference::{

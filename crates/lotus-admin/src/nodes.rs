@@ -34,6 +34,17 @@ pub fn discover_nodes(config: &ClusterConfig) -> Vec<NodeConfig> {
     )
 }
 
+/// Returns `config` with the nodes according to the first one that answers within `timeout`.
+pub fn refresh_nodes(config: &ClusterConfig, timeout: Duration) -> ClusterConfig {
+    let (receiver, start) = (crate::broadcast::probe_nodes(config), std::time::Instant::now());
+    let receive_answer = || receiver.recv_timeout(timeout.saturating_sub(start.elapsed())).ok();
+    let mut refreshed = config.clone();
+    if let Some(layout) = std::iter::from_fn(receive_answer).find_map(|(_, layout)| layout) {
+        refreshed.nodes = merge_nodes(config, &layout);
+    }
+    refreshed
+}
+
 pub(crate) fn list_members(config: &ClusterConfig, layout: Option<Layout>) -> Vec<NodeConfig> {
     let nodes = layout.map_or_else(|| config.nodes.clone(), |layout| merge_nodes(config, &layout));
     nodes.into_iter().filter(|node| !node.removed).collect()

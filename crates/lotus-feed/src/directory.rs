@@ -3,6 +3,7 @@
 use super::FeedServer;
 use crate::link::NodeReport;
 use lotus_access::Connection;
+use lotus_itch::ADDRESSES_TEXT;
 use lotus_placement::Layout;
 use lotus_protocol::ServerMessage;
 use lotus_types::{NodeId, PartitionId};
@@ -12,6 +13,19 @@ use std::sync::Arc;
 const MAX_ADDRESS_COUNT: usize = 6;
 
 impl FeedServer {
+    /// Returns the text that lists the SoupBinTCP ports, unless the layout still has `sent_version`.
+    pub(super) fn format_new_addresses(&self, sent_version: &mut Option<u64>) -> Option<String> {
+        let report = self.report.borrow();
+        let layout = &report.as_ref()?.layout;
+        if sent_version.replace(layout.version) == Some(layout.version) {
+            return None;
+        }
+        let addresses = (layout.placement.iterate_nodes())
+            .filter(|&node| layout.placement.is_member(node))
+            .filter_map(|node| self.options.address_book.get_addresses(layout, node).itch_address);
+        Some(addresses.fold(ADDRESSES_TEXT.to_owned(), |text, address| format!("{text} {address}")))
+    }
+
     /// Sends the channels whose replicas differ from those in `sent_layout`, and updates that.
     pub(super) fn send_directory(
         &self,

@@ -44,6 +44,8 @@ pub struct FeedOptions {
     pub venue: VenueOptions,
     /// The feed ports of the configured nodes, indexed by node id.
     pub addresses: Vec<SocketAddr>,
+    /// Has the SoupBinTCP ports of all nodes.
+    pub address_book: lotus_access::AddressBook,
     /// Where SoupBinTCP and MoldUDP64 are served, if they are.
     pub itch_address: Option<SocketAddr>,
     /// The MoldUDP64 lines.

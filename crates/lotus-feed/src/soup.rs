@@ -6,7 +6,7 @@ use super::cursor::{Cursor, Wait};
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use lotus_access::Grant;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
-use lotus_itch::{Content, HISTORY_CHANGED_TEXT, SessionName};
+use lotus_itch::{ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, SessionName};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
 use lotus_types::{FirmId, PartitionId};
 use std::convert::Infallible;
@@ -48,6 +48,9 @@ pub(super) struct SoupConnection {
     input_deadline: Time,
     next_heartbeat_time: Time,
     stale_since: Option<Time>,
+    has_requested_addresses: bool,
+    /// The layout version of the last addresses sent.
+    address_version: Option<u64>,
 }
 
 fn send_packet(socket: &Socket, packet: ServerPacket<'_>) {
@@ -77,6 +80,8 @@ impl SoupConnection {
             input_deadline: now + LOGIN_TIMEOUT,
             next_heartbeat_time: now + HEARTBEAT_INTERVAL,
             stale_since: None,
+            has_requested_addresses: false,
+            address_version: None,
         }
     }
 
@@ -100,7 +105,9 @@ impl SoupConnection {
                 result = ClientPacket::decode(&mut remaining).map(|packet| match packet? {
                     ClientPacket::Login(login) => Some(ClientPacket::Login(login)),
                     ClientPacket::Logout => Some(ClientPacket::Logout),
-                    ClientPacket::Heartbeat | ClientPacket::Debug(_) => {
+                    ClientPacket::Heartbeat => Some(ClientPacket::Heartbeat),
+                    ClientPacket::Debug(text) => {
+                        self.has_requested_addresses |= text == ADDRESSES_TEXT.as_bytes();
                         Some(ClientPacket::Heartbeat)
                     }
                 });
@@ -132,6 +139,7 @@ impl SoupConnection {
         self.firm = firm.ok_or(RejectReason::NotAuthorized)?;
         self.grant = Some(logins.create_grant(session));
         self.socket.set_authenticated(session.0);
+        self.send_addresses();
         // Of several channels none is the default, because it would pass for the whole market.
         let has_one_channel = self.server.options.partition_count == 1;
         let name = match has_one_channel && login.session.trim_ascii().is_empty() {
@@ -143,6 +151,15 @@ impl SoupConnection {
         let cursor = Cursor::new(&self.server, channel, name.content.into(), context.get_waker());
         self.subscription = Some((cursor, Phase::Starting { name, sequence: login.sequence }));
         Ok(())
+    }
+
+    fn send_addresses(&mut self) {
+        if self.has_requested_addresses
+            && self.grant.is_some()
+            && let Some(text) = self.server.format_new_addresses(&mut self.address_version)
+        {
+            send_packet(&self.socket, ServerPacket::Debug(text.as_bytes()));
+        }
     }
 
     /// Accepts the login, unless this node cannot serve its session.
@@ -270,6 +287,7 @@ impl Process for SoupConnection {
         let now = context.get_time();
         if now >= self.next_heartbeat_time {
             self.server.receive_report();
+            self.send_addresses();
         }
         let mut has_more = self.read_packets(context)?;
         if self.backpressure.poll_capacity(&self.socket, now) {

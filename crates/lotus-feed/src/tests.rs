@@ -30,6 +30,10 @@ impl Fixture {
         let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
         let link = FeedLink {
             options: FeedOptions {
+                address_book: lotus_access::AddressBook {
+                    configured_nodes: Vec::new(),
+                    parse_description: |_| None,
+                },
                 node: NodeId(0),
                 partition_count: 1,
                 venue: VenueOptions { ring_capacity: RING_CAPACITY, ..VenueOptions::default() },

@@ -74,6 +74,10 @@ impl Field for SessionName {
     }
 }
 
+/// The text of the SoupBinTCP debug packet with which a client asks for the nodes' addresses, and the
+/// first word of the debug packets that list them, separated by spaces.
+pub const ADDRESSES_TEXT: &str = "addresses";
+
 /// The text of the SoupBinTCP debug packet that precedes the refusal of a position at or after a fork.
 pub const HISTORY_CHANGED_TEXT: &str =
     "history changed: a restore or a forced recovery has truncated this session";

@@ -84,7 +84,15 @@ impl Node {
             address_book.get_addresses(&control.get_layout(), node);
         let (feed_publisher, feed_link) = FeedPublisher::start(
             root,
-            FeedOptions { node, partition_count, venue, addresses, itch_address, mold },
+            FeedOptions {
+                node,
+                partition_count,
+                venue,
+                addresses,
+                address_book: address_book.clone(),
+                itch_address,
+                mold,
+            },
             feed_waker,
             (peers.clone(), control.clone(), logins.clone(), partitions.clone()),
         );

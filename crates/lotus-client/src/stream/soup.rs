@@ -5,7 +5,9 @@ use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
 use crate::{Command, ConnectionId, Credentials, StateMachine, TlsOptions};
 use lotus_itch::soup::{ClientPacket, Login, Password, RejectReason, ServerPacket, Username};
-use lotus_itch::{Content, HISTORY_CHANGED_TEXT, Message, SessionName, SnapshotEnd};
+use lotus_itch::{
+    ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, Message, SessionName, SnapshotEnd,
+};
 use rand::SeedableRng;
 use std::io;
 use std::net::SocketAddr;
@@ -17,7 +19,8 @@ const MAX_BACKOFF: u64 = 500 * MILLISECOND;
 /// Settings of a [`SoupReceiver`].
 #[derive(Clone, Debug)]
 pub struct SoupOptions {
-    /// The `itch_address` of each node. They are tried in turn until one has the channel.
+    /// The `itch_address` of some nodes; the venue tells the others. They are tried in turn until
+    /// one has the channel.
     pub addresses: Vec<SocketAddr>,
     /// The login's username.
     pub username: Username,
@@ -116,7 +119,10 @@ impl SoupReceiver {
         let StreamPosition { session, sequence } = self.next_position;
         let login = Login { username, password, session: session.to_bytes(), sequence };
         let id = self.commands.connect(self.options.addresses[self.address_index]);
-        self.commands.send_with(id, |output| ClientPacket::Login(login).encode(output));
+        self.commands.send_with(id, |output| {
+            ClientPacket::Debug(ADDRESSES_TEXT.as_bytes()).encode(output);
+            ClientPacket::Login(login).encode(output);
+        });
         self.phase = Phase::Connected(Link {
             id,
             start_time: now,
@@ -162,7 +168,15 @@ impl SoupReceiver {
     ) -> Result<(), LinkEnd> {
         let silence_timeout = self.start_silence_timeout(now);
         let address = self.options.addresses[self.address_index];
-        let Self { phase: Phase::Connected(link), next_position, has_started, .. } = self else {
+        let Self {
+            phase: Phase::Connected(link),
+            next_position,
+            has_started,
+            options,
+            address_index,
+            ..
+        } = self
+        else {
             return Ok(());
         };
         link.silence_timeout = silence_timeout;
@@ -174,9 +188,12 @@ impl SoupReceiver {
                     events.push(StreamEvent::HistoryChanged(next_position.session));
                     return Err(LinkEnd::Refused);
                 }
-                (_, ServerPacket::Debug(text)) => {
-                    events.push(StreamEvent::Warning(address, text.escape_ascii().to_string()));
-                }
+                (_, ServerPacket::Debug(text)) => match parse_addresses(text) {
+                    Some(listed) => adopt_addresses(&mut options.addresses, address_index, listed),
+                    None => {
+                        events.push(StreamEvent::Warning(address, text.escape_ascii().to_string()))
+                    }
+                },
                 (false, ServerPacket::LoginAccepted { session, sequence }) => {
                     *next_position = resolve_position(*next_position, session, sequence)?;
                     link.is_accepted = true;
@@ -215,6 +232,19 @@ impl SoupReceiver {
             }
         }
         Ok(())
+    }
+}
+
+fn parse_addresses(text: &[u8]) -> Option<Vec<SocketAddr>> {
+    let words = std::str::from_utf8(text).ok()?.strip_prefix(ADDRESSES_TEXT)?.split_whitespace();
+    words.map(|word| word.parse().ok()).collect()
+}
+
+/// Replaces `addresses` by the venue's list. That lacks the address in use, and is ignored, if the
+/// client reaches the venue through a proxy or address translation.
+fn adopt_addresses(addresses: &mut Vec<SocketAddr>, index: &mut usize, listed: Vec<SocketAddr>) {
+    if let Some(new_index) = listed.iter().position(|&address| address == addresses[*index]) {
+        (*addresses, *index) = (listed, new_index);
     }
 }
 

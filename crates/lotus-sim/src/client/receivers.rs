@@ -24,8 +24,9 @@ impl Receivers {
     pub fn new(plan: &Plan, market_data: MarketDataPlan, network: &mut Network) -> Self {
         let (host, mut random) = (plan.get_receiver_host(), Random::new(market_data.seed));
         network.set_datagram_faults(market_data.faults, random.fork());
+        // The receivers must learn the nodes that join later.
         let addresses =
-            (0..plan.nodes.len()).map(|node| get_address(node, Service::Itch)).collect();
+            (0..plan.get_founder_count()).map(|node| get_address(node, Service::Itch)).collect();
         let credentials = Credentials { session: SessionId(0), secret: SECRET };
         let soup_options = SoupOptions::new(addresses, credentials).expect("the login is valid");
         let lines = plan.create_mold_options();

@@ -4,6 +4,7 @@ use super::administration::restart_nodes;
 use super::scenarios::create_kill;
 use crate::administration::{AdminAction, add_spare_node};
 use crate::fault::{Fault, list_two_way_links};
+use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, Service, get_address};
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
@@ -123,6 +124,23 @@ fn misses_under_two_percent_of_one_second_when_the_gateways_of_a_zone_fail() {
 }
 
 #[test]
+fn leaves_a_gateway_whose_links_are_slow_within_100_ms() {
+    run_gateways(
+        4,
+        |_| {},
+        |simulation| {
+            let links = list_two_way_links(&[FIRST_GATEWAY], &[0, 1, 2]);
+            let fault = Fault::Delay { links, delay: 10 * MILLISECOND };
+            simulation.start_fault(&fault);
+            assert!(count_misses(simulation, 100 * MILLISECOND)? > 0);
+            assert_eq!(count_misses(simulation, SECOND)?, 0);
+            simulation.end_fault(&fault);
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn keeps_the_sessions_in_place_while_every_gateway_stalls() {
     run_gateways(
         4,
@@ -200,9 +218,10 @@ fn gives_a_fix_session_every_outcome_before_a_planned_logout() {
 }
 
 #[test]
-fn follows_the_venue_to_gateways_that_the_sessions_were_never_given() {
+fn follows_the_venue_to_nodes_that_sessions_and_itch_subscribers_were_never_given() {
     let add_spare_nodes = |plan: &mut Plan| {
         plan.member_count = 30;
+        plan.market_data = Some(MarketDataPlan { faults: Default::default(), seed: 0 });
         plan.nodes.iter_mut().for_each(|node| node.is_gateway = true);
         (0..6).for_each(|index| add_spare_node(plan, index % 3));
     };

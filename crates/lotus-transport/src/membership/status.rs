@@ -20,6 +20,8 @@ pub struct MembershipStatus {
     pub last_refusal: Option<String>,
     /// One entry for each other node, in id order.
     pub links: Vec<LinkStatus>,
+    /// The node that claims to lead each group, indexed by group id.
+    pub leaders: Vec<Option<NodeId>>,
 }
 
 /// The state of the link to one peer.
@@ -60,6 +62,9 @@ impl Peers {
             is_isolated: self.is_isolated(),
             suspicion_count: view.suspicion_count,
             last_refusal: view.last_refusal.as_ref().map(ToString::to_string),
+            leaders: (self.get_placement().iterate_groups())
+                .map(|group| Some(self.get_leader(group)?.0))
+                .collect(),
             links: self.iterate_remote_nodes().map(|node| self.get_link_status(node)).collect(),
         }
     }

@@ -3,7 +3,7 @@
 use super::parse_seconds;
 use crate::commands::UsageError;
 use anyhow::Context;
-use lotus_admin::load_cluster_config;
+use lotus_admin::{load_cluster_config, refresh_nodes};
 use lotus_client::{Credentials, InstrumentSnapshot, Subscriber, SubscriberOptions, TlsOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{SessionId, Symbol};
@@ -13,6 +13,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const SECRET_VARIABLE: &str = "LOTUS_SECRET";
+/// How long `--dir` waits for the current node list before it uses that of its cluster file.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -60,7 +62,8 @@ impl ConnectionArguments {
                 .extend(resolved.with_context(|| format!("cannot resolve --address {text:?}"))?);
         }
         if addresses.is_empty() {
-            addresses.extend(config.iter().flat_map(list_addresses));
+            let current = config.as_ref().map(|config| refresh_nodes(config, DISCOVERY_TIMEOUT));
+            addresses.extend(current.iter().flat_map(list_addresses));
         }
         if addresses.is_empty() {
             return Err(UsageError("pass --dir, or --address and --session".into()).into());

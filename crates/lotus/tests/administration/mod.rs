@@ -143,6 +143,9 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
     let machine = LocalCluster::open(&cluster.get_path("machine")).unwrap();
     let machine = machine.with_executable(LOTUS);
     machine.start_node(3).unwrap();
+    // The operator's cluster file does not have the node.
+    let itch_address = machine.get_config().nodes[3].itch_address.unwrap().to_string();
+    assert!(cluster.run_command("feed --dir cluster --print-login").contains(&itch_address));
 
     cluster.run_under_load(&format_load(3), || {
         cluster.wait_until(|status| {

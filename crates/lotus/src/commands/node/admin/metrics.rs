@@ -191,6 +191,17 @@ impl Scrape {
                 metric.encode_family(&[("partition", status.partition.0)])?.encode_gauge(&value)?;
             }
         }
+        let (name, help) = ("node_present", "1, with the id of this node");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        metric.encode_family(&[("node", self.status.node.0)])?.encode_gauge(&1_u64)?;
+        let (name, help) = ("partition_leader", "1 for the node that this one sees as the leader");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for (partition, leader) in (0..).zip(&self.status.membership.leaders) {
+            let Some(leader) = leader else { continue };
+            metric
+                .encode_family(&[("partition", partition), ("node", leader.0)])?
+                .encode_gauge(&1_u64)?;
+        }
         let (name, help) = ("peer_round_trip_seconds", "The smoothed round trip to a peer");
         let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         for link in &self.status.membership.links {
