@@ -143,10 +143,12 @@ impl Liveness {
     }
 
     fn watch_for_silence(&mut self, now: u64) {
-        let timeout_ns =
-            SilenceDetector::compute_timeout(self.order_deadline_ns, self.round_trip_ns);
-        // A longer response timeout stands for a network with more jitter than one exchange shows.
-        self.silence.await_response(now, timeout_ns.max(self.response_timeout_ns / 13));
+        let timeout_ns = SilenceDetector::compute_timeout(
+            self.order_deadline_ns,
+            self.round_trip_ns,
+            self.response_timeout_ns,
+        );
+        self.silence.await_response(now, timeout_ns);
     }
 
     fn await_if_idle(&mut self, now: u64, awaited: Awaited) {

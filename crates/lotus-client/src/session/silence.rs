@@ -20,8 +20,17 @@ pub(super) struct SilenceDetector {
 }
 
 impl SilenceDetector {
-    pub fn compute_timeout(order_deadline_ns: u64, round_trip_ns: u64) -> u64 {
-        (2 * order_deadline_ns + 2 * round_trip_ns + MARGIN_NS) / (STEP_COUNT - 1) * STEP_COUNT
+    /// `response_timeout_ns` includes two order deadlines. The result ends before it even if those
+    /// are long, and grows with it, since a network can have more jitter than one exchange shows.
+    pub fn compute_timeout(
+        order_deadline_ns: u64,
+        round_trip_ns: u64,
+        response_timeout_ns: u64,
+    ) -> u64 {
+        let bound_ns = 2 * order_deadline_ns + 2 * round_trip_ns + MARGIN_NS;
+        let slack_ns = response_timeout_ns.saturating_sub(2 * order_deadline_ns);
+        let first_step_ns = (bound_ns / (STEP_COUNT - 1)).min(slack_ns / 2);
+        (bound_ns + first_step_ns).max(slack_ns / 12)
     }
 
     pub fn get_deadline(&self) -> u64 {

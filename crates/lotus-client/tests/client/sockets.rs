@@ -227,3 +227,54 @@ fn counts_the_wait_for_a_login_against_the_lifetime() {
     let ClientMessage::Request { expiry, .. } = requests.recv().unwrap() else { unreachable!() };
     assert!(Duration::from_nanos(expiry).abs_diff(lifetime) < delay / 2, "expiry is {expiry}");
 }
+
+#[test]
+fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway_silent() {
+    const SESSION_COUNT: usize = 100;
+    // The gateways answer only logins. With these limits no idle session sends a heartbeat.
+    let gateways = [(); 2].map(|()| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let respond = move |message| match message {
+            ClientMessage::Login { .. } => {
+                let accepted = ServerMessage::LoginAccepted {
+                    firm: lotus_types::FirmId(1),
+                    partition_count: PARTITION_COUNT,
+                    gateway_time: 0,
+                    order_deadline_ns: 500 * MILLISECOND,
+                    heartbeat_interval_ms: u32::MAX,
+                };
+                vec![accepted, create_replay_complete(0, 0, 0)]
+            }
+            _ => Vec::new(),
+        };
+        thread::spawn(move || {
+            for stream in listener.incoming().take(SESSION_COUNT) {
+                thread::spawn(move || serve_connection(stream?, respond));
+            }
+        });
+        address
+    });
+    let mut poller = Poller::new().unwrap();
+    let poll_until = |poller: &mut Poller<SessionState>, count: usize, gateway: SocketAddr| {
+        let deadline = poller.get_time() + TIMEOUT.as_nanos() as u64;
+        let is_ready =
+            |state: &SessionState| state.is_logged_in() && state.get_gateway() == gateway;
+        while !(0..count).all(|index| is_ready(poller.get(index))) {
+            assert!(poller.get_time() < deadline, "not every session is at {gateway}");
+            poller.poll(Duration::from_millis(1), |_, _, _| {}).unwrap();
+        }
+    };
+    for index in 0..SESSION_COUNT {
+        let (options, now) = (SessionOptions::new(gateways, CREDENTIALS), poller.get_time());
+        let options = SessionOptions { login_timeout: TIMEOUT, ..options };
+        poller.add(SessionState::new(options, None, now, WALL_TIME));
+        poller.get_mut(index).connect(now);
+        poll_until(&mut poller, index + 1, gateways[0]);
+    }
+
+    let now = poller.get_time();
+    poller.get_mut(0).send(now, get_symbol(0), ORDER).unwrap();
+
+    poll_until(&mut poller, SESSION_COUNT, gateways[1]);
+}

@@ -12,7 +12,7 @@ use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_journal::StoreOptions;
 use lotus_node::Node;
-use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
+use lotus_types::{Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
 
 /// The first three nodes only match, so that no fault of a gateway causes an election.
 const FIRST_GATEWAY: HostIndex = 3;
@@ -57,7 +57,7 @@ fn count_misses(simulation: &mut Simulation, duration: u64) -> Result<usize, Vec
     let (mut random, request_count) = (Random::new(simulation.now), duration / REQUEST_INTERVAL);
     simulation.members.iter_mut().for_each(|member| member.latencies.clear());
     for _ in 0..request_count {
-        let symbol = simulation.plan.instruments[0].symbol;
+        let symbol = random.choose(&simulation.plan.instruments).symbol;
         let order = Action::New {
             order_id: OrderId(simulation.now),
             side: Side::Buy,
@@ -85,11 +85,23 @@ fn count_sessions(simulation: &Simulation, node: HostIndex) -> usize {
     members.filter(|member| member.get_gateway().ip() == address.ip()).count()
 }
 
-fn check_faults(nodes: &[HostIndex], max_missed_percent: f64) {
+/// Makes each of the 16 nodes a gateway and the leader of one partition.
+fn combine_roles(plan: &mut Plan) {
+    plan.nodes.iter_mut().for_each(|node| (node.is_matching, node.is_gateway) = (true, true));
+    (plan.partition_count, plan.probe_symbols) = (16, list_probe_symbols(16));
+    let create_instrument = |partition| {
+        let mut symbols = (0..).map(|index| format!("S{index}").parse().unwrap());
+        let symbol = symbols.find(|&symbol| plan.get_partition(symbol) == partition).unwrap();
+        Instrument { symbol, ..plan.instruments[0] }
+    };
+    plan.instruments = plan.iterate_partitions().map(create_instrument).collect();
+}
+
+fn check_faults(nodes: &[HostIndex], has_leaders: bool, max_missed_percent: f64) {
     for fault_index in 0..3 {
         run_gateways(
-            16,
-            |_| {},
+            if has_leaders { 13 } else { 16 },
+            if has_leaders { combine_roles } else { |_: &mut Plan| {} },
             |simulation| {
                 let others = Vec::from_iter(
                     (0..simulation.plan.get_host_count()).filter(|host| !nodes.contains(host)),
@@ -115,12 +127,22 @@ fn check_faults(nodes: &[HostIndex], max_missed_percent: f64) {
 
 #[test]
 fn misses_under_half_a_percent_of_one_second_when_one_of_sixteen_gateways_fails() {
-    check_faults(&[FIRST_GATEWAY], 0.5);
+    check_faults(&[FIRST_GATEWAY], false, 0.5);
 }
 
 #[test]
 fn misses_under_two_percent_of_one_second_when_the_gateways_of_a_zone_fail() {
-    check_faults(&Vec::from_iter((FIRST_GATEWAY..FIRST_GATEWAY + 16).step_by(3)), 2.0);
+    check_faults(&Vec::from_iter((FIRST_GATEWAY..FIRST_GATEWAY + 16).step_by(3)), false, 2.0);
+}
+
+#[test]
+fn misses_under_one_percent_of_one_second_when_one_of_sixteen_nodes_fails() {
+    check_faults(&[3], true, 1.0);
+}
+
+#[test]
+fn misses_under_three_percent_of_one_second_when_a_zone_fails() {
+    check_faults(&Vec::from_iter((0..16).step_by(3)), true, 3.0);
 }
 
 #[test]

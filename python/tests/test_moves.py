@@ -1,0 +1,99 @@
+"""When sessions change gateways, against mock gateways in the test's own event loop."""
+
+import asyncio
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
+
+import pytest
+
+from lotus_exchange import ConnectionOptions, Credentials, Session, Side, Voided, messages
+from lotus_exchange.codec import encode_message, take_message
+
+
+class MockGateway:
+    def __init__(self):
+        self.is_silent = self.is_refusing = False
+        self.writers = {}
+
+    async def serve_connection(self, reader, writer):
+        buffer = bytearray()
+        with closing(writer), suppress(ConnectionError):
+            while data := await reader.read(1 << 16):
+                buffer += data
+                while not self.is_silent and (message := take_message(buffer)):
+                    writer.write(b"".join(map(encode_message, self.list_answers(message, writer))))
+
+    def list_answers(self, message, writer):
+        match message:
+            case messages.Login():
+                self.writers[message.session] = writer
+                yield messages.LoginAccepted(
+                    gateway_time=0,
+                    order_deadline_ns=5_000_000,
+                    heartbeat_interval_ms=10_000,
+                    firm=1,
+                    partition_count=1,
+                )
+                yield messages.ReplayComplete(
+                    last_report_number=0, highest_request_id=0, partition=0
+                )
+            case messages.Probe() | messages.HeartbeatRequest():
+                yield messages.Heartbeat(
+                    client_time=getattr(message, "client_time", 0), gateway_time=0
+                )
+            case messages.Cancel() if self.is_refusing:
+                reason = messages.RefuseReason.UNAVAILABLE
+                yield messages.Refused(
+                    request_id=message.request_id, retry_after_us=0, reason=reason
+                )
+            case messages.Cancel():
+                reason = messages.RejectReason.UNKNOWN_SYMBOL
+                yield messages.Invalid(request_id=message.request_id, reason=reason)
+            case messages.LogoutRequest():
+                yield messages.Logout(value=0, reason=messages.LogoutReason.REQUESTED, text="")
+
+
+@asynccontextmanager
+async def start_sessions():
+    """Yields two gateways, and the sessions 0, 2 and 4, which start at the first."""
+    async with AsyncExitStack() as stack:
+        gateways, addresses, sessions = [MockGateway(), MockGateway()], [], []
+        for gateway in gateways:
+            server = await asyncio.start_server(gateway.serve_connection, "127.0.0.1")
+            stack.callback(server.close)
+            addresses.append(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        for session in (0, 2, 4):
+            options = ConnectionOptions(addresses, Credentials(session, "00" * 32), login_timeout=5)
+            sessions.append(await stack.enter_async_context(Session(options)))
+        yield gateways, sessions
+
+
+async def submit_request(session):
+    return type(await session.cancel_order("AAPL", Side.BUY, 1))
+
+
+async def wait_for_login(gateway, session):
+    while session not in gateway.writers:
+        await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize("fault", ["is_silent", "is_refusing"])
+async def test_sends_no_request_to_a_gateway_that_another_session_has_found_failed(fault):
+    async with start_sessions() as (gateways, sessions):
+        setattr(gateways[0], fault, True)
+        assert await submit_request(sessions[0]) in (Voided, messages.Refused)
+        while await submit_request(sessions[0]) is not messages.Invalid:
+            await asyncio.sleep(0.005)
+
+        assert await submit_request(sessions[1]) is messages.Invalid
+        if fault == "is_silent":
+            await wait_for_login(gateways[1], 4)
+
+
+async def test_loses_no_request_in_a_planned_move():
+    async with start_sessions() as (gateways, sessions):
+        gateways[0].writers[0].write(encode_message(messages.MoveRequest()))
+        while 0 not in gateways[1].writers:
+            assert await submit_request(sessions[0]) is messages.Invalid
+
+        assert await submit_request(sessions[1]) is messages.Invalid
+        assert list(gateways[1].writers) == [0]
