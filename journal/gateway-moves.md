@@ -42,7 +42,10 @@ second. It charges little CPU time for a login, so it shows the logic and not th
 | a zone of six | 2.25% | 0 | 0.8% | 0 |
 
 **Wrong guess:** that the suspicion always precedes the response timeout. With a deadline of 500 ms it did not, and nothing was
-shared. The test on real sockets found that.
+shared.
+
+**Wrong guess:** that a changed `GatewayList` can wait for the next heartbeat. In a simulated run every known gateway was removed or
+stopped within that interval. The gateway now sends it at once, to 8,000 sessions per second.
 
 On real processes the host was too busy for latencies, so these are counts from single runs: 6 nodes, 6,000 sessions, 12,000
 requests per second, a deadline of 20 ms. Each cell has the requests that were voided, plus those that found their session disconnected.

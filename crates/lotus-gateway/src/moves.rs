@@ -21,6 +21,8 @@ use std::time::Duration;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const BATCH_COUNT: usize = 700;
 const MAX_BATCH_LENGTH: usize = 32;
+/// Sessions that get a changed `GatewayList` in one `BATCH_INTERVAL`.
+const LISTING_BATCH_LENGTH: usize = 8;
 /// Times from the start of a session's move. At the first its orders are refused, so that its
 /// requests in flight end. At the second it is logged out regardless.
 const CLOSING_DELAY: Duration = Duration::from_millis(250);
@@ -42,6 +44,10 @@ pub(super) struct Mover {
     /// Each with the start of its move. They are checked in rotation.
     moving_sessions: VecDeque<(SessionId, Time)>,
     next_batch_time: Time,
+    /// The sessions that may lack the `GatewayList` with `listing_revision`.
+    unnotified_sessions: Vec<SessionId>,
+    listing_revision: u32,
+    next_listing_time: Time,
 }
 
 impl Mover {
@@ -53,6 +59,9 @@ impl Mover {
             batch_length,
             moving_sessions,
             next_batch_time: Time::ZERO,
+            unnotified_sessions: Vec::new(),
+            listing_revision: 0,
+            next_listing_time: Time::ZERO,
         }
     }
 
@@ -71,6 +80,28 @@ impl Mover {
             });
         }
         is_logged_in
+    }
+
+    fn distribute_listing(&mut self, context: &mut Context<Self>) {
+        let (now, mut listing) = (context.get_time(), self.gateway.listing.borrow_mut());
+        listing.refresh_message(&self.gateway);
+        if std::mem::replace(&mut self.listing_revision, listing.revision) != listing.revision {
+            self.unnotified_sessions = self.gateway.directory.borrow().keys().copied().collect();
+        }
+        drop(listing);
+        if now >= self.next_listing_time {
+            self.next_listing_time = now + BATCH_INTERVAL;
+            let start_index = self.unnotified_sessions.len().saturating_sub(LISTING_BATCH_LENGTH);
+            for session in self.unnotified_sessions.split_off(start_index) {
+                self.call_member(session, |member| {
+                    member.update_gateway_list();
+                    Ok(())
+                });
+            }
+        }
+        if !self.unnotified_sessions.is_empty() {
+            context.set_timer(self.next_listing_time);
+        }
     }
 
     fn log_out_batch(&mut self) {
@@ -107,6 +138,7 @@ impl Process for Mover {
     type Message = Infallible;
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.distribute_listing(context);
         let (peers, now) = (&self.gateway.peers, context.get_time());
         if !peers.should_move_clients() {
             self.unstarted_sessions.clear();

@@ -235,22 +235,23 @@ fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway
     let gateways = [(); 2].map(|()| {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let respond = move |message| match message {
-            ClientMessage::Login { .. } => {
-                let accepted = ServerMessage::LoginAccepted {
-                    firm: lotus_types::FirmId(1),
-                    partition_count: PARTITION_COUNT,
-                    gateway_time: 0,
-                    order_deadline_ns: 500 * MILLISECOND,
-                    heartbeat_interval_ms: u32::MAX,
-                };
-                vec![accepted, create_replay_complete(0, 0, 0)]
-            }
-            _ => Vec::new(),
-        };
+        let mut output = Vec::new();
+        ServerMessage::LoginAccepted {
+            firm: lotus_types::FirmId(1),
+            partition_count: PARTITION_COUNT,
+            gateway_time: 0,
+            order_deadline_ns: 500 * MILLISECOND,
+            heartbeat_interval_ms: u32::MAX,
+        }
+        .encode(&mut output);
+        create_replay_complete(0, 0, 0).encode(&mut output);
         thread::spawn(move || {
             for stream in listener.incoming().take(SESSION_COUNT) {
-                thread::spawn(move || serve_connection(stream?, respond));
+                let (mut stream, output) = (stream.unwrap(), output.clone());
+                thread::spawn(move || {
+                    stream.write_all(&output)?;
+                    std::io::copy(&mut stream, &mut std::io::sink())
+                });
             }
         });
         address
