@@ -28,6 +28,7 @@ Counts are reliable; times show only orders of magnitude.
 
 The book is just deeper than the limit of an activation, 8,200 shares, so any loop that charges for it and does not
 yield fails. Such a seed needs large windows and rare snapshots, so only 2% of the seeds get one.
+With the yield removed from the applier, all six commands failed, at 16,482 to 32,713 reductions.
 
 ## Wrong guesses
 
