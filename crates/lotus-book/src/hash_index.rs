@@ -12,7 +12,7 @@ use wide::u32x8;
 
 const LANE_COUNT: usize = 7;
 /// Mean number of entries per bucket above which a bucket is split. Few then overflow.
-const BUCKET_LOAD: usize = 3;
+const BUCKET_LOAD: usize = 2;
 const VACANT: u32 = 0;
 /// Set in every stored hash, which makes it differ from [`VACANT`].
 const OCCUPIED_BIT: u32 = 1 << 31;
@@ -198,21 +198,26 @@ impl HashIndex {
 
     #[cold]
     fn split_bucket(&mut self) {
-        let new_index = self.buckets.insert(Bucket::EMPTY);
+        let new_index = self.buckets.get_slot_count() as u32;
         self.bucket_mask = (new_index + 1).next_power_of_two() - 1;
-        let source = &mut self.buckets[new_index & (self.bucket_mask >> 1)];
-        let mut bucket = std::mem::replace(source, Bucket::EMPTY);
-        loop {
+        let source_index = new_index & (self.bucket_mask >> 1);
+        let source = &mut self.buckets[source_index];
+        let mut next = std::mem::replace(&mut source.next, NIL);
+        let (hashes, bit) =
+            (u32x8::from_array(source.hashes), u32x8::splat(new_index ^ source_index));
+        let moved_hashes = hashes & (hashes & bit).simd_eq(bit);
+        let target = Bucket { hashes: moved_hashes.to_array(), slots: source.slots, next: NIL };
+        source.hashes = (hashes ^ moved_hashes).to_array();
+        self.buckets.insert(target);
+        self.buckets.prefetch_slot(source_index + 1);
+        while next != NIL {
+            let bucket = self.overflow_buckets[next];
+            self.overflow_buckets.remove(next);
             let entries = bucket.hashes.into_iter().zip(bucket.slots);
             for (hash, slot) in entries.filter(|&(hash, _)| hash != VACANT) {
                 self.insert_entry(hash, slot);
             }
-            let next = bucket.next;
-            if next == NIL {
-                return;
-            }
-            bucket = self.overflow_buckets[next];
-            self.overflow_buckets.remove(next);
+            next = bucket.next;
         }
     }
 }

@@ -72,20 +72,47 @@ impl PrefetchBatch {
             *list = owners.session_index.guess_slot(*list);
             owners.lists.prefetch_slot(*list);
         }
-        self.removals.retain(|&slot| slot != NIL && pool.prefetch_neighbours(slot));
-        self.insertions.retain_mut(|insertion| {
-            if insertion.list != NIL {
-                orders.prefetch_slot(owners.lists[insertion.list].tail);
-            }
-            pool.prefetch_path(insertion)
-        });
-        for slot in self.removals.drain(..) {
+        let removals = retain_items(
+            &mut self.removals,
+            #[inline(always)]
+            |&mut slot| slot != NIL && pool.prefetch_neighbours(slot),
+        );
+        let mut insertions = retain_items(
+            &mut self.insertions,
+            #[inline(always)]
+            |insertion| {
+                if insertion.list != NIL {
+                    orders.prefetch_slot(owners.lists[insertion.list].tail);
+                }
+                pool.prefetch_path(insertion)
+            },
+        );
+        for &mut slot in removals {
             levels.prefetch_level_removal(orders[slot].level);
         }
-        while !self.insertions.is_empty() {
-            self.insertions.retain_mut(|insertion| pool.prefetch_path(insertion));
+        while !insertions.is_empty() {
+            insertions = retain_items(
+                insertions,
+                #[inline(always)]
+                |insertion| pool.prefetch_path(insertion),
+            );
         }
+        self.removals.clear();
+        self.insertions.clear();
     }
+}
+
+/// Like `Vec::retain_mut`, but without a branch on the unpredictable result of `should_retain`.
+#[inline(always)]
+fn retain_items<T: Copy>(items: &mut [T], should_retain: impl Fn(&mut T) -> bool) -> &mut [T] {
+    let mut length = 0;
+    for index in 0..items.len() {
+        let mut item = items[index];
+        let is_retained = should_retain(&mut item);
+        items[length] = item;
+        length += usize::from(is_retained);
+    }
+    &mut items[..length]
 }
 
 impl OrderPool {

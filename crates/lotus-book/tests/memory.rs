@@ -31,7 +31,7 @@ fn apply_actions(
 }
 
 #[test]
-fn takes_under_288_bytes_per_order_with_one_level_and_one_branch_each() {
+fn takes_under_300_bytes_per_order_with_one_level_and_one_branch_each() {
     // One bit per hexadecimal digit makes every branch binary, as far as 12 digits allow.
     let spread_bits = |id: u64| (0..12).map(|bit| (id >> bit & 1) << (4 * bit)).sum::<u64>();
     let get_price = |id: u64| ((id >> 12) + 1) << 46 | spread_bits(id);
@@ -42,7 +42,7 @@ fn takes_under_288_bytes_per_order_with_one_level_and_one_branch_each() {
     for id in 0..DEEP_ORDER_COUNT {
         total_bytes += apply_actions(&mut book, [create_offer(id, get_price(id))].into_iter()).0;
         // The constant covers the unused part of the latest chunks.
-        let limit = 288 * (id as i64 + 1) + (256 << 10);
+        let limit = 300 * (id as i64 + 1) + (256 << 10);
         assert!(total_bytes < limit, "{total_bytes} bytes for {} orders", id + 1);
     }
 }

@@ -89,7 +89,11 @@ fn create_replay() -> Replay {
                 .into(),
         )
     });
-    let setup = listings.chain([Command::Fence { gateway, nonce: 1 }]).chain(attaches);
+    let limits =
+        RiskLimits { max_order_notional: u64::MAX, max_open_orders: 1 << 30, ..Default::default() };
+    let limits = Command::Protection(ProtectionCommand::SetDefaultLimits(limits));
+    let setup = [Command::StartFormat2, limits, Command::Fence { gateway, nonce: 1 }];
+    let setup = setup.into_iter().chain(listings).chain(attaches);
     apply_entries(&mut replay, &mut Sink::default(), &[encode_entry(setup)]);
     replay
 }

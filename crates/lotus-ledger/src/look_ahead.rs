@@ -52,7 +52,10 @@ impl Batch {
             (header, items) = decode_sequence(data).map(|(header, items)| (Some(header), items))?;
         }
         while self.commands.len() < PREFETCH_BATCH_LENGTH
-            && items.visit_next(|command| self.commands.push(command))?
+            && items.visit_next(
+                #[inline(always)]
+                |command| self.commands.push(command),
+            )?
         {}
         self.remaining_length = items.get_remaining_length();
         let entry_length = (self.remaining_length == 0).then_some(data.len());

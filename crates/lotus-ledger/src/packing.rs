@@ -16,6 +16,8 @@ pub(crate) const PACKED_TAG: u8 = 0xff;
 /// The tag and this many lengths fill one `u64`.
 const MAX_FIELD_COUNT: usize = 14;
 const WINDOW_LENGTH: usize = 8 * (1 + MAX_FIELD_COUNT);
+/// Exceeds the offset of every field. Reducing offsets modulo this removes their bounds checks.
+const OFFSET_LIMIT: usize = WINDOW_LENGTH.next_power_of_two();
 
 /// Appends the tag, the lengths and the significant bytes of `fields` to `output`.
 #[inline(always)]
@@ -40,28 +42,34 @@ pub fn append_fields<const N: usize>(output: &mut Vec<u8>, fields: [u64; N]) {
 #[inline(always)]
 pub fn take_fields<const N: usize>(input: &mut &[u8]) -> Option<[u64; N]> {
     /// Indexed by a field's length.
-    const MASKS: [u64; 9] = {
-        let (mut masks, mut length) = ([u64::MAX; 9], 0);
+    const MASKS: [u64; 16] = {
+        let (mut masks, mut length) = ([u64::MAX; 16], 0);
         while length < 8 {
             masks[length] = (1 << (8 * length)) - 1;
             length += 1;
         }
         masks
     };
+    const NIBBLES: u64 = u64::MAX / 15;
     let mut padded;
-    let window: &[u8; WINDOW_LENGTH] = match input.first_chunk() {
+    let window: &[u8; OFFSET_LIMIT + 8] = match input.first_chunk() {
         Some(window) => window,
         None => {
-            padded = [0; WINDOW_LENGTH];
+            padded = [0; _];
             padded[..input.len()].copy_from_slice(input);
             &padded
         }
     };
-    let read_word = |offset: usize| Some(u64::from_le_bytes(*window.get(offset..)?.first_chunk()?));
-    let (header, mut offset, mut fields) = (read_word(0)?, 1 + N.div_ceil(2), [0; N]);
+    let read_word =
+        |offset: usize| Some(u64::from_le_bytes(*window[offset % OFFSET_LIMIT..].first_chunk()?));
+    let (lengths, mut offset, mut fields) = (read_word(0)? >> 8, 1 + N.div_ceil(2), [0; N]);
+    // A length exceeds 8 if it has the high bit and any other.
+    if lengths & ((lengths & (7 * NIBBLES)) + 7 * NIBBLES) & ((8 * NIBBLES) >> (64 - 4 * N)) != 0 {
+        return None;
+    }
     for (index, field) in fields.iter_mut().enumerate() {
-        let length = (header >> (8 + 4 * index)) as usize & 15;
-        *field = read_word(offset)? & MASKS.get(length)?;
+        let length = (lengths >> (4 * index)) as usize & 15;
+        *field = read_word(offset)? & MASKS[length];
         offset += length;
     }
     *input = input.get(offset..)?;
@@ -170,11 +178,20 @@ mod tests {
             let mut bytes = Vec::new();
             append_fields(&mut bytes, expected);
             assert_eq!(take_fields::<3>(&mut &bytes[..bytes.len() - 1]), None);
-            for suffix_length in [0, WINDOW_LENGTH] {
+            for suffix_length in [0, 2 * WINDOW_LENGTH] {
                 let bytes = [bytes.clone(), vec![0xaa; suffix_length]].concat();
                 let mut input = bytes.as_slice();
                 assert_eq!((take_fields(&mut input), input.len()), (Some(expected), suffix_length));
             }
+        }
+    }
+
+    #[test]
+    fn refuses_a_field_of_more_than_eight_bytes() {
+        for lengths in 0..=u8::MAX {
+            let bytes = [&[PACKED_TAG, lengths][..], &[0xff; 30]].concat();
+            let is_valid = (lengths >> 4).max(lengths & 15) <= 8;
+            assert_eq!(take_fields::<2>(&mut &bytes[..]).is_some(), is_valid, "{lengths:#x}");
         }
     }
 

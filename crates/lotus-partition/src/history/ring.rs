@@ -29,6 +29,8 @@ impl<T: Clone> Ring<T> {
         assert_eq!(number, self.next_number, "items must be numbered without gaps");
         self.slots[self.get_slot_index(number)] = Some(item);
         self.next_number += 1;
+        // The ring is far larger than the cache, and a push reads the item that it drops.
+        lotus_types::prefetch(&self.slots[self.get_slot_index(number.wrapping_add(4))]);
         if self.next_number - self.first_number > self.slots.len() as u64 {
             self.first_number += 1;
         }
