@@ -33,12 +33,24 @@ Starting a generation visits every session and order. Instead of a continuation,
 would have to handle, the live applier declines the command and rebuilds in the background. That also resets its rings and
 caches. The first version forgot that the rebuild fills a feed ring too; its assertion of consecutive numbers caught that.
 
-## What remains
+## A survivor's uncommitted entries
 
 A deposed leader that is the only survivor can hold uncommitted entries whose numbers the lost majority used for other
-requests. Dropping them would lose acknowledged orders in the usual case, where the survivor merely has not learned the
-commit index. Renumbering them needs that index in the log, and a look-ahead in every replay. They keep their numbers,
-and the manual states the limit. This case is reasoned, not reproduced.
+requests. The first version left them their numbers. The simulator then showed a member whose acknowledged sale had become
+a purchase under the same report number, and no client was refused.
+
+| Option | Result |
+|---|---|
+| Drop the entries | Loses acknowledged orders in the usual case, where the survivor merely has not learned the commit index |
+| Keep their numbers, and check positions against an earlier point | ExecIDs and trade ids still repeat, and every protocol needs a second fork point |
+| **Start the new numbers before them** | Chosen. No gateway, feed or client changes |
+
+A replica notes the first entry that only the override has committed, and the leader logs that index with the generation.
+Replays already looked ahead for skipped commands, and now find generations in the same pass. The market still closes after
+those entries, so they keep their outcomes. A replica stores its commit index only with later entries, so after a restart its
+last entry would always be renumbered; a committed position that another node reports prevents that.
+
+The index is in memory until it is logged. A leader that has restarted or caught up within that round trip does not know it.
 
 ## Evidence of loss
 

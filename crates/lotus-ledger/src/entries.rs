@@ -85,6 +85,7 @@ impl Ledger {
             } else if part.is_malformed {
                 return Err(ApplyError::Malformed(step.position.index));
             }
+            self.renumber_if_declared(&mut step)?;
             match part.header.take() {
                 Some(EntryHeader::Commands { timestamp }) => {
                     self.log_time = self.log_time.max(timestamp);

@@ -4,8 +4,13 @@
 //! generation numbers its output from the Unix time in microseconds, which is above every number of
 //! the lost part, and records where each stream had arrived. So a position belongs to the surviving
 //! history if and only if it is not between the two numbers of a [`Fork`].
+//!
+//! A forced recovery also commits the survivor's uncommitted entries, where the lost history may have
+//! had others. The new numbers start before them, so a replay must know of a generation in advance.
 
-use super::{ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step};
+use super::{
+    ApplyError, Books, CommandPosition, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step,
+};
 use lotus_types::{BookControl, FirmId, Fork, SessionId, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -17,6 +22,17 @@ pub struct GenerationStart {
     pub fork_count: u64,
     /// The leader's Unix time. The log time would not do: two restores of one backup can share it.
     pub wall_time_us: u64,
+    /// The first entry with the generation's numbers, if that precedes this command's entry.
+    pub first_index: Option<u64>,
+}
+
+/// What later entries say about earlier ones. A replay needs it before it applies those.
+#[derive(Clone, Default)]
+pub struct Amendments {
+    /// The commands that are skipped.
+    pub skips: Vec<CommandPosition>,
+    /// The generations, in log order.
+    pub generation_starts: Vec<GenerationStart>,
 }
 
 /// One of a partition's numbered streams.
@@ -33,6 +49,7 @@ pub enum NumberedStream {
 /// A generation's number, and the last number of each stream before it.
 #[derive(Serialize, Deserialize)]
 struct Generation {
+    start: GenerationStart,
     number: u64,
     last_feed_number: u64,
     last_report_numbers: BTreeMap<SessionId, u64>,
@@ -48,9 +65,17 @@ pub struct Generations {
     pub fork_count: u64,
     /// Whether the market stays closed, because no operator has set a phase in this generation.
     is_market_held: bool,
+    /// Generations whose first entry is not applied yet, found by looking ahead.
+    #[serde(skip)]
+    pending_starts: Vec<GenerationStart>,
 }
 
 impl Generations {
+    /// Returns whether the output already has the numbers of `start`, or later ones.
+    fn has_renumbered(&self, start: &GenerationStart) -> bool {
+        self.generations.last().map_or(0, |last| last.start.fork_count) >= start.fork_count
+    }
+
     /// Returns the number of the current generation.
     pub fn get_current_number(&self) -> u64 {
         self.generations.last().map_or(0, |generation| generation.number)
@@ -83,22 +108,76 @@ impl Generations {
 }
 
 impl Ledger {
+    /// Returns what a replay of the applied entries needs in advance.
+    pub fn get_amendments(&self) -> Amendments {
+        let starts = self.generations.generations.iter().map(|generation| generation.start);
+        Amendments { skips: self.get_skipped().to_vec(), generation_starts: starts.collect() }
+    }
+
+    /// Declares `amendments`. Fails if an entry has already been applied without its amendment.
+    pub fn set_amendments(&mut self, amendments: &Amendments) -> Result<(), ApplyError> {
+        let mut starts = amendments.generation_starts.clone();
+        starts
+            .retain(|start| start.first_index.is_some() && !self.generations.has_renumbered(start));
+        let first_index = starts.iter().filter_map(|start| start.first_index).min();
+        if let Some(index) = first_index.filter(|&index| index <= self.applied_index) {
+            return Err(ApplyError::SkipMissed(CommandPosition { index, offset: 0 }));
+        }
+        self.generations.pending_starts = starts;
+        self.set_skips(&amendments.skips)
+    }
+
+    /// Starts the numbers of a declared generation whose first entry is that of `step`.
+    #[inline]
+    pub(crate) fn renumber_if_declared(
+        &mut self,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let index = step.position.index;
+        let is_due = |start: &GenerationStart| start.first_index == Some(index);
+        while let Some(start_index) = self.generations.pending_starts.iter().position(is_due) {
+            let start = self.generations.pending_starts.remove(start_index);
+            self.renumber_streams(start, step)?;
+        }
+        Ok(())
+    }
+
     /// Visits every session and resting order, so it needs a sink that may block.
     #[cold]
     pub(crate) fn start_generation(
         &mut self,
-        GenerationStart { fork_count, wall_time_us }: GenerationStart,
+        start: GenerationStart,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        if fork_count <= self.generations.fork_count {
+        if start.fork_count <= self.generations.fork_count {
             return Ok(());
         } else if !step.sink.may_block() {
             return Err(ApplyError::WouldBlock(step.position.index));
+        } else if let Some(index) = start.first_index
+            && !self.generations.has_renumbered(&start)
+        {
+            return Err(ApplyError::SkipMissed(CommandPosition { index, offset: 0 }));
+        }
+        self.renumber_streams(start, step)?;
+        (self.generations.fork_count, self.generations.is_market_held) = (start.fork_count, true);
+        self.close_market_without_uncross(step)
+    }
+
+    #[cold]
+    fn renumber_streams(
+        &mut self,
+        start: GenerationStart,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if self.generations.has_renumbered(&start) {
+            return Ok(());
         }
         // No stream has reached the second number, so numbers increase whatever the clock says.
-        let number = wall_time_us.max(self.feed_number + self.sessions.get_report_count() + 1);
+        let number =
+            start.wall_time_us.max(self.feed_number + self.sessions.get_report_count() + 1);
         let (last_report_numbers, last_copy_numbers) = self.sessions.start_generation(number);
         self.generations.generations.push(Generation {
+            start,
             number,
             last_feed_number: std::mem::replace(&mut self.feed_number, number),
             last_report_numbers,
@@ -115,8 +194,7 @@ impl Ledger {
                 restatement.apply_step(&mut self.itch, book, timestamp)
             })?;
         }
-        (self.generations.fork_count, self.generations.is_market_held) = (fork_count, true);
-        self.close_market_without_uncross(step)
+        Ok(())
     }
 
     /// An uncross would trade orders that their owners have canceled in the lost history.

@@ -40,7 +40,7 @@ pub use command::{
 };
 pub use entries::SliceEnd;
 pub use format1::Format1Attach;
-pub use generation::{GenerationStart, NumberedStream};
+pub use generation::{Amendments, GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
@@ -69,8 +69,8 @@ pub enum ApplyError {
     /// The book panicked. None of that command's output was released.
     #[error("the book failed on command {} of entry {}", .0.offset, .0.index)]
     BookFailed(CommandPosition),
-    /// The log skips a command that this ledger has applied.
-    #[error("command {} of entry {} was applied, but the log skips it", .0.offset, .0.index)]
+    /// The log skips or renumbers a command that this ledger has applied.
+    #[error("command {} of entry {} was applied, but the log skips or renumbers it", .0.offset, .0.index)]
     SkipMissed(CommandPosition),
     /// The entry has a command of unbounded cost, which only a background job may apply.
     #[error("entry {0} needs a sink that may block")]

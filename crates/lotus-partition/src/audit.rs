@@ -277,7 +277,7 @@ fn load_initial_state(replicas: &[ReplicaLog]) -> Result<Replay, HistoryError> {
     }
 }
 
-/// Replays the retained history of `replica`, with the skips that the first of `replicas` has
+/// Replays the retained history of `replica`, with the amendments that the first of `replicas` has
 /// committed. `should_continue` also sees the state at the start.
 fn replay_replica(
     partition: PartitionId,
@@ -289,7 +289,7 @@ fn replay_replica(
     let mut run = || {
         let index = find_start_index(replicas);
         let mut replay = load_initial_state(replicas)?;
-        replay.ledger.set_skips(&replicas[0].log.find_skips(index + 1)?)?;
+        replay.ledger.set_amendments(&replicas[0].log.find_amendments(index + 1)?)?;
         replay.ledger.get_instruments().iter().for_each(|listed| sink.handle_listing(*listed));
         if should_continue(&replay) {
             apply_log(&mut replay, &replica.log, sink, |replay, _| Ok(should_continue(replay)))?;

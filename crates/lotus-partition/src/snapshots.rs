@@ -14,6 +14,11 @@ pub(super) enum Snapshotter {
 
 impl Snapshotter {
     pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
+        // The generation that is due may renumber entries that this ledger has applied.
+        if ledger.generations.fork_count < lotus_journal::get_fork_count(partition.group.get_term())
+        {
+            return Ok(());
+        }
         match self {
             Self::Idle(schedule) if schedule.is_due(ledger) => {
                 // Few bytes can have caused the work, and those would not be archived soon.
@@ -25,9 +30,9 @@ impl Snapshotter {
                     && partition.system.get_time() >= *time =>
             {
                 let log = LogView::capture(&partition.group, *index);
-                let skips = ledger.get_skipped().to_vec();
+                let amendments = ledger.get_amendments();
                 let (options, hash_seed) = (partition.options, partition.hash_seed);
-                let write = move || write_due_snapshots(&log, &skips, &options, hash_seed);
+                let write = move || write_due_snapshots(&log, &amendments, &options, hash_seed);
                 let waker = partition.applier.get_waker();
                 *self = Self::Writing(partition.system.spawn_job(JobQueue::Compute, waker, write));
             }

@@ -61,7 +61,7 @@ impl PartitionState {
     pub fn capture_history(&self, partition: &Partition) -> Option<History> {
         Some(History {
             log: LogView::try_capture(&partition.group, self.ledger.applied_index)?,
-            skips: self.ledger.get_skipped().to_vec(),
+            amendments: self.ledger.get_amendments(),
             hash_seed: partition.hash_seed,
         })
     }

@@ -79,7 +79,7 @@ impl TestLog {
     pub fn get_history(&self) -> History {
         let last_index = self.archive.get_last_position().index;
         let log = LogView::new(self.archive.clone(), last_index, Vec::new());
-        History { log, skips: Vec::new(), hash_seed: 1 }
+        History { log, amendments: Default::default(), hash_seed: 1 }
     }
 
     pub fn apply_entries(&self, sink: &mut impl OutputSink) -> Replay {
@@ -90,7 +90,7 @@ impl TestLog {
 
     pub fn write_snapshots(&self, snapshot_interval_bytes: u64) {
         let options = VenueOptions { snapshot_interval_bytes, ..VenueOptions::default() };
-        write_due_snapshots(&self.get_history().log, &[], &options, 1).unwrap();
+        write_due_snapshots(&self.get_history().log, &Default::default(), &options, 1).unwrap();
     }
 }
 

@@ -124,6 +124,12 @@ impl Group {
         self.get_consensus().get_log().hard_state.commit
     }
 
+    /// Returns the first entry that the last override has committed, if this replica saw that. The
+    /// lost replicas may have committed other entries from this index on.
+    pub fn get_first_forced_commit(&self) -> Option<u64> {
+        self.get_consensus().get_log().get_first_forced_commit()
+    }
+
     /// Returns the last index of the log, committed or not.
     pub fn get_last_index(&self) -> u64 {
         self.get_consensus().get_log().get_last_index()

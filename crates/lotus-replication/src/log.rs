@@ -30,6 +30,10 @@ pub(super) struct Log {
     /// them, so this gives each standby a window in bytes.
     pub send_limit: u64,
     has_group: bool,
+    /// The highest position that another node has reported as committed.
+    reported_commit: LogPosition,
+    /// A fork count, and the first entry that only that override is known to have committed.
+    first_forced_commit: Option<(u64, u64)>,
     /// The position before the first entry in memory.
     base: LogPosition,
     base_configuration: Configuration,
@@ -123,6 +127,32 @@ impl Log {
 
     pub fn get_commit_position(&self) -> LogPosition {
         self.get_position(self.hard_state.commit)
+    }
+
+    /// Records that some replica has committed `position`.
+    pub fn record_reported_commit(&mut self, position: LogPosition) {
+        self.reported_commit = self.reported_commit.max(position);
+    }
+
+    /// Sets the state, and notes the earlier entries that the first commit after an override includes.
+    pub fn set_hard_state(&mut self, state: HardState) {
+        let old_commit = std::mem::replace(&mut self.hard_state, state).commit;
+        if get_fork_count(state.term) == 0 {
+            return;
+        }
+        let fork_count = get_fork_count(self.get_commit_position().term);
+        let reported = Some(self.reported_commit).filter(|&position| {
+            get_fork_count(position.term) < fork_count && self.contains_position(position)
+        });
+        let index = old_commit.max(reported.unwrap_or_default().index) + 1;
+        if self.get_term(index).is_some_and(|term| get_fork_count(term) < fork_count) {
+            self.first_forced_commit = Some((fork_count, index));
+        }
+    }
+
+    pub fn get_first_forced_commit(&self) -> Option<u64> {
+        let (fork_count, index) = self.first_forced_commit?;
+        (fork_count == get_fork_count(self.hard_state.term)).then_some(index)
     }
 
     /// Returns whether no log can contain both `position` and the committed entries.

@@ -19,8 +19,11 @@ impl Applier {
             return;
         }
         let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
-        let start =
-            GenerationStart { fork_count: get_fork_count(term), wall_time_us: timestamp.0 / 1000 };
+        let start = GenerationStart {
+            fork_count: get_fork_count(term),
+            wall_time_us: timestamp.0 / 1000,
+            first_index: self.partition.group.get_first_forced_commit(),
+        };
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(start).append_to(&mut entry);
         self.generation_term = self.partition.group.propose(&entry).ok().map(|_| term);

@@ -109,9 +109,9 @@ impl ClosedDays {
     pub fn run_step(&mut self) -> Result<(), HistoryError> {
         let archive = self.history.log.archive.clone();
         if let Some(index) = self.missing_snapshot.take() {
-            let History { skips, hash_seed, .. } = &self.history;
+            let History { amendments, hash_seed, .. } = &self.history;
             let log = LogView::new(archive.clone(), index, Vec::new());
-            write_due_snapshots(&log, skips, &self.venue_options, *hash_seed)?;
+            write_due_snapshots(&log, amendments, &self.venue_options, *hash_seed)?;
             // This fails if the disk had no space for it.
             archive.verify_snapshot(index)?;
             return Ok(());

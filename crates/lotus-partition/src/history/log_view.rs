@@ -3,7 +3,7 @@
 use super::HistoryError;
 use lotus_journal::{Archive, Entry};
 use lotus_ledger::encoding::decode_sequence;
-use lotus_ledger::{CommandPosition, EntryHeader};
+use lotus_ledger::{Amendments, Command, CommandPosition, EntryHeader};
 use lotus_replication::Group;
 use std::ops::ControlFlow;
 
@@ -83,14 +83,26 @@ impl LogView {
         Ok(())
     }
 
-    /// Looks ahead for the commands that the entries from `next_index` on skip.
-    pub fn find_skips(&self, next_index: u64) -> Result<Vec<CommandPosition>, HistoryError> {
-        let mut skips = Vec::new();
+    /// Looks ahead for what the entries from `next_index` on say about earlier ones.
+    pub fn find_amendments(&self, next_index: u64) -> Result<Amendments, HistoryError> {
+        let mut amendments = Amendments::default();
         self.visit_entries(next_index, |entry| {
-            skips.extend(get_skipped_position(entry));
+            amendments.skips.extend(get_skipped_position(entry));
+            amendments.generation_starts.extend(get_generation_start(entry));
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(skips)
+        Ok(amendments)
+    }
+}
+
+/// Returns the generation that `entry` starts. That command is always alone in its entry.
+fn get_generation_start(entry: &Entry) -> Option<lotus_ledger::GenerationStart> {
+    let (_, mut commands) = decode_sequence::<EntryHeader, Command>(&entry.data).ok()?;
+    let mut first_command = None;
+    commands.visit_next(|command| first_command = Some(command)).ok()?;
+    match first_command? {
+        Command::StartGeneration(start) => Some(start),
+        _ => None,
     }
 }
 

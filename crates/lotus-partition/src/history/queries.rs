@@ -1,7 +1,7 @@
 //! Answers about the past that the rings cannot give. These block, so they run as background jobs.
 
 use super::{HistoryError, LogView, apply_log, apply_log_slices, load_latest_state};
-use lotus_ledger::{CommandPosition, ItchChannel, Ledger, OutputSink, Replay};
+use lotus_ledger::{Amendments, ItchChannel, Ledger, OutputSink, Replay};
 use lotus_types::FeedMessage;
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ pub(super) const MAX_RESULT_COUNT: usize = 1 << 16;
 /// A partition's applied log, captured for one query.
 pub struct History {
     pub(crate) log: LogView,
-    pub(crate) skips: Vec<CommandPosition>,
+    pub(crate) amendments: Amendments,
     pub(crate) hash_seed: u64,
 }
 
@@ -26,7 +26,7 @@ impl History {
         is_early_enough: impl Fn(&Ledger) -> bool,
     ) -> Result<Replay, HistoryError> {
         let mut replay = load_latest_state(&self.log, self.hash_seed, is_early_enough)?;
-        replay.ledger.set_skips(&self.skips)?;
+        replay.ledger.set_amendments(&self.amendments)?;
         Ok(replay)
     }
 
@@ -87,7 +87,7 @@ impl History {
     /// Recomputes the state at the end of the captured log, from `earlier_state` if it is usable.
     pub fn advance_state(&self, earlier_state: Option<Replay>) -> Result<Replay, HistoryError> {
         if let Some(mut replay) = earlier_state
-            && replay.ledger.set_skips(&self.skips).is_ok()
+            && replay.ledger.set_amendments(&self.amendments).is_ok()
             && apply_log(&mut replay, &self.log, &mut (), |_, _| Ok(true)).is_ok()
         {
             return Ok(replay);

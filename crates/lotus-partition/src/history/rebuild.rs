@@ -1,7 +1,7 @@
 //! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
 
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
-use lotus_ledger::{CommandPosition, Ledger, OutputSink, Replay, RoutedReport};
+use lotus_ledger::{Amendments, Ledger, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_types::FeedMessage;
 
@@ -76,9 +76,9 @@ pub(crate) fn rebuild_partition(
     hash_seed: u64,
 ) -> Result<Rebuilt, HistoryError> {
     let mut replay = load_latest_state(log, hash_seed, |_| true)?;
-    let skips = log.find_skips(replay.ledger.applied_index + 1)?;
-    while replay.ledger.set_skips(&skips).is_err() {
-        // The snapshot contains the effect of a command that was skipped afterwards.
+    let amendments = log.find_amendments(replay.ledger.applied_index + 1)?;
+    while replay.ledger.set_amendments(&amendments).is_err() {
+        // The snapshot contains the effect of a command that was skipped or renumbered afterwards.
         log.archive.remove_snapshot(replay.ledger.applied_index)?;
         replay = load_latest_state(log, hash_seed, |_| true)?;
     }
@@ -97,12 +97,12 @@ pub(crate) fn rebuild_partition(
 /// here. The live state is never copied or locked.
 pub(crate) fn write_due_snapshots(
     log: &LogView,
-    skips: &[CommandPosition],
+    amendments: &Amendments,
     options: &VenueOptions,
     hash_seed: u64,
 ) -> Result<SnapshotSchedule, HistoryError> {
     let mut replay = load_latest_state(log, hash_seed, |_| true)?;
-    replay.ledger.set_skips(skips)?;
+    replay.ledger.set_amendments(amendments)?;
     let mut schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
     apply_log(&mut replay, log, &mut (), |replay, _| {
         let ledger = &replay.ledger;

@@ -102,7 +102,7 @@ impl ReportScanner {
             Some(scan) => scan.replay,
             None => history.start_replay(|ledger| primary.is_reachable_from(ledger))?,
         };
-        replay.ledger.set_skips(&history.skips)?;
+        replay.ledger.set_amendments(&history.amendments)?;
         let (reachable, unreachable): (Vec<_>, Vec<_>) = (self.requests.values())
             .map(|(request, _)| *request)
             .partition(|request| request.is_reachable_from(&replay.ledger));

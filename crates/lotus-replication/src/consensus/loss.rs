@@ -63,6 +63,7 @@ impl Consensus {
         if self.has_diverged || get_fork_count(position.term) < get_fork_count(self.raft.term) {
             return;
         }
+        self.raft.mut_store().record_reported_commit(position);
         if self.get_log().contradicts_commit(position) {
             self.handle_contradiction(position, position.term);
         } else if position.index > self.get_log().hard_state.commit

@@ -1,7 +1,7 @@
 //! Two replicas lose acknowledged entries while the gateway and the clients keep running.
 
 use super::scenarios::*;
-use crate::fault::Fault;
+use crate::fault::{Fault, list_two_way_links};
 use crate::market::{OVERNIGHT, create_calendar};
 use crate::market_data::MarketDataPlan;
 use crate::node::Damage;
@@ -10,7 +10,7 @@ use crate::random::{Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_partition::MarketRequest;
-use lotus_types::{ReportKind, Side, TradingPhase};
+use lotus_types::{JournalRecord, OrderId, ReportKind, Side, TradingPhase};
 
 pub(super) fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
     let leader = simulation.find_leader(PARTITION).expect("the partition has a leader");
@@ -112,6 +112,8 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
                 set_phase(simulation, TradingPhase::ClosingAuction)?;
                 send_action(simulation, create_order(1, Side::Buy, 10))?;
                 send_action(simulation, create_order(2, Side::Sell, 10))?;
+                // The gateway learns that order 2 is committed, which the survivor's disk does not say.
+                simulation.run_for(2 * SECOND)?;
 
                 let events = lose_history(simulation, roles, |_| Ok(()))?;
 
@@ -130,6 +132,58 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
 }
 
 #[test]
+fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
+    for seed in 0..4 {
+        let add_receivers = |plan: &mut Plan| {
+            plan.market_data = Some(MarketDataPlan::generate(&mut Random::new(seed)))
+        };
+        let violations = run_script(seed, add_receivers, |simulation, roles| {
+            let Roles { leader, successor, third } = roles;
+            simulation.run_for(2 * SECOND)?;
+            let cut = Fault::Cut { links: list_two_way_links(&[leader], &[successor, third]) };
+            simulation.start_fault(&cut);
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            // Otherwise the gateway's node would relay between the replicas.
+            let isolation =
+                Fault::Cut { links: list_two_way_links(&[leader], &[successor, third, GATEWAY]) };
+            simulation.start_fault(&isolation);
+            simulation.end_fault(&cut);
+            simulation.run_for(2 * SECOND)?;
+            // The majority gives this order the numbers that order 1 has in the deposed leader's log.
+            send_action(simulation, create_order(2, Side::Sell, 10))?;
+            simulation.run_for(SECOND)?;
+            let reports = list_reports(simulation);
+            assert!(matches!(reports[..], [ReportKind::Accepted { order_id: OrderId(2), .. }]));
+
+            // Their unsent appends must expire before the cut ends.
+            run_fault(simulation, &create_kill(&[successor, third]), SECOND)?;
+            let events = force_recovery(simulation, [successor, third], &isolation)?;
+
+            for text in ["InvalidReportNumber", "HistoryLost"] {
+                assert!(events.iter().any(|event| event.contains(text)), "no {text} in {events:?}");
+            }
+            for record in simulation.receivers.as_ref().unwrap().list_records(PARTITION) {
+                let event = record.events.last();
+                assert!(matches!(event, Some(StreamEvent::HistoryChanged(_))), "{event:?}");
+            }
+            let mut order_ids = Vec::new();
+            for record in simulation.read_journals().unwrap().remove(0) {
+                if let JournalRecord::Report(_, report) = record
+                    && let ReportKind::Accepted { order_id, .. } = report.kind
+                    && !report.symbol.is_reserved()
+                {
+                    assert!(report.number > crate::clock::WALL_TIME_ORIGIN / 1000, "{report:?}");
+                    order_ids.push(order_id.0);
+                }
+            }
+            assert_eq!(order_ids, [1]);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
 fn keeps_a_recovered_market_closed_against_the_schedule_until_an_operator_sets_a_phase() {
     let set_calendar = |plan: &mut Plan| {
         let list_transitions = |second| (second * SECOND..).step_by(100_000_000).zip(OVERNIGHT);
@@ -139,6 +193,7 @@ fn keeps_a_recovered_market_closed_against_the_schedule_until_an_operator_sets_a
     let violations = run_script(0, set_calendar, |simulation, roles| {
         let get_phase =
             |simulation: &Simulation| simulation.get_market_status(PARTITION).unwrap().phase;
+        simulation.run_for(2 * SECOND)?;
         lose_history(simulation, roles, |_| Ok(()))?;
         assert!(simulation.now < 10 * SECOND);
 
