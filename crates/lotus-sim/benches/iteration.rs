@@ -7,22 +7,32 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Name, nodes, partitions, requests per second, microseconds per iteration, and requests.
-const LOADS: [(&str, u16, u16, u64, u64, u64); 3] = [
-    ("steady", 16, 32, 120_000, 40, 60_000),
-    ("open", 16, 32, 600_000, 200, 120_000),
-    ("burst", 3, 12, 1_500_000, 200, 300_000),
+/// Name, nodes, partitions, sessions, requests per second, microseconds per iteration, and requests.
+const LOADS: [(&str, u16, u16, usize, u64, u64, u64); 4] = [
+    ("steady", 16, 32, 48, 120_000, 40, 60_000),
+    ("open", 16, 32, 48, 600_000, 200, 120_000),
+    ("burst", 3, 12, 48, 1_500_000, 200, 300_000),
+    ("sparse", 3, 12, 1000, 20_000, 40, 20_000),
 ];
 
 fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     println!("load    requests iterations entries  ns/iteration ns/entry ns/request");
-    for (name, node_count, partition_count, rate, iteration_us, request_count) in LOADS {
+    for (name, node_count, partition_count, session_count, rate, iteration_us, request_count) in
+        LOADS
+    {
         if filter.as_ref().is_some_and(|filter| !name.contains(filter)) {
             continue;
         }
         let iteration_time = Duration::from_micros(iteration_us);
-        let load = Load { node_count, partition_count, rate, iteration_time, request_count };
+        let load = Load {
+            node_count,
+            partition_count,
+            session_count,
+            rate,
+            iteration_time,
+            request_count,
+        };
         let Cost { duration, iteration_count, entry_count } =
             measure_cost(load).expect("the history has no violation");
         let [per_iteration, per_entry, per_request] = [iteration_count, entry_count, request_count]

@@ -15,13 +15,15 @@ const SEND_INTERVAL: u64 = 50 * MICROSECOND;
 /// The share of the requests that warm up the nodes before the measurement, as a divisor.
 const WARM_UP_DIVISOR: u64 = 4;
 
-/// A cluster with default settings and the requests that 48 sessions send to it.
+/// A cluster with default settings and the requests that its sessions send to it.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     /// Each node is a matching node and a gateway.
     pub node_count: u16,
     /// The number of partitions.
     pub partition_count: u16,
+    /// The sessions that share the requests equally.
+    pub session_count: usize,
     /// Requests per second of virtual time.
     pub rate: u64,
     /// The virtual duration of an iteration, which determines the size of its batches.
@@ -53,7 +55,7 @@ fn configure_plan(plan: &mut Plan, load: Load) {
     plan.partition_count = load.partition_count;
     plan.probe_symbols = list_probe_symbols(load.partition_count);
     plan.instruments = (0..INSTRUMENT_COUNT).map(create_instrument).collect();
-    (plan.member_count, plan.subscriber_count) = (48, 1);
+    (plan.member_count, plan.subscriber_count) = (load.session_count, 1);
     plan.network = NetworkOptions {
         latency: 10 * MICROSECOND,
         jitter: 5 * MICROSECOND,
