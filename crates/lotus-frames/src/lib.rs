@@ -7,6 +7,7 @@
 mod packing;
 mod presence;
 
+pub use packing::PackedReport;
 pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
 use lotus_ledger::encoding::{Item, append_encoded};

@@ -14,8 +14,8 @@ use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
 use lotus_options::PlantedBug;
-use lotus_protocol::{LogoutReason, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, RequestId, charge_reductions};
+use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
+use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, RequestId, charge_reductions};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -319,6 +319,27 @@ impl Member {
         Ok(())
     }
 
+    /// Delivers a report in the ordinary case: it is the next one of a native connection that has all
+    /// the earlier ones, and has had its `ReplayComplete`. Otherwise nothing changes.
+    #[inline(always)]
+    pub fn try_copy_report(&mut self, partition: PartitionId, frame: ReportFrame) -> bool {
+        let (attachment, socket) =
+            (&mut self.attachments[usize::from(partition.0)], &self.connection.socket);
+        if !attachment.is_announced
+            || attachment.has_gap()
+            || frame.number != attachment.delivered + 1
+            || self.adapter.is_some()
+            || !self.deferred_output.is_empty()
+            || socket.get_output_length() > REPORT_OUTPUT_LIMIT
+        {
+            return false;
+        }
+        (attachment.delivered, attachment.known) = (frame.number, frame.number);
+        let _ = socket.write_with(|output| output.extend_from_slice(frame.bytes));
+        self.complete_request(partition, frame.request_id, frame.is_rejection);
+        true
+    }
+
     /// Delivers those of `reports` that are next. `is_replay` marks the answer to a replay request.
     #[inline]
     pub fn handle_reports(
@@ -343,8 +364,11 @@ impl Member {
             if has_room && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
                 self.send_report(report, labels);
+                let is_rejection = matches!(report.kind, ReportKind::Rejected { .. });
                 match report.number > initial_number {
-                    true => self.complete_request(partition, &report.kind),
+                    true => {
+                        self.complete_request(partition, report.kind.get_request_id(), is_rejection)
+                    }
                     false => self.announce_replay_complete(partition),
                 }
             }

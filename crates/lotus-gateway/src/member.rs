@@ -53,7 +53,7 @@ pub(super) struct Member {
     /// Paces this session's replays, over all partitions.
     pub next_replay_time: Time,
     /// Encoded messages that can wait, so that a login costs one send and not one per partition.
-    deferred_output: Vec<u8>,
+    pub deferred_output: Vec<u8>,
     /// The partitions that may have work. While there is one, the session is in the gateway's
     /// active set.
     active_partitions: SmallVec<[PartitionId; 8]>,

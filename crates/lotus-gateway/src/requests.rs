@@ -10,8 +10,8 @@ use lotus_options::PlantedBug;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
-    RequestId, charge_reductions,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId,
+    charge_reductions,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -316,13 +316,17 @@ impl Member {
 
     /// Ends the request, if any, whose outcome is the report that was just delivered.
     #[inline]
-    pub fn complete_request(&mut self, partition: PartitionId, report: &ReportKind) {
+    pub fn complete_request(
+        &mut self,
+        partition: PartitionId,
+        request_id: Option<RequestId>,
+        is_rejected: bool,
+    ) {
         let Some((request, arrival_time)) =
-            report.get_request_id().and_then(|id| self.take_request(partition, id))
+            request_id.and_then(|id| self.take_request(partition, id))
         else {
             return;
         };
-        let is_rejected = matches!(report, ReportKind::Rejected { .. });
         self.gateway.metrics.count_report(is_rejected);
         self.gateway.metrics.response_latency.record_interval(arrival_time, self.get_time());
         let attachment = self.get_attachment(partition);

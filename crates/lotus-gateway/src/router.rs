@@ -9,7 +9,8 @@ use super::Gateway;
 use super::member::Member;
 use super::route::{Route, RouteState, Stream};
 use lotus_access::Logout;
-use lotus_frames::{Downstream, StreamId, StreamPosition, Upstream, send_upstream};
+use lotus_frames::{Downstream, PackedReport, StreamId, StreamPosition, Upstream, send_upstream};
+use lotus_ledger::encoding::Items;
 use lotus_ledger::{AttachReply, RegisterKind};
 use lotus_runtime::{Context, Outcome, Process};
 use lotus_transport::GroupId;
@@ -46,15 +47,54 @@ impl Router {
         self.gateway.router.wake();
     }
 
-    /// Handles one item that `leader` sent on the stream `id`.
-    #[inline(always)]
-    pub fn handle_downstream(&mut self, leader: NodeId, id: StreamId, item: Downstream) {
-        let StreamId { partition, nonce } = id;
-        let Some(cell) = self.gateway.routes.get(usize::from(partition.0)) else { return };
-        let (route, stream) = (cell.get(), Stream { leader, nonce });
-        if route.get_current_stream() != Some(stream) {
-            return;
+    /// Handles the items that `leader` sent in one frame of the stream `id`.
+    pub fn handle_frame(
+        &mut self,
+        leader: NodeId,
+        id: StreamId,
+        mut items: &[u8],
+    ) -> postcard::Result<()> {
+        let (index, stream) = (usize::from(id.partition.0), Stream { leader, nonce: id.nonce });
+        while !items.is_empty()
+            && self.gateway.routes.get(index).and_then(|route| route.get().get_current_stream())
+                == Some(stream)
+        {
+            if !self.copy_reports(id.partition, &mut items) {
+                let mut decoder = Items::new(items);
+                decoder.visit_next(|item| self.handle_item(id.partition, stream, item))?;
+                items = &items[items.len() - decoder.get_remaining_length()..];
+            }
         }
+        Ok(())
+    }
+
+    /// Copies the reports of one session at the start of `items` to its socket, as long as each is
+    /// the next one of both the stream and the session. Returns whether there was one.
+    #[inline(always)]
+    fn copy_reports(&self, partition: PartitionId, items: &mut &[u8]) -> bool {
+        let Some((mut report, mut rest)) = PackedReport::split_first(items) else { return false };
+        let (route, session, length) =
+            (&self.gateway.routes[usize::from(partition.0)], report.session, items.len());
+        self.visit_member(session, |member| {
+            while route.get().received == Some(report.stream_number.wrapping_sub(1))
+                && member.try_copy_report(partition, report.frame)
+            {
+                route.update(|route| Route { received: Some(report.stream_number), ..route });
+                *items = rest;
+                match PackedReport::split_first(rest) {
+                    Some(next) if next.0.session == session => (report, rest) = next,
+                    _ => break,
+                }
+                charge_reductions(1);
+            }
+        });
+        items.len() < length
+    }
+
+    #[inline(never)]
+    fn handle_item(&mut self, partition: PartitionId, stream: Stream, item: Downstream) {
+        let cell = &self.gateway.routes[usize::from(partition.0)];
+        let route = cell.get();
         match item {
             Downstream::Report { stream_number, session, report } => {
                 if route.received != Some(stream_number.wrapping_sub(1)) {

@@ -1,10 +1,12 @@
 //! The compact encoding shared by log entries, snapshots and frames between nodes.
 
-use crate::packing::PACKED_TAG;
 pub use lotus_types::append_encoded;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
+
+/// The first byte of every packed item.
+pub const PACKED_TAG: u8 = crate::packing::PACKED_TAG;
 
 /// An element of a frame or a log entry. Its frequent values may have a [packed](crate::packing)
 /// encoding; the others use `postcard`, where none may start with `PACKED_TAG`.
@@ -36,7 +38,8 @@ impl<'a, T> Items<'a, T> {
         Self { remaining: bytes, item_type: PhantomData }
     }
 
-    pub(crate) fn get_remaining_length(&self) -> usize {
+    /// Returns the length in bytes of the items that have not been visited.
+    pub fn get_remaining_length(&self) -> usize {
         self.remaining.len()
     }
 }

@@ -49,15 +49,8 @@ impl Dispatcher {
                     )
                 })
             }
-            FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router).call(|router, _| {
-                Items::new(body).visit_all(
-                    #[inline(always)]
-                    |item| {
-                        charge_reductions(1);
-                        router.handle_downstream(from, stream, item);
-                    },
-                )
-            }),
+            FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router)
+                .call(|router, _| router.handle_frame(from, stream, body)),
             FrameHeader::Presence => self.presence.call(|presence, context| {
                 presence.queue_frame(from, body, context);
                 Ok(())

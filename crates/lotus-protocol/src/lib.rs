@@ -19,6 +19,7 @@ mod field;
 mod frame;
 mod layout;
 mod message;
+mod report_frame;
 #[cfg(test)]
 mod schema_tests;
 mod tail;
@@ -29,6 +30,7 @@ pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
 };
+pub use report_frame::ReportFrame;
 
 /// The `protocol_version` that this crate sends at login, and the `version` of its schema.
 pub const PROTOCOL_VERSION: u16 = 2;

@@ -170,3 +170,23 @@ fn restores_every_kind_of_report() {
         list_report_kinds(base, side).into_iter().flat_map(create_items).collect()
     });
 }
+
+#[test]
+fn reads_the_same_fields_of_every_kind_of_report_without_decoding_it() {
+    for kind in list_report_kinds(BASES[1], Side::Sell) {
+        let report = Report { number: 7, timestamp: Timestamp(8), symbol: SYMBOL, kind };
+        let (session, labeled) = (SessionId(9), LabeledReport { report, labels: None });
+        let (mut bytes, mut expected_bytes) = (Vec::new(), Vec::new());
+        Downstream::Report { stream_number: 10, session, report: labeled }.append_to(&mut bytes);
+        Downstream::Closed.append_to(&mut bytes);
+        ServerMessage::Report(report).encode(&mut expected_bytes);
+
+        let (packed, rest) = PackedReport::split_first(&bytes).unwrap();
+
+        let ReportFrame { bytes, number, request_id, is_rejection } = packed.frame;
+        assert_eq!((packed.session, packed.stream_number, number), (session, 10, 7));
+        assert_eq!((bytes, request_id), (&expected_bytes[..], kind.get_request_id()));
+        assert_eq!(is_rejection, matches!(kind, ReportKind::Rejected { .. }));
+        assert!(rest.len() == 1 && PackedReport::split_first(rest).is_none());
+    }
+}

@@ -1,0 +1,41 @@
+//! Reads what a gateway needs from an encoded report, which it then copies to the member.
+
+use crate::frame::{Frame, HEADER_LENGTH};
+use lotus_types::RequestId;
+
+/// The frame of a [`ServerMessage::Report`](crate::ServerMessage::Report). Its other fields are
+/// neither read nor validated.
+#[derive(Clone, Copy, Debug)]
+pub struct ReportFrame<'a> {
+    /// The whole frame.
+    pub bytes: &'a [u8],
+    /// The report's number.
+    pub number: u64,
+    /// The request whose outcome it is.
+    pub request_id: Option<RequestId>,
+    /// Whether it is a `Rejected`.
+    pub is_rejection: bool,
+}
+
+impl<'a> ReportFrame<'a> {
+    /// Returns the first frame of `bytes`, if it is complete and a report.
+    #[inline(always)]
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let Frame { template_id, body, .. } = Frame::parse(bytes).ok()??;
+        let read_u64 =
+            |offset: usize| Some(u64::from_le_bytes(*body.get(offset..)?.first_chunk()?));
+        // The template ids and offsets are those in `layout.rs`, which can never change.
+        let request_id = match template_id {
+            111..=113 => read_u64(32)?,
+            114 => 0,
+            115 | 117 | 118 => read_u64(24)?,
+            _ => return None,
+        };
+        Some(Self {
+            bytes: &bytes[..HEADER_LENGTH + body.len()],
+            number: read_u64(0)?,
+            request_id: (request_id != 0).then_some(RequestId(request_id)),
+            is_rejection: template_id == 115,
+        })
+    }
+}
