@@ -10,7 +10,7 @@ mod presence;
 pub use packing::PackedReport;
 pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
-use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::encoding::Item;
 use lotus_ledger::{
     AttachBatch, AttachError, AttachReply, CheckpointReply, CheckpointRequest, CommandPosition,
     Login, ReportClaim,
@@ -35,11 +35,16 @@ pub const MAX_FRAME_BYTES: usize = 16 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamId {
     /// The partition that the stream serves.
+    #[serde(with = "FixedPartitionId")]
     pub partition: PartitionId,
     /// The nonce of the fence that opened it.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
 }
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "PartitionId")]
+struct FixedPartitionId(#[serde(with = "postcard::fixint::le")] u16);
 
 /// The start of every frame.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -218,7 +223,7 @@ pub fn send_frame(
     append_items: impl FnOnce(&mut Vec<u8>),
 ) {
     let _ = peers.send(node, Service::Application, |output| {
-        append_encoded(output, &header);
+        header.append_to(output);
         append_items(output);
     });
 }

@@ -1,44 +1,84 @@
-//! The [packed](lotus_ledger::packing) encoding of forwarded requests and of reports: the routing
-//! fields, followed by a message of the member protocol.
+//! The fixed layouts of what every ordinary request causes between nodes: the header of a stream's
+//! frame, the forwarded request and its report. The last two start with `PACKED_TAG` and their
+//! routing fields, little-endian, and continue with a message of the member protocol.
 
-use crate::{Downstream, ForwardedRequest, Upstream};
-use lotus_ledger::encoding::{Item, PACKED_TAG};
-use lotus_ledger::packing::{append_fields, take_fields};
+use crate::{Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
+use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
 use lotus_protocol::{ClientMessage, ReportFrame, ServerMessage};
-use lotus_types::{FirmId, LabeledReport, SessionId};
+use lotus_types::{FirmId, LabeledReport, OrderId, PartitionId, SessionId};
 
+impl FrameHeader {
+    /// Appends the same bytes as `postcard`.
+    #[inline(always)]
+    pub(crate) fn append_to(self, output: &mut Vec<u8>) {
+        let (Self::Upstream(stream) | Self::Downstream(stream)) = self else {
+            return append_encoded(output, &self);
+        };
+        let mut bytes = [matches!(self, Self::Downstream(_)).into(); 11];
+        bytes[1..3].copy_from_slice(&stream.partition.0.to_le_bytes());
+        bytes[3..].copy_from_slice(&stream.nonce.to_le_bytes());
+        output.extend_from_slice(&bytes);
+    }
+
+    /// Returns the header of `frame`, and what follows it.
+    #[inline(always)]
+    pub fn split_frame(frame: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let Some((&[kind @ 0..=1, low, high, ref nonce @ ..], body)) =
+            frame.split_first_chunk::<11>()
+        else {
+            return postcard::take_from_bytes(frame);
+        };
+        let partition = PartitionId(u16::from_le_bytes([low, high]));
+        let stream = StreamId { partition, nonce: u64::from_le_bytes(*nonce) };
+        Ok((if kind == 0 { Self::Upstream(stream) } else { Self::Downstream(stream) }, body))
+    }
+}
+
+/// A cancel's earlier order ids follow its message.
 impl Item for Upstream {
     #[inline(always)]
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
-        match self {
-            Self::Request(forwarded @ ForwardedRequest { label: None, .. })
-                if forwarded.previous_order_ids.is_empty() =>
-            {
-                let ForwardedRequest { session, session_epoch, firm, request, .. } = *forwarded;
-                append_fields(output, [session.0.into(), session_epoch, firm.0.into()]);
-                ClientMessage::Request { request, expiry: forwarded.deadline }.encode(output);
-                true
-            }
-            _ => false,
-        }
+        let Self::Request(forwarded @ ForwardedRequest { label: None, .. }) = self else {
+            return false;
+        };
+        let Ok(id_count) = u8::try_from(forwarded.previous_order_ids.len()) else { return false };
+        let mut header = [PACKED_TAG; 18];
+        header[1] = id_count;
+        header[2..6].copy_from_slice(&forwarded.session.0.to_le_bytes());
+        header[6..10].copy_from_slice(&forwarded.firm.0.to_le_bytes());
+        header[10..].copy_from_slice(&forwarded.session_epoch.to_le_bytes());
+        output.extend_from_slice(&header);
+        ClientMessage::Request { request: forwarded.request, expiry: forwarded.deadline }
+            .encode(output);
+        forwarded.previous_order_ids.iter().for_each(|id| output.extend(id.0.to_le_bytes()));
+        true
     }
 
     #[inline(always)]
     fn take_packed(input: &mut &[u8]) -> Option<Self> {
-        let [session, session_epoch, firm] = take_fields(input)?;
-        let Ok(Some((ClientMessage::Request { request, expiry }, length))) =
+        let header = &mut &take_array::<18>(input)?[..];
+        let [_, id_count] = take_array(header)?;
+        let session = SessionId(u32::from_le_bytes(take_array(header)?));
+        let firm = FirmId(u32::from_le_bytes(take_array(header)?));
+        let session_epoch = u64::from_le_bytes(take_array(header)?);
+        let Ok(Some((ClientMessage::Request { request, expiry: deadline }, length))) =
             ClientMessage::decode(input)
         else {
             return None;
         };
         *input = &input[length..];
+        let take_id = |_| Some(OrderId(u64::from_le_bytes(take_array(input)?)));
+        let previous_order_ids = match id_count {
+            0 => Box::default(),
+            _ => (0..id_count).map(take_id).collect::<Option<_>>()?,
+        };
         Some(Self::Request(ForwardedRequest {
-            session: SessionId(session.try_into().ok()?),
+            session,
             session_epoch,
-            firm: FirmId(firm.try_into().ok()?),
-            deadline: expiry,
+            firm,
+            deadline,
             request,
-            previous_order_ids: Box::default(),
+            previous_order_ids,
             label: None,
         }))
     }

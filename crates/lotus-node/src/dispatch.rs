@@ -32,7 +32,7 @@ impl Dispatcher {
     }
 
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
-        let (header, body) = match postcard::take_from_bytes(frame) {
+        let (header, body) = match FrameHeader::split_frame(frame) {
             Ok(parts) => parts,
             Err(error) => return Some(Err(error)),
         };

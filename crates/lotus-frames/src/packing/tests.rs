@@ -139,19 +139,25 @@ fn restores_commands_with_every_kind_of_action() {
 
 #[test]
 fn restores_forwarded_requests_with_every_kind_of_action() {
-    assert_round_trip(12, |base, side| {
+    assert_round_trip(24, |base, side| {
         let create_items = |action| {
-            [vec![], vec![OrderId(base)]].map(|previous_order_ids| {
-                Upstream::Request(ForwardedRequest {
-                    session: SessionId(base as u32 + 10),
-                    session_epoch: base + 11,
-                    firm: FirmId(base as u32 + 12),
-                    deadline: base + 20,
-                    request: Request { request_id: RequestId(base + 13), symbol: SYMBOL, action },
-                    previous_order_ids: previous_order_ids.into(),
-                    label: None,
-                })
-            })
+            [vec![], vec![OrderId(base), OrderId(1)], vec![OrderId(1); 256]].map(
+                |previous_order_ids| {
+                    Upstream::Request(ForwardedRequest {
+                        session: SessionId(base as u32 + 10),
+                        session_epoch: base + 11,
+                        firm: FirmId(base as u32 + 12),
+                        deadline: base + 20,
+                        request: Request {
+                            request_id: RequestId(base + 13),
+                            symbol: SYMBOL,
+                            action,
+                        },
+                        previous_order_ids: previous_order_ids.into(),
+                        label: None,
+                    })
+                },
+            )
         };
         list_actions(base, side).into_iter().flat_map(create_items).collect()
     });
@@ -188,5 +194,23 @@ fn reads_the_same_fields_of_every_kind_of_report_without_decoding_it() {
         assert_eq!((bytes, request_id), (&expected_bytes[..], kind.get_request_id()));
         assert_eq!(is_rejection, matches!(kind, ReportKind::Rejected { .. }));
         assert!(rest.len() == 1 && PackedReport::split_first(rest).is_none());
+    }
+}
+
+#[test]
+fn encodes_the_header_of_a_stream_like_postcard() {
+    let stream = StreamId { partition: PartitionId(1000), nonce: BASES[1] };
+    for header in
+        [FrameHeader::Upstream(stream), FrameHeader::Downstream(stream), FrameHeader::Presence]
+    {
+        let (mut bytes, mut expected) = (Vec::new(), Vec::new());
+        header.append_to(&mut bytes);
+        append_encoded(&mut expected, &header);
+
+        assert_eq!(bytes, expected);
+        assert_eq!(
+            format!("{:?}", FrameHeader::split_frame(&bytes)),
+            format!("Ok(({header:?}, []))")
+        );
     }
 }
