@@ -7,6 +7,7 @@
 //! ├─ forwarder     one frame to each leader per turn
 //! ├─ mover         sends the sessions to other gateways
 //! ├─ attacher      attaches every login to every partition, in batches
+//! ├─ watchdog      checks the timeouts of the sessions that have work
 //! ├─ sessions      session × n, temporary
 //! └─ listeners
 //! ```
@@ -30,6 +31,7 @@ mod route;
 mod router;
 mod session;
 mod throttle;
+mod watchdog;
 mod window;
 
 pub use inspection::ConnectionView;
@@ -38,22 +40,24 @@ pub use router::Router;
 
 use attacher::Attacher;
 use forwarder::Forwarder;
-use lotus_access::{Acceptor, AddressBook, Reference};
+use lotus_access::{Acceptor, AddressBook, Logout, Reference};
 use lotus_options::VenueOptions;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{
     Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
 };
 use lotus_transport::Peers;
-use lotus_types::{FirmId, SessionId};
+use lotus_types::{FirmId, SessionId, charge_reductions};
+use member::Member;
 use requests::InFlight;
 use route::Route;
 use rustc_hash::FxHashMap;
 use session::Session;
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use watchdog::{ActiveSessions, Watchdog};
 use window::FirmWindows;
 
 /// What the processes of a gateway share. No borrow is held across a call to another process.
@@ -62,6 +66,7 @@ pub struct Gateway {
     pub router: Address<Router>,
     forwarder: Address<Forwarder>,
     attacher: Address<Attacher>,
+    watchdog: Address<Watchdog>,
     system: System,
     peers: Peers,
     options: VenueOptions,
@@ -73,8 +78,7 @@ pub struct Gateway {
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
     directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
-    /// The sessions that may have work for a route when it opens.
-    active_sessions: RefCell<BTreeSet<SessionId>>,
+    active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
     login_throttle: throttle::LoginThrottle,
@@ -111,6 +115,7 @@ impl Gateway {
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             attacher: system.create_address("attacher", ProcessOptions::default()),
+            watchdog: system.create_address("watchdog", ProcessOptions::default()),
             system: system.clone(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
@@ -149,6 +154,9 @@ impl Gateway {
         supervisor.start_child(&gateway.attacher, Restart::Permanent, move || {
             Attacher::new(shared.clone())
         });
+        let shared = gateway.clone();
+        supervisor
+            .start_child(&gateway.watchdog, Restart::Permanent, move || Watchdog(shared.clone()));
         let sessions = supervisor.start_supervisor("sessions", SupervisorOptions::default());
         for (name, address, is_fix) in
             [("order-listener", Some(address), false), ("fix-listener", fix_address, true)]
@@ -201,6 +209,28 @@ impl Gateway {
 
     fn get_partition_count(&self) -> u16 {
         self.routes.len() as u16
+    }
+
+    #[inline]
+    fn visit_member(&self, session: SessionId, function: impl FnOnce(&mut Member)) {
+        self.call_member(session, |member| {
+            function(member);
+            Ok(())
+        });
+    }
+
+    /// Runs `function` in the session's process, which logs out if it fails.
+    #[inline]
+    fn call_member(
+        &self,
+        session: SessionId,
+        function: impl FnOnce(&mut Member) -> Result<(), Logout>,
+    ) {
+        charge_reductions(2);
+        if let Some(address) = self.find_session(session) {
+            // A session that panics exits and closes its socket; its client then logs in again.
+            let _ = address.call(|session, context| session.run_as_member(context, function));
+        }
     }
 
     #[inline]

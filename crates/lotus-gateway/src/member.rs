@@ -54,11 +54,12 @@ pub(super) struct Member {
     pub next_replay_time: Time,
     /// Encoded messages that can wait, so that a login costs one send and not one per partition.
     pub deferred_output: Vec<u8>,
-    /// The partitions that may have work. While there is one, the session is in the gateway's
-    /// active set.
+    /// The partitions that may have work. While there is one, the watchdog has a check for it.
     active_partitions: SmallVec<[PartitionId; 8]>,
     /// The earliest time for which a timer is set or requested, and whether that has changed.
     timer: (Time, bool),
+    /// The latest time of the watchdog's next check, which replaces any timer from then on.
+    check_time: Time,
 }
 
 impl Member {
@@ -97,6 +98,7 @@ impl Member {
             deferred_output: Vec::new(),
             active_partitions: SmallVec::new(),
             timer: (Time::MAX, false),
+            check_time: Time::MAX,
         }
     }
 
@@ -172,22 +174,21 @@ impl Member {
         }
     }
 
-    /// Makes the router call [`advance`](Self::advance) whenever a route opens.
+    /// Makes the watchdog call [`advance`](Self::advance) whenever a route opens.
     #[inline]
     pub fn mark_active(&mut self, partition: PartitionId) {
         if std::mem::replace(&mut self.get_attachment(partition).is_active, true) {
             return;
         }
-        if self.active_partitions.is_empty() {
-            self.gateway.active_sessions.borrow_mut().insert(self.session);
-            self.request_timer(self.get_time() + MAX_DEFERRAL);
+        if self.check_time == Time::MAX {
+            self.check_time = self.gateway.schedule_check(self.session, self.login.token);
         }
         self.active_partitions.push(partition);
     }
 
     #[inline]
     pub fn request_timer(&mut self, deadline: Time) {
-        if deadline < self.timer.0 {
+        if deadline < self.timer.0.min(self.check_time) {
             self.timer = (deadline, true);
         }
     }
@@ -199,10 +200,27 @@ impl Member {
 
     pub fn handle_timer(&mut self) {
         self.timer = (Time::MAX, false);
-        self.flush_deferred();
-        if self.active_partitions.is_empty() {
-            return;
+        self.check_partitions();
+    }
+
+    pub fn handle_check(&mut self) {
+        let has_work =
+            |partition: &PartitionId| self.attachments[usize::from(partition.0)].has_work();
+        self.check_time = match self.active_partitions.iter().any(has_work) {
+            true => self.gateway.schedule_check(self.session, self.login.token),
+            false => Time::MAX,
+        };
+        if self.check_time == Time::MAX {
+            while let Some(partition) = self.active_partitions.pop() {
+                self.get_attachment(partition).is_active = false;
+            }
         }
+        self.check_partitions();
+    }
+
+    /// Does what is due, and requests every timer that is still needed.
+    fn check_partitions(&mut self) {
+        self.flush_deferred();
         for index in (0..self.active_partitions.len()).rev() {
             if self.gateway.system.should_yield() {
                 // The next activation starts with the partitions that this one has not reached.
@@ -218,9 +236,6 @@ impl Member {
                 self.get_attachment(partition).is_active = false;
                 self.active_partitions.swap_remove(index);
             }
-        }
-        if self.active_partitions.is_empty() {
-            self.gateway.active_sessions.borrow_mut().remove(&self.session);
         }
     }
 }

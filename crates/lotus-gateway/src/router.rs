@@ -6,18 +6,14 @@
 //! sessions treat their unanswered requests as void.
 
 use super::Gateway;
-use super::member::Member;
 use super::route::{Route, RouteState, Stream};
-use lotus_access::Logout;
 use lotus_frames::{Downstream, PackedReport, StreamId, StreamPosition, Upstream, send_upstream};
 use lotus_ledger::encoding::Items;
 use lotus_ledger::{AttachReply, RegisterKind};
 use lotus_runtime::{Context, Outcome, Process};
 use lotus_transport::GroupId;
-use lotus_types::{NodeId, PartitionId, SessionId, charge_reductions};
-use std::collections::BTreeMap;
+use lotus_types::{NodeId, PartitionId, charge_reductions};
 use std::convert::Infallible;
-use std::ops::Bound;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,13 +24,11 @@ const MAX_FENCE_DOUBLINGS: u32 = 4;
 /// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
 pub struct Router {
     gateway: Rc<Gateway>,
-    /// For each route that has opened, the next active session that has yet to learn of it.
-    reopened_routes: BTreeMap<PartitionId, Bound<SessionId>>,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway, reopened_routes: BTreeMap::new() }
+        Self { gateway }
     }
 
     /// Closes the streams to `node`, whose link went up or down.
@@ -75,7 +69,7 @@ impl Router {
         let Some((mut report, mut rest)) = PackedReport::split_first(items) else { return false };
         let (route, session, length) =
             (&self.gateway.routes[usize::from(partition.0)], report.session, items.len());
-        self.visit_member(session, |member| {
+        self.gateway.visit_member(session, |member| {
             while route.get().received == Some(report.stream_number.wrapping_sub(1))
                 && member.try_copy_report(partition, report.frame)
             {
@@ -101,31 +95,31 @@ impl Router {
                     return self.gateway.close_route(partition);
                 }
                 cell.set(Route { received: Some(stream_number), ..route });
-                self.visit_member(session, |member| {
+                self.gateway.visit_member(session, |member| {
                     member.handle_reports(partition, [report], false)
                 });
             }
             Downstream::Replayed { session, reports } => {
-                self.visit_member(session, |member| {
+                self.gateway.visit_member(session, |member| {
                     member.handle_reports(partition, reports, true)
                 });
             }
             Downstream::ReportsExpired { session, last_report_number } => {
-                self.call_member(session, |member| {
+                self.gateway.call_member(session, |member| {
                     member.handle_expiry(partition, last_report_number)
                 });
             }
             Downstream::Forked { session, fork } => {
-                self.call_member(session, |member| member.handle_fork(partition, fork));
+                self.gateway.call_member(session, |member| member.handle_fork(partition, fork));
             }
             Downstream::Declined { session, session_epoch, request_id, reason } => {
-                self.visit_member(session, |member| {
+                self.gateway.visit_member(session, |member| {
                     member.handle_decline(partition, session_epoch, request_id, reason)
                 });
             }
             Downstream::Attached(reply) => self.handle_attach_reply(partition, &reply),
             Downstream::AttachRefused { session, token, error } => {
-                self.call_member(session, |member| {
+                self.gateway.call_member(session, |member| {
                     member.handle_attach(partition, token, Err(error))
                 });
             }
@@ -133,7 +127,7 @@ impl Router {
                 self.gateway.handle_claim_result(partition, claim, result)
             }
             Downstream::Superseded { session, winner } => {
-                self.call_member(session, |member| member.check_superseded(winner));
+                self.gateway.call_member(session, |member| member.check_superseded(winner));
             }
             Downstream::Opened { position, is_complete } => {
                 self.gateway.fence_positions[usize::from(partition.0)].set(position);
@@ -150,7 +144,7 @@ impl Router {
                 self.gateway.handle_checkpoint_preview(partition, reply);
             }
             Downstream::Checkpoint(reply) => {
-                self.visit_member(reply.session, |member| {
+                self.gateway.visit_member(reply.session, |member| {
                     member.handle_checkpoint(partition, reply)
                 });
             }
@@ -164,62 +158,15 @@ impl Router {
         });
         for (session, token) in connections.unwrap_or_default() {
             let outcome = reply.get_outcome(token);
-            self.call_member(session, |member| member.handle_attach(partition, token, outcome));
+            self.gateway
+                .call_member(session, |member| member.handle_attach(partition, token, outcome));
         }
     }
 
-    fn handle_open(&mut self, partition: PartitionId, is_complete: bool) {
+    fn handle_open(&self, partition: PartitionId, is_complete: bool) {
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
-        self.reopened_routes.insert(partition, Bound::Unbounded);
-        if self.resume_sessions() {
-            self.gateway.router.wake();
-        }
-    }
-
-    /// Tells active sessions of the routes that have opened. Returns whether more remain.
-    fn resume_sessions(&mut self) -> bool {
-        while let Some((partition, mut start)) = self.reopened_routes.pop_first() {
-            let find_next = |start| {
-                self.gateway
-                    .active_sessions
-                    .borrow()
-                    .range((start, Bound::Unbounded))
-                    .next()
-                    .copied()
-            };
-            while let Some(session) = find_next(start) {
-                if self.gateway.system.should_yield() {
-                    self.reopened_routes.insert(partition, start);
-                    return true;
-                }
-                self.visit_member(session, |member| member.advance(partition));
-                start = Bound::Excluded(session);
-            }
-        }
-        false
-    }
-
-    #[inline]
-    fn visit_member(&self, session: SessionId, function: impl FnOnce(&mut Member)) {
-        self.call_member(session, |member| {
-            function(member);
-            Ok(())
-        });
-    }
-
-    /// Runs `function` in the session's process, which logs out if it fails.
-    #[inline]
-    fn call_member(
-        &self,
-        session: SessionId,
-        function: impl FnOnce(&mut Member) -> Result<(), Logout>,
-    ) {
-        charge_reductions(2);
-        if let Some(address) = self.gateway.find_session(session) {
-            // A session that panics exits and closes its socket; its client then logs in again.
-            let _ = address.call(|session, context| session.run_as_member(context, function));
-        }
+        self.gateway.announce_open_route(partition);
     }
 
     /// Fences every partition whose stream is closed, timed out or leads to a former leader.
@@ -293,9 +240,6 @@ impl Process for Router {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.update_routes(context);
-        if self.resume_sessions() {
-            context.set_timer(context.get_time());
-        }
         Ok(())
     }
 

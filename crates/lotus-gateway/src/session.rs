@@ -151,7 +151,6 @@ impl Process for Session {
             && self.gateway.find_session(member.session).as_ref() == Some(context.get_address())
         {
             self.gateway.directory.borrow_mut().remove(&member.session);
-            self.gateway.active_sessions.borrow_mut().remove(&member.session);
         }
     }
 }
