@@ -18,19 +18,23 @@ const IDENTITY: Identity = Identity { cluster_id: ClusterId([7; 16]), node_id: 3
 const GROUP: GroupId = GroupId(5);
 
 /// The path, kind, generation and index of each file. The low three bits of an operation select one.
-const FILES: [(&str, FileKind, u64, u64); 6] = [
+const FILES: [(&str, FileKind, u64, u64); 8] = [
     ("/data/log/manifest", FileKind::Manifest, 0, 0),
     ("/data/log/segment-000000000001", FileKind::Segment, 1, 0),
     ("/data/log/segment-000000000002", FileKind::Segment, 2, 0),
     ("/data/group-5/entries-000000000001-000000000002", FileKind::Entries, 1, 1),
     ("/data/group-5/entries-000000000003", FileKind::Entries, 3, 3),
     ("/data/group-5/snapshot-000000000002", FileKind::Snapshot, 0, 2),
+    ("/data/log/segment-000000000003", FileKind::Segment, 3, 0),
+    ("/data/log/segment-000000000004", FileKind::Segment, 4, 0),
 ];
 
 /// Appends the payload with no header or checksum.
 const RAW: u8 = 1 << 3;
 /// Inverts the last byte of the file afterwards.
 const CORRUPT: u8 = 1 << 4;
+/// Appends two blocks of zeros afterwards.
+const PAD: u8 = 1 << 5;
 
 fn create_disk(input: &[u8]) -> Arc<MemoryFileSystem> {
     let mut files = BTreeMap::<_, Vec<u8>>::new();
@@ -58,6 +62,9 @@ fn create_disk(input: &[u8]) -> Arc<MemoryFileSystem> {
                 offset as u64,
                 header,
             );
+        }
+        if operation & PAD != 0 {
+            bytes.extend([0; 8192]);
         }
         if let Some(byte) = bytes.last_mut().filter(|_| operation & CORRUPT != 0) {
             *byte = !*byte;
@@ -167,13 +174,18 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         encode_record(RecordKind::Append, 4),
     ]
     .concat();
+    let label =
+        FileLabel { kind: FileKind::Segment, identity: IDENTITY, group: GroupId(0), index: 0 };
+    let segment_header = encode_file_header(label, &[]);
     vec![join_chunks(&[
         create_step(0, &manifest),
         create_frame(1, 0, &stream[..20]),
         create_frame(2, 20, &stream[20..]),
         // A segment whose records reach its end counts as truncated.
-        create_step(RAW | 1, &[0; 2 * FRAME_ALIGNMENT]),
-        create_step(RAW | 2, &[0; 2 * FRAME_ALIGNMENT]),
+        create_step(RAW | PAD | 1, &[]),
+        create_step(RAW | PAD | 2, &[]),
+        create_step(RAW | PAD | 6, &segment_header),
+        create_step(RAW | PAD | 7, &segment_header),
         create_frame(3, 1, &encode(&create_entry(1))),
         create_frame(3, 2, &encode(&create_entry(2))),
         create_frame(4, 3, &encode(&create_entry(3))),
