@@ -5,12 +5,12 @@ Language models that wrote none of the product ran this check. No person has rev
 ## Problem
 
 `lotus bench` and `lotus sim` share one client library and one checker, so a misreading in either could
-hide a fault from both. [The guarantees](../docs/guarantees.md) needed a check that shares no code with them.
+hide a fault from both. [The guarantees](../docs/concepts/guarantees.md) needed a check that shares no code with them.
 
 ## The check in the repository
 
 The Python check below reached 5,500 requests/s, covered neither FIX nor ITCH, and was lost because it was kept outside
-the repository. [`scripts/fault-check`](../docs/fault-check.md) replaces it. A model that read the requirements and the manual,
+the repository. [`scripts/fault-check`](../docs/internals/fault-check.md) replaces it. A model that read the requirements and the manual,
 but none of the venue's source, wrote it. It must check 216 million requests, which is 30 minutes at the required rate.
 
 | Option | Cost for 30 minutes | Verdict |
@@ -54,7 +54,7 @@ halts instruments, runs auctions, ends days and stops firms meanwhile.
 
 | | One host | Separate machines |
 |---|---|---|
-| Cluster | 6 nodes and the clients on 8 shared cores; `order_deadline = "25ms"` | 9 nodes with 3 vCPUs each; TLS and the timeouts of [deployment.md](../docs/deployment.md) |
+| Cluster | 6 nodes and the clients on 8 shared cores; `order_deadline = "25ms"` | 9 nodes with 3 vCPUs each; TLS and the timeouts of [deployment.md](../docs/operators/deployment.md) |
 | Faults | every kind of `lotus fault`, alone and overlapping; a corrupted log; a disk that is several faults old; wiping each zone in turn; healing and then a second failure; join and removal | power loss on a node, a zone or all, also during a cut or a catch-up; kills, pauses, partitions, loss and delay; slow, empty and old disks; a destroyed and replaced machine |
 | Longest allowed gap under one fault | 1 s | 1.5 s, because `failure_timeout` is 0.5 s |
 
@@ -146,7 +146,7 @@ set of recent ids for each session, which is a lookup for every request, so ther
 | This check waits for the control group between faults | Weaker. The wait is right before a loss of data, because wiping a majority is outside the promises. Before any other fault it removes overlaps with a control replica's Recovery |
 | Floors on the catch-up rate; a new voter's timeout repeats while its backlog shrinks | As strict for safety. A stall still fails, one timeout later |
 | This check expects `highest_request_id` as of the attach | Right, and as strict as the protocol page: one value passes. The page gained "when this connection attached" with that change. The old and new values differ only on a superseded connection, whose requests have no effect. In the three affected partitions of the failed seed 103, all 54,875 values equal the highest id of the earlier connections, computed separately. The rule detected all 12 wrong values planted in the 3 logins, including those that the old rule expected |
-| The simulator compares 16 bits of an ITCH tracking number instead of 15, after seed 9069429 failed | Right, and stricter. [Market data](../docs/market-data.md) promises 16 bits; the checker had kept the width from when one bit was a flag |
+| The simulator compares 16 bits of an ITCH tracking number instead of 15, after seed 9069429 failed | Right, and stricter. [Market data](../docs/members/market-data.md) promises 16 bits; the checker had kept the width from when one bit was a flag |
 
 ## Failed runs
 

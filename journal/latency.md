@@ -4,7 +4,7 @@
 
 Commit `24c7e0b` is the baseline against which later versions are measured. On 16 processes at the full
 `steady` load it has no violation, also with `5:kill:owner=S0000:3` and `5:kill:all:1`. Its figures are in
-[docs/performance.md](../docs/performance.md).
+[docs/concepts/performance.md](../docs/concepts/performance.md).
 
 All runs here are on 32-vCPU virtual machines whose hosts had other tenants. Their noise is larger than most
 single effects, and runs that shared the machine with compilers were useless: the I/O floor itself then had a

@@ -7,7 +7,7 @@ simulator shows it only for its own model of a disk.
 
 ## Method
 
-The procedure is in [deployment.md](../docs/deployment.md). Sixteen virtual machines (4 vCPUs, ext4) ran one
+The procedure is in [deployment.md](../docs/operators/deployment.md). Sixteen virtual machines (4 vCPUs, ext4) ran one
 node each, with 64 partitions and the timeouts given there. The idle round trip was 1.4 to 4 ms. Twelve
 more machines, which kept their power, offered `steady` together: 120,000 requests/s from 60,000 sessions
 on 4,000 instruments, plus 3,200 probes/s. Each of them also read the whole feed. Every run had a new cluster.

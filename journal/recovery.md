@@ -3,7 +3,7 @@
 ## Problem
 
 Raft assumes that a voter never forgets. A node can return with an empty or an old disk and cannot
-tell, so every start runs the Recovery rule in `docs/replication.md`. Some omissions from that rule
+tell, so every start runs the Recovery rule in `docs/internals/replication.md`. Some omissions from that rule
 lose data in only one of tens of thousands of random runs, so it needs a fast simulation.
 
 ## Decisions

@@ -7,7 +7,7 @@ throughput grows with the number of machines.
 
 ## Method
 
-The procedure and timeouts are those of [deployment.md](../docs/deployment.md), with TLS. Every machine had the whole cluster
+The procedure and timeouts are those of [deployment.md](../docs/operators/deployment.md), with TLS. Every machine had the whole cluster
 directory, so the seed could issue a joining node's certificate. Each node had an AMD EPYC
 virtual machine with 4 vCPUs, and twelve more with 6 vCPUs offered the load. An idle TCP connect took 2.7 to 3.6 ms,
 3.2 ms at the median. Traffic passed through user-space tunnels on the machines' own cores, and processor speeds

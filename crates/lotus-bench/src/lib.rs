@@ -1,4 +1,4 @@
-//! Workloads, load generator and fault schedules. `docs/benchmarking.md` is the manual.
+//! Workloads, load generator and fault schedules. `docs/internals/benchmarking.md` is the manual.
 //!
 //! [`Benchmark`] is the coordinator. It plans the run, starts a cluster and worker processes,
 //! injects the faults, then collects what the workers recorded and checks it against the journal.

@@ -1,4 +1,4 @@
-//! Price-time order book of one instrument. `docs/rule-book.md` is its rule book.
+//! Price-time order book of one instrument. `docs/concepts/rule-book.md` is its rule book.
 //!
 //! A [`Book`] is a pure state machine: the same actions give the same [`Event`]s and the same
 //! encoding, whatever the hash seed. The books of a partition share one [`OrderPool`]: the owner of

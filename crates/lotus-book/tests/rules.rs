@@ -1,4 +1,4 @@
-//! The worked examples of `docs/rule-book.md`, which do not depend on the reference book.
+//! The worked examples of `docs/concepts/rule-book.md`, which do not depend on the reference book.
 
 #[allow(dead_code, reason = "other tests use the rest")]
 mod common;

@@ -1,5 +1,5 @@
 //! Cluster configuration: one TOML file, two secrets, and reference data in CSV files.
-//! `docs/configuration.md` describes the formats.
+//! `docs/operators/configuration.md` describes the formats.
 //!
 //! Every [`ConfigError`] names the file, the line where there is one, and the cause, and never
 //! contains a secret.

@@ -1,4 +1,4 @@
-//! Tunable values. To add one, add a field, its default and its row in `docs/configuration.md`.
+//! Tunable values. To add one, add a field, its default and its row in `docs/operators/configuration.md`.
 //! It belongs to the whole venue unless `NODE_KEYS` in `setting_keys.rs` lists it.
 
 use crate::market_data::{deserialize_line, deserialize_networks};

@@ -1,4 +1,4 @@
-//! Random faults within the fault model of `docs/guarantees.md`.
+//! Random faults within the fault model of `docs/concepts/guarantees.md`.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -1,7 +1,10 @@
 //! What the clients sent and received, independent of the wire protocol.
 //!
 //! Times are nanoseconds since the Unix epoch, and prices are in units of 0.0001.
-#![allow(missing_docs, reason = "fields and values have the names that docs/protocol.md defines")]
+#![allow(
+    missing_docs,
+    reason = "fields and values have the names that docs/members/protocol.md defines"
+)]
 
 use std::fmt;
 use std::hash::{BuildHasher, Hash};

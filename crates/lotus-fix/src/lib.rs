@@ -1,4 +1,4 @@
-//! FIX 4.4 order entry, without I/O or clocks. `docs/fix.md` is the specification.
+//! FIX 4.4 order entry, without I/O or clocks. `docs/members/fix.md` is the specification.
 //!
 //! | Layer | Types |
 //! |---|---|

@@ -1,7 +1,7 @@
 //! The bodies and seed inputs of the fuzz targets, which cover the parsers of network and disk
 //! bytes. `fuzz/` links them with libFuzzer, and this crate's tests run them on mutated seeds.
 //!
-//! Linking this crate installs a counting global allocator. `docs/contributing.md` lists the
+//! Linking this crate installs a counting global allocator. `docs/internals/contributing.md` lists the
 //! commands and what each target asserts.
 
 mod chunks;

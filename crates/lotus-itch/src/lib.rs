@@ -1,7 +1,7 @@
 //! Codecs for ITCH 5.0 and GLIMPSE 5.0 messages, and for their transports: [`mold`] (MoldUDP64)
 //! and [`soup`] (SoupBinTCP). They have no state and do no I/O.
 //!
-//! `docs/market-data.md` describes how the venue uses them.
+//! `docs/members/market-data.md` describes how the venue uses them.
 
 mod field;
 mod message;

@@ -8,7 +8,7 @@
 //! 4. Each replica appends to the [`Journal`] and, when a checkpoint is due, copies its committed
 //!    entries to its [`Archive`], which lets the log recycle its segments.
 //!
-//! `docs/storage.md` describes the files and the handling of damage.
+//! `docs/internals/storage.md` describes the files and the handling of damage.
 
 mod archive;
 mod device;

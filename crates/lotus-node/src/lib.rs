@@ -7,7 +7,7 @@
 //! 3. `lotus-ledger`: once that entry is committed, every replica applies it to the owner's book.
 //! 4. `lotus-gateway` and `lotus-feed`: reports reach the sessions, and events the subscribers.
 //!
-//! `docs/architecture.md` explains the design.
+//! `docs/internals/architecture.md` explains the design.
 
 mod dispatch;
 mod inspection;

@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
-  The native order and market-data protocol of Lotus Exchange; docs/protocol.md specifies its
+  The native order and market-data protocol of Lotus Exchange; docs/members/protocol.md specifies its
   behaviour. On the wire, a little-endian uint16 precedes each message header. It holds the length
   of the frame, its own two bytes included, and is at most 16384.
   Clients send template ids below 100, and the venue sends the others.

@@ -9,7 +9,7 @@ use crate::{
 use roxmltree::{Document, Node};
 
 const SCHEMA: &str = include_str!("../schema/lotus.xml");
-const SPECIFICATION: &str = include_str!("../../../docs/protocol.md");
+const SPECIFICATION: &str = include_str!("../../../docs/members/protocol.md");
 
 /// Returns the total length and the description of `(name, type, length)` fields.
 fn format_fields<'a>(fields: impl Iterator<Item = (&'a str, &'a str, usize)>) -> (usize, String) {
@@ -141,6 +141,6 @@ fn comparison_detects_a_changed_schema() {
 #[test]
 fn specification_lists_every_layout_and_enumeration() {
     for row in list_codec_rows() {
-        assert!(SPECIFICATION.contains(&row), "docs/protocol.md lacks the row:\n{row}");
+        assert!(SPECIFICATION.contains(&row), "docs/members/protocol.md lacks the row:\n{row}");
     }
 }

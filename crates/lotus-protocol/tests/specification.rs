@@ -1,9 +1,9 @@
-//! Checks the worked example and the test vectors of `docs/protocol.md`.
+//! Checks the worked example and the test vectors of `docs/members/protocol.md`.
 
 use lotus_protocol::{ClientMessage, PartitionPosition, ServerMessage};
 use lotus_types::*;
 
-const SPECIFICATION: &str = include_str!("../../../docs/protocol.md");
+const SPECIFICATION: &str = include_str!("../../../docs/members/protocol.md");
 
 /// Returns the bytes of each `hex` code block. A `#` starts a comment.
 fn list_example_frames() -> Vec<Vec<u8>> {

@@ -2,7 +2,7 @@
 //!
 //! [`Replicas`] starts one supervised process for each group that a node hosts, and the
 //! application uses it through a [`Group`]. All decisions are made by a pure state machine, which
-//! [`simulation`] runs without the runtime. `docs/replication.md` describes the protocol.
+//! [`simulation`] runs without the runtime. `docs/internals/replication.md` describes the protocol.
 
 mod archiver;
 mod arena;

@@ -2,7 +2,7 @@
 //!
 //! The real node code and the real client state machines run on a virtual network, virtual disks
 //! and virtual clocks, in one thread. A seed determines the topology, the buffer sizes, the workload
-//! and the faults, so every failure can be replayed. `docs/simulation.md` describes the faults and
+//! and the faults, so every failure can be replayed. `docs/internals/simulation.md` describes the faults and
 //! the checks.
 
 mod administration;

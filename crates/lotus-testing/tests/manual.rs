@@ -88,7 +88,7 @@ fn readme_links_to_every_page() {
 fn guarantees_name_only_tests_that_exist() {
     let files = list_files(&get_repository_path("crates"), "rs");
     let source: String = files.iter().map(|path| fs::read_to_string(path).unwrap()).collect();
-    let mut names = read_page(&get_repository_path("docs/guarantees.md")).code_spans;
+    let mut names = read_page(&get_repository_path("docs/concepts/guarantees.md")).code_spans;
     // Settings have shorter names.
     names.retain(|name| name.matches('_').count() >= 3);
     assert!(!names.is_empty());

@@ -1,4 +1,4 @@
-//! TLS for nodes and clients, on `rustls`. `docs/security.md` describes the policy and the files.
+//! TLS for nodes and clients, on `rustls`. `docs/operators/security.md` describes the policy and the files.
 //!
 //! Errors name the file and the cause, and never contain key material.
 

@@ -1,4 +1,4 @@
-//! Scripts: CSV files of scheduled requests. `docs/benchmarking.md` describes the format.
+//! Scripts: CSV files of scheduled requests. `docs/internals/benchmarking.md` describes the format.
 
 use super::{Load, count_generators, roster::Roster};
 use crate::{

@@ -1,4 +1,4 @@
-//! A naive book for continuous trading, written from `docs/rule-book.md`.
+//! A naive book for continuous trading, written from `docs/concepts/rule-book.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 

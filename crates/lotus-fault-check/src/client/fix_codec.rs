@@ -1,4 +1,4 @@
-//! FIX 4.4 framing and application messages, from `docs/fix.md`. In texts, `|` stands for SOH.
+//! FIX 4.4 framing and application messages, from `docs/members/fix.md`. In texts, `|` stands for SOH.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! Version 1 of the native encoding, from the tables in `docs/protocol.md`.
+//! Version 1 of the native encoding, from the tables in `docs/members/protocol.md`.
 
 use super::{Credentials, Disconnect};
 use crate::record::{

@@ -1,5 +1,5 @@
 //! Recovery: what a replica does after every start of its OS process, because it cannot tell
-//! whether its disk is current, old or empty. `docs/replication.md` states the five clauses.
+//! whether its disk is current, old or empty. `docs/internals/replication.md` states the five clauses.
 //!
 //! Safety argument. Whatever this node acknowledged before it stopped, it acknowledged to another
 //! voter that had it in its log; whatever term it voted in, another voter had reached. Clause 1

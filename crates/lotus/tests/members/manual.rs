@@ -42,13 +42,13 @@ fn readme_commands_trade_through_a_failover() {
 #[test]
 fn tutorial_commands_run_a_trading_day() {
     let expected = ["bid 20.10 40 1", "Canceled 1 order", "Wrote 2 rows of day 1"];
-    assert_page_prints("docs/first-day.md", &expected);
+    assert_page_prints("docs/operators/first-day.md", &expected);
 }
 
 #[test]
 fn python_example_enters_an_order_over_tls() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
-    let mut source = list_code_blocks("docs/members.md", "python").remove(0);
+    let mut source = list_code_blocks("docs/members/clients.md", "python").remove(0);
     for (host, address) in (1..).zip(venue.cluster.get_config().list_order_addresses()) {
         source = source.replace(&format!("192.0.2.{host}:7001"), &address.to_string());
     }
@@ -66,7 +66,7 @@ fn python_example_enters_an_order_over_tls() {
 fn configuration_examples_are_valid() {
     let venue = Venue::start();
     venue.cluster.stop().unwrap();
-    let blocks = list_code_blocks("docs/configuration.md", "toml");
+    let blocks = list_code_blocks("docs/operators/configuration.md", "toml");
     let [cluster, node, schedule] = &blocks[..] else { panic!("{blocks:?}") };
     // The example shows only one node.
     let cluster = cluster.replace("[settings]\n", "[settings]\ndevelopment = true\n") + schedule;
@@ -81,10 +81,10 @@ fn configuration_examples_are_valid() {
 
 #[test]
 fn configuration_page_lists_every_setting() {
-    let (page, settings) = (read_page("docs/configuration.md"), Settings::default());
+    let (page, settings) = (read_page("docs/operators/configuration.md"), Settings::default());
     let settings = serde_json::to_value(settings).unwrap();
     let mut keys: Vec<_> = settings.as_object().unwrap().keys().collect();
     keys.retain(|key| *key != "schedule" && !page.contains(&format!("`{key}`")));
 
-    assert!(keys.is_empty(), "docs/configuration.md lacks {keys:?}");
+    assert!(keys.is_empty(), "docs/operators/configuration.md lacks {keys:?}");
 }

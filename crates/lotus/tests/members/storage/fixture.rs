@@ -1,4 +1,4 @@
-//! Every build opens the data that earlier releases wrote. `docs/formats.md` states the rule.
+//! Every build opens the data that earlier releases wrote. `docs/internals/formats.md` states the rule.
 
 use super::export_verified_trades;
 use super::fixture_writer::write_fixture;
