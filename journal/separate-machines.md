@@ -86,3 +86,33 @@ scheduler thread was already half busy.
 The machines did not boot with systemd, so `examples/lotus.service` ran under a systemd in a PID namespace, for one node of four.
 It started the node and restarted it after SIGKILL. A rolling restart kept the process id, and a removed node stayed stopped.
 Starting at boot was not tested.
+
+## Results of release 0.1.0
+
+These are single runs with TLS and the timeouts above. Each node had an AMD EPYC virtual machine with 4 vCPUs, whose
+speeds may differ by a factor of 2. The network was tunnelled in user space on the same cores, with an idle round trip
+of 3.2 ms. No history had a violation.
+
+| 16 nodes; `steady` unless stated | Result |
+|---|---|
+| Latency of `throughput` at 1,000 requests/s | p50 10.7 ms, or 3.3 round trips where the path has 3; p99 23 ms |
+| Latency | p50 28 ms, or 3.6 round trips, which took 7.8 ms under this load; p99 69 ms |
+| A node is paused, a zone is partitioned, or a machine loses power | at least 96% of the rate 3 s later |
+| One slow disk | no refusal |
+| All machines lose power | trading 3 s after the restart; 97% of the rate after 5 s with 1,250 sessions per client thread, and after 14 s with 5,000 |
+| A machine is destroyed | an outage of at most 0.71 s; three replicas everywhere after 14 s |
+| A replacement joins | it has its share after 15 s |
+
+`--scenario throughput --seconds 5`, with 12 sessions per node, throttles off, and the feed divided with `--feed-partitions`:
+
+| Nodes | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Most requests/s acknowledged, under overload | 294,000 | 556,000 | 1,304,000 | 2,178,000 |
+| Share of linear growth | | 95% | 111% | 93% |
+| Highest rate tried with under 1% refused | 150,000 | 400,000 | 400,000 | 1,000,000 |
+
+The three nodes that hold the busiest instrument saturate first.
+
+On one host, 64 nodes have run with 40,000 instruments and 250,000 sessions, at 330 MB per node. A login costs three logged
+commands plus one for each partition that its session has used. After its gateway has failed, it costs one for every partition. A gateway
+sends at most 16,000 of those per second in the background. An idle node uses about 3% of a core, with 16 to 64 nodes. [The journal](cluster-size.md) has the command and the cost per node.

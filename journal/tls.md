@@ -70,3 +70,22 @@ unlimited and one member could have filled a node.
 
 The first limits for the peer and admin listeners were constants, 320 together. With an open file limit of 1,024
 that exceeds the reserve of 256, so they are now fractions of it.
+
+## Cost in release 0.1.0
+
+On an AMD EPYC virtual machine that was busy with other work, in memory, without system calls:
+
+| | Node | Client | Instructions |
+|---|---|---|---|
+| Handshake (X25519MLKEM768, ECDSA P-256) | 140 to 150 µs | 380 to 400 µs | 4.7 million for both ends |
+| Decrypt and encrypt a record of 80 bytes (AES-128-GCM) | 0.9 µs | 0.9 µs | 5,700 for one end |
+| The same for 1 KiB | 1.4 µs | 1.5 µs | 10,700 for one end |
+
+A node needs about 14 KB more memory per connection. It runs handshakes on two threads for clients and one
+for peers, so they do not stall trading. The instruction counts are for AES-NI, because Valgrind lacks VAES.
+
+```sh
+cargo bench -p lotus-tls --bench cost    # prints the path of the executable
+valgrind --tool=callgrind --dump-before=cost::print_result EXECUTABLE
+lotus bench --scenario steady --set force_tls=true
+```
