@@ -89,7 +89,7 @@ Starting at boot was not tested.
 
 ## Results of release 0.1.0
 
-These are single runs with TLS and the timeouts above. Each node had an AMD EPYC virtual machine with 4 vCPUs, whose
+These are single runs with TLS and the timeouts of the [deployment example](../docs/operators/deployment.md#create-and-start). Each node had an AMD EPYC virtual machine with 4 vCPUs, whose
 speeds may differ by a factor of 2. The network was tunnelled in user space on the same cores, with an idle round trip
 of 3.2 ms. No history had a violation.
 
