@@ -1,7 +1,7 @@
 //! The native order and market-data protocol of Lotus Exchange.
 //!
 //! Messages are little-endian Simple Binary Encoding (SBE) 1.0, each preceded by a two-byte frame
-//! length. `schema/lotus.xml` in this crate is the schema, and `docs/protocol.md` specifies the
+//! length. `schema/lotus.xml` in this crate is the schema, and `docs/members/protocol.md` specifies the
 //! behaviour. The crate does no I/O, and only messages with a repeating group or text allocate.
 //!
 //! ```
