@@ -51,11 +51,14 @@ async function checkProcesses(page) {
   await waitForText(page, "#timeline tr", /disk-monitor restarted.*fault injection/);
   for (const name of ["partitions", "partition-0", "state-0"]) await clickButton(page, name);
   await waitForText(page, "#processes", "sequencer-0");
-  assert.ok((await page.locator("#processes tr", { hasText: "instrument-" }).count()) <= 50);
+  await clickButton(page, "instruments-0");
+  const names = page.locator("#processes").getByText(/^instrument-/);
+  const firstName = page.getByText(await names.first().innerText(), { exact: true });
+  assert.ok((await names.count()) <= 50);
   await clickButton(page, "Next ›");
-  await page.getByText("sequencer-0").waitFor({ state: "detached" });
+  await firstName.waitFor({ state: "detached" });
   await clickButton(page, "‹ Previous");
-  await waitForText(page, "#processes", "sequencer-0");
+  await firstName.waitFor();
 }
 
 /** @param {Page} page */
