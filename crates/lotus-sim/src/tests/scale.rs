@@ -3,10 +3,11 @@
 
 use crate::fault::Fault;
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::random::MILLISECOND;
 use crate::runner::run_simulation;
 use lotus_journal::Durability;
 use lotus_options::VenueOptions;
-use lotus_types::{Instrument, Price, Quantity};
+use lotus_types::{Instrument, PartitionId, Price, Quantity};
 
 const NODE_COUNT: u16 = 64;
 const PARTITION_COUNT: u16 = 256;
@@ -43,4 +44,31 @@ fn cluster_of_64_nodes_survives_a_power_loss_in_one_zone() {
     });
     assert_eq!(result.violations, Vec::<String>::new());
     assert!(result.request_count > 1_000, "request_count is {}", result.request_count);
+}
+
+/// The simulator reports an activation that exceeds its budget as a violation.
+#[test]
+fn rebuilds_a_partition_of_10_000_instruments_within_the_activation_budget() {
+    let adjust_plan = |plan: &mut Plan| {
+        enlarge_plan(plan);
+        plan.nodes.truncate(3);
+        plan.instruments.truncate(10_000);
+        (plan.partition_count, plan.member_count) = (1, 2);
+        plan.probe_symbols = list_probe_symbols(1);
+    };
+    let result = run_simulation(0, adjust_plan, |simulation, _| {
+        simulation.wait_until_healthy()?;
+        simulation.set_trading(true);
+        let leader = simulation.find_leader(PartitionId(0)).expect("the cluster is healthy");
+        let crash = Fault::CrashProcess { node: leader, name: "instrument-S7".to_owned() };
+        let stop = Fault::Stop { nodes: vec![leader], is_power_loss: false, damage: None };
+        for fault in [crash, stop] {
+            simulation.start_fault(&fault);
+            simulation.run_for(10 * MILLISECOND)?;
+            simulation.end_fault(&fault);
+            simulation.wait_until_healthy()?;
+        }
+        simulation.check_history()
+    });
+    assert_eq!(result.violations, Vec::<String>::new());
 }
