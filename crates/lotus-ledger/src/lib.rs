@@ -291,7 +291,7 @@ impl Ledger {
             RequestKind::Replace(terms) => Some(terms),
             _ => None,
         });
-        let has_risk_rules = self.protection.risk.has_rules();
+        let has_risk_rules = !action.is_cancel() && self.protection.risk.has_rules();
         let mut result = Ok(());
         if is_skipped {
             result = Err(RejectReason::InternalError);
@@ -401,19 +401,23 @@ impl Ledger {
         let timestamp = step.timestamp;
         charge_reductions(REDUCTIONS_PER_EVENT * self.events.len());
         for event in &self.events {
-            event.for_each_report(request_id, |session, kind| {
-                if let ReportKind::Executed { price, quantity, .. } = kind
-                    && self.protection.risk.has_rules()
-                {
-                    self.protection.risk.record_trade(
-                        self.sessions.get_firm(session),
-                        price,
-                        quantity,
-                    );
-                }
-                let report = self.sessions.number_report(session, timestamp, symbol, kind);
-                step.sink.handle_report(&report);
-            });
+            event.for_each_report(
+                request_id,
+                #[inline(always)]
+                |session, kind| {
+                    if let ReportKind::Executed { price, quantity, .. } = kind
+                        && self.protection.risk.has_rules()
+                    {
+                        self.protection.risk.record_trade(
+                            self.sessions.get_firm(session),
+                            price,
+                            quantity,
+                        );
+                    }
+                    let report = self.sessions.number_report(session, timestamp, symbol, kind);
+                    step.sink.handle_report(&report);
+                },
+            );
             self.feed_number += 1;
             let message = FeedMessage {
                 number: self.feed_number,

@@ -19,11 +19,13 @@ use crate::{
 /// The most messages that a process handles before the others of its class get to run.
 const MESSAGE_BUDGET: usize = 16;
 
+/// `state` comes first, beside the reference count, because a call touches both.
+#[repr(C)]
 pub(crate) struct ProcessCell<P: Process> {
+    pub state: RefCell<Option<P>>,
     pub header: Header,
     /// Indexed by `Lane`.
     pub lanes: [LaneQueue<P::Message>; 2],
-    pub state: RefCell<Option<P>>,
 }
 
 impl<P: Process> ProcessCell<P> {

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 /// commands wait for it.
 const ORDERS_PER_COMMAND: u64 = 2048;
 const SESSIONS_PER_COMMAND: usize = 512;
-/// The least time between two commands of a partition, each of which scans its books.
+/// The least time between two commands of a partition.
 const COMMAND_INTERVAL_MS: Milliseconds = 20;
 /// A command that was lost, or voided by the attach of an auxiliary login, is repeated after this.
 const RETRY_INTERVAL_MS: Milliseconds = 500;
