@@ -37,8 +37,8 @@ impl Consensus {
         if self.raft.state != StateRole::Follower || self.raft.leader_id != get_raft_id(from) {
             return false;
         }
-        let commit = match body {
-            RaftBody::Heartbeat { commit, needs_response: false, .. } => *commit,
+        let (commit, leader_commit) = match body {
+            RaftBody::Heartbeat { commit, needs_response: false, .. } => (*commit, *commit),
             // Only an entry without data can change the configuration.
             RaftBody::Append { previous, commit, entries }
                 if *previous == self.get_log().get_last_position()
@@ -49,10 +49,13 @@ impl Consensus {
                 entries.drain(..).for_each(|entry| self.extend_log(entry));
                 let index = self.get_log().get_last_index();
                 self.hold_message(from, self.raft.term, RaftBody::AppendAccepted { index });
-                index.min(*commit)
+                (index.min(*commit), *commit)
             }
             _ => return false,
         };
+        if commit >= leader_commit {
+            self.current_until = self.get_evidence_deadline();
+        }
         self.election.silent_ticks = 0;
         self.raft.raft_log.commit_to(commit);
         self.store_commit_index();
@@ -76,6 +79,7 @@ impl Consensus {
             }
         }
         self.get_peer_mut(from).standby.silent_ticks = 0;
+        self.get_peer_mut(from).standby.follows_until = self.get_evidence_deadline();
         true
     }
 

@@ -207,3 +207,30 @@ fn resumes_a_drop_copy_from_recent_reports_and_from_the_log() {
         Ok(())
     });
 }
+
+#[test]
+fn stays_current_on_every_replica_under_continuous_traffic() {
+    run_feed_script(|simulation, _| {
+        // A stream that starts in the future has only heartbeats.
+        let mut readers = REPLICAS
+            .map(|node| Reader::open(simulation, node, false, create_subscription(1 << 40)));
+        let symbol = simulation.plan.instruments[0].symbol;
+        for order_id in 1..=1000 {
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                member.send_request(symbol, create_order(order_id, Side::Buy, 10), context);
+            });
+            receive_input(simulation, &mut readers, 2 * MILLISECOND)?;
+        }
+
+        for (node, reader) in readers.iter_mut().enumerate() {
+            let mut counts = [0; 2];
+            for message in reader.take_messages() {
+                if let ServerMessage::ChannelHeartbeat { is_current, .. } = message {
+                    counts[usize::from(is_current)] += 1;
+                }
+            }
+            assert!(counts[0] == 0 && counts[1] > 40, "node {node}: {counts:?}");
+        }
+        Ok(())
+    });
+}
