@@ -49,6 +49,8 @@ No run had a leader change or a refusal, with `order_deadline` at 500 ms.
   during a TLS step.
 - Treating a late report as a reason to reject requests turned every stall of 50 ms into `Unavailable`. Only heartbeats
   depend on the report's age now.
+- `--retransmission-loop` still had 128 rejections in 9 s, and the late reports were a wrong guess at their cause. The
+  replication fast path renewed no evidence of being current. With that fixed, there were none in 20 s. The simulator does not reproduce it.
 
 ## Remaining
 

@@ -37,8 +37,10 @@ impl Consensus {
         if self.raft.state != StateRole::Follower || self.raft.leader_id != get_raft_id(from) {
             return false;
         }
-        let (commit, leader_commit) = match body {
-            RaftBody::Heartbeat { commit, needs_response: false, .. } => (*commit, *commit),
+        let (commit, is_behind) = match body {
+            RaftBody::Heartbeat { commit, needs_response: false, is_behind } => {
+                (*commit, *is_behind)
+            }
             // Only an entry without data can change the configuration.
             RaftBody::Append { previous, commit, entries }
                 if *previous == self.get_log().get_last_position()
@@ -49,11 +51,11 @@ impl Consensus {
                 entries.drain(..).for_each(|entry| self.extend_log(entry));
                 let index = self.get_log().get_last_index();
                 self.hold_message(from, self.raft.term, RaftBody::AppendAccepted { index });
-                (index.min(*commit), *commit)
+                (index.min(*commit), index < *commit)
             }
             _ => return false,
         };
-        if commit >= leader_commit {
+        if !is_behind {
             self.current_until = self.get_evidence_deadline();
         }
         self.election.silent_ticks = 0;
