@@ -53,3 +53,17 @@ of the time with a core per node, and 47 to 54% on the two cores. The threshold 
 The per-iteration budgets follow from about 7 µs per `send`: 48 client writes keep peers waiting for
 about a third of a millisecond. They have not been tuned. The descriptor table is grown at start-up
 because Linux waits for an RCU grace period each time a threaded process outgrows it.
+
+## Polling in release 0.1.0
+
+`cargo bench -p lotus-driver` measures one echo connection. These are ranges of three runs on a
+shared 32-vCPU AMD EPYC virtual machine:
+
+| Pause between requests | `busy_poll` | Median round trip |
+|---|---|---|
+| 100 µs | off | 77 to 86 µs |
+| 100 µs | on | 22 to 25 µs |
+| 9.3 ms | either | 183 to 283 µs |
+
+On that machine an idle node's scheduler uses about 4% of a core in a cluster of three, and 6% in a
+cluster of 16.
