@@ -64,6 +64,8 @@ fn asks_for_the_current_day_again_after_an_interrupted_snapshot() {
         receiver.handle_timer(now, &mut Vec::new());
         receiver.drain_commands(|command| {
             if let Command::Send(id, mut bytes) = command
+                && let Ok(Some(ClientPacket::Debug(b"addresses"))) =
+                    ClientPacket::decode(&mut bytes)
                 && let Ok(Some(ClientPacket::Login(packet))) = ClientPacket::decode(&mut bytes)
             {
                 login = Some((id, packet.session));
