@@ -39,7 +39,7 @@ pub(crate) fn create_group_key(owner: Owner, (side, is_day): Class, book: BookIn
     owner << 66 | (side as u128) << 65 | u128::from(is_day) << 64 | u128::from(book) << 32
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Group {
     firm: FirmId,
     book: BookIndex,
@@ -53,7 +53,7 @@ impl Group {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 enum ListKind {
     /// A session's list that has been empty since its firm's last query.
     Idle,
@@ -123,7 +123,9 @@ impl OwnerIndex {
     #[inline(always)]
     pub fn open_session_list(&mut self, session: SessionId, firm: FirmId) -> (u32, &mut OrderList) {
         let list = match self.find_session_list(session) {
-            Some(list) if self.lists[list].kind == ListKind::Pending(firm) => list,
+            Some(list) if matches!(self.lists[list].kind, ListKind::Pending(id) if id == firm) => {
+                list
+            }
             _ => self.add_pending_list(session, firm),
         };
         (list | LIST_TAG, &mut self.lists[list])
