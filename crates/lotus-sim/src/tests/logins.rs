@@ -8,7 +8,7 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_options::PlantedBug;
+use lotus_options::{PlantedBug, VenueOptions};
 use lotus_protocol::{
     ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
 };
@@ -125,14 +125,14 @@ fn run_login_script(
     planted_bug: Option<PlantedBug>,
     script: impl FnOnce(&mut Simulation) -> Verdict,
 ) -> Vec<String> {
-    run_script_with_deadline(seed, planted_bug, Duration::from_millis(100), script)
+    run_script_with_options(seed, planted_bug, |_| {}, script)
 }
 
 /// Runs `script` on nine matching nodes, each of which leads one partition, and two gateways.
-fn run_script_with_deadline(
+fn run_script_with_options(
     seed: u64,
     planted_bug: Option<PlantedBug>,
-    order_deadline: Duration,
+    adjust_options: fn(&mut VenueOptions),
     script: impl FnOnce(&mut Simulation) -> Verdict,
 ) -> Vec<String> {
     let adjust_plan = |plan: &mut Plan| {
@@ -144,9 +144,10 @@ fn run_script_with_deadline(
         plan.partition_count = PARTITION_COUNT;
         plan.probe_symbols = list_probe_symbols(PARTITION_COUNT);
         plan.replica.leader_return_delay = Duration::from_millis(100);
-        plan.venue.order_deadline = order_deadline;
+        plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);
         plan.venue.planted_bug = planted_bug;
+        adjust_options(&mut plan.venue);
     };
     run_script(seed, adjust_plan, |simulation, _| {
         simulation.access_member(0, |member, context| member.disconnect(context));
@@ -394,9 +395,10 @@ fn applies_a_cancel_during_a_replay_and_reports_it_afterwards() {
         Action::Protection(MassCancel { scope: CancelScope::Session, side: None }),
         Action::Protection(KillSwitch { is_engaged: true }),
     ];
+    let extend_deadline = |venue: &mut VenueOptions| venue.order_deadline = Duration::from_secs(1);
     for (seed, cancel) in (0..).zip(cancels) {
         let run = |bug| {
-            run_script_with_deadline(seed, bug, Duration::from_secs(1), |simulation| {
+            run_script_with_options(seed, bug, extend_deadline, |simulation| {
                 cancel_during_a_replay(simulation, cancel, seed == 1)
             })
         };
@@ -458,6 +460,41 @@ fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn resends_a_full_window_of_cancels_within_the_budget_of_each_activation() {
+    const CANCEL_COUNT: u64 = 8000;
+    let raise_limits = |venue: &mut VenueOptions| {
+        (venue.firm_window, venue.mailbox_capacity, venue.commit_window) = (4096, 8192, 8192);
+        venue.cancel_deadline = Duration::from_secs(2);
+    };
+    let violations = run_script_with_options(0, None, raise_limits, |simulation| {
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
+        connection.receive_messages(simulation, ROUND_TRIP)?;
+        let voters =
+            simulation.plan.compute_placement().get_voters(lotus_journal::GroupId(TARGET)).to_vec();
+        let pause = Fault::Pause { nodes: voters.iter().map(|node| node.get_index()).collect() };
+        simulation.start_fault(&pause);
+        let mut messages = Vec::new();
+        for id in 1..=CANCEL_COUNT {
+            let cancel = Action::Cancel { order_id: OrderId(id), side: Side::Sell };
+            connection.send_action(simulation, TARGET, id, cancel);
+            messages.extend(connection.receive_messages(simulation, MILLISECOND / 20)?);
+        }
+
+        simulation.end_fault(&pause);
+
+        for _ in 0..2000 {
+            messages.extend(connection.receive_messages(simulation, MILLISECOND)?);
+        }
+        let expected = Vec::from_iter((1..=CANCEL_COUNT).map(|id| format!("Report {id}")));
+        let refusal =
+            messages.iter().find(|message| matches!(message, ServerMessage::Refused { .. }));
+        assert!(describe_messages(&messages) == expected, "the first refusal is {refusal:?}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]
