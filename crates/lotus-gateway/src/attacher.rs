@@ -21,7 +21,7 @@ const MAX_BATCH_LENGTH: usize = 64;
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// Paces a gateway's attaches over all partitions, so that a burst of logins leaves most of the
 /// time of the gateway and of the replicas to trading.
-const TIME_PER_ATTACH: Duration = Duration::from_micros(3);
+const TIME_PER_ATTACH: Duration = Duration::from_micros(2);
 /// The backstop for a batch that is lost without the end of its stream.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
