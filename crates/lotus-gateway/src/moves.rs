@@ -72,13 +72,7 @@ impl Mover {
         function: impl FnOnce(&mut Member) -> Result<(), Logout>,
     ) -> bool {
         let mut is_logged_in = false;
-        if let Some(address) = self.gateway.find_session(session) {
-            let _ = address.call(|session, context| {
-                session.run_as_member(context, |member| {
-                    function(member).map(|()| is_logged_in = true)
-                });
-            });
-        }
+        self.gateway.call_member(session, |member| function(member).map(|()| is_logged_in = true));
         is_logged_in
     }
 

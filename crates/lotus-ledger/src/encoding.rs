@@ -5,8 +5,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
 
-/// The first byte of every packed item.
-pub const PACKED_TAG: u8 = crate::packing::PACKED_TAG;
+/// The first byte of every packed item. No `postcard` encoding of an enumeration with fewer than
+/// 128 variants starts with it.
+pub const PACKED_TAG: u8 = 0xff;
 
 /// An element of a frame or a log entry. Its frequent values may have a [packed](crate::packing)
 /// encoding; the others use `postcard`, where none may start with `PACKED_TAG`.

@@ -1,18 +1,16 @@
-//! A fast encoding for the three items that every ordinary request causes: the forwarded request,
-//! its command in the log, and its report. `journal/request-path.md` compares it with `postcard`.
+//! A fast encoding for the commands of ordinary requests. `journal/request-path.md` compares it with
+//! `postcard`.
 //!
 //! A packed item starts with `PACKED_TAG`, then has one 4-bit length for each integer field, low
 //! nibble first, and then the significant bytes of each field, little-endian. No branch depends on
-//! a length. This module packs commands, and `lotus-frames` the other two.
+//! a length.
 
-use crate::encoding::Item;
+use crate::encoding::{Item, PACKED_TAG};
 use crate::{Command, RequestCommand};
 use lotus_types::{
     Action, OrderId, OrderOptions, Price, Quantity, RequestId, SessionId, Side, TimeInForce,
 };
 
-/// No `postcard` encoding of an enumeration with fewer than 128 variants starts with this byte.
-pub(crate) const PACKED_TAG: u8 = 0xff;
 /// The tag and this many lengths fill one `u64`.
 const MAX_FIELD_COUNT: usize = 14;
 const WINDOW_LENGTH: usize = 8 * (1 + MAX_FIELD_COUNT);
