@@ -111,7 +111,7 @@ pub struct ForwardedRequest {
     /// The sender.
     pub session: SessionId,
     /// The [`Login::token`] of its connection.
-    pub session_epoch: u64,
+    pub login_token: u64,
     /// The sender's firm.
     pub firm: FirmId,
     /// In the gateway's clock.
@@ -141,8 +141,8 @@ pub enum Downstream {
     Declined {
         /// The request's sender.
         session: SessionId,
-        /// The session epoch that the request carried.
-        session_epoch: u64,
+        /// The token that the request carried.
+        login_token: u64,
         /// The request's id.
         request_id: RequestId,
         /// Why it was declined.

@@ -46,7 +46,7 @@ impl Item for Upstream {
         header[1] = id_count;
         header[2..6].copy_from_slice(&forwarded.session.0.to_le_bytes());
         header[6..10].copy_from_slice(&forwarded.firm.0.to_le_bytes());
-        header[10..].copy_from_slice(&forwarded.session_epoch.to_le_bytes());
+        header[10..].copy_from_slice(&forwarded.login_token.to_le_bytes());
         output.extend_from_slice(&header);
         ClientMessage::Request { request: forwarded.request, expiry: forwarded.deadline }
             .encode(output);
@@ -60,7 +60,7 @@ impl Item for Upstream {
         let [_, id_count] = take_array(header)?;
         let session = SessionId(u32::from_le_bytes(take_array(header)?));
         let firm = FirmId(u32::from_le_bytes(take_array(header)?));
-        let session_epoch = u64::from_le_bytes(take_array(header)?);
+        let login_token = u64::from_le_bytes(take_array(header)?);
         let Ok(Some((ClientMessage::Request { request, expiry: deadline }, length))) =
             ClientMessage::decode(input)
         else {
@@ -74,7 +74,7 @@ impl Item for Upstream {
         };
         Some(Self::Request(ForwardedRequest {
             session,
-            session_epoch,
+            login_token,
             firm,
             deadline,
             request,

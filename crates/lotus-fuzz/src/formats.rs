@@ -61,12 +61,12 @@ pub fn check_frame(frame: &[u8]) -> bool {
 
 /// Returns frames with every kind of item.
 pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
-    let (session, firm, session_epoch) = (SESSION, FIRM, LOGIN.token);
+    let (session, firm, login_token) = (SESSION, FIRM, LOGIN.token);
     let Request { request_id, symbol, .. } = request;
     let stream = StreamId { partition: PartitionId(0), nonce: 7 };
     let packed_request = ForwardedRequest {
         session,
-        session_epoch,
+        login_token,
         firm,
         deadline: 9,
         request,
@@ -108,7 +108,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             session,
             report: LabeledReport { report, labels: None },
         },
-        Downstream::Declined { session, session_epoch, request_id, reason },
+        Downstream::Declined { session, login_token, request_id, reason },
         Downstream::Replayed { session, reports: vec![LabeledReport { report, labels: None }] },
         Downstream::Superseded { session, winner: LOGIN },
         Downstream::Closed,
@@ -191,7 +191,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     ];
     let requests = actions.iter().zip(1..).map(|(&action, request_id)| RequestCommand {
         session,
-        session_epoch: LOGIN.token,
+        login_token: LOGIN.token,
         gateway_epoch: 1,
         request_id: RequestId(request_id),
         instrument: 0,

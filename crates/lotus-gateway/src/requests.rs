@@ -139,7 +139,7 @@ impl Member {
     ) {
         let forwarded = ForwardedRequest {
             session: self.session,
-            session_epoch: self.login.token,
+            login_token: self.login.token,
             firm: self.firm,
             deadline: deadline.0,
             request,
@@ -341,11 +341,11 @@ impl Member {
     pub fn handle_decline(
         &mut self,
         partition: PartitionId,
-        session_epoch: u64,
+        login_token: u64,
         request_id: RequestId,
         reason: DeclineReason,
     ) {
-        if session_epoch == self.login.token
+        if login_token == self.login.token
             && let Some((request, _)) = self.take_request(partition, request_id)
         {
             self.decline(&request, reason);

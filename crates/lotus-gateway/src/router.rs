@@ -112,9 +112,9 @@ impl Router {
             Downstream::Forked { session, fork } => {
                 self.gateway.call_member(session, |member| member.handle_fork(partition, fork));
             }
-            Downstream::Declined { session, session_epoch, request_id, reason } => {
+            Downstream::Declined { session, login_token, request_id, reason } => {
                 self.gateway.visit_member(session, |member| {
-                    member.handle_decline(partition, session_epoch, request_id, reason)
+                    member.handle_decline(partition, login_token, request_id, reason)
                 });
             }
             Downstream::Attached(reply) => self.handle_attach_reply(partition, &reply),

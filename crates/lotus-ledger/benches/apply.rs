@@ -42,7 +42,7 @@ impl OutputSink for Sink {
 fn create_request(session: SessionId, instrument: InstrumentIndex, action: Action) -> Command {
     Command::Request(RequestCommand {
         session,
-        session_epoch: 1,
+        login_token: 1,
         gateway_epoch: 1,
         request_id: RequestId(1 << 20),
         instrument,

@@ -86,7 +86,7 @@ pub struct RequestCommand {
     /// The sender.
     pub session: SessionId,
     /// The [`Login::token`] of its connection. In format 1, the count of its attaches.
-    pub session_epoch: u64,
+    pub login_token: u64,
     /// The epoch of the stream that carried it.
     pub gateway_epoch: u32,
     /// The member's id for the request.

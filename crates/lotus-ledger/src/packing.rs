@@ -134,7 +134,7 @@ impl Item for Command {
         let Some([code, order_id, new_order_id, price, quantity]) = action else { return false };
         let fields = [
             request.session.0.into(),
-            request.session_epoch,
+            request.login_token,
             request.gateway_epoch.into(),
             request.request_id.0,
             request.instrument.into(),
@@ -150,11 +150,11 @@ impl Item for Command {
 
     #[inline(always)]
     fn take_packed(input: &mut &[u8]) -> Option<Self> {
-        let [session, session_epoch, gateway_epoch, request_id, instrument, action @ ..] =
+        let [session, login_token, gateway_epoch, request_id, instrument, action @ ..] =
             take_fields::<10>(input)?;
         Some(Self::Request(RequestCommand {
             session: SessionId(session.try_into().ok()?),
-            session_epoch,
+            login_token,
             gateway_epoch: gateway_epoch.try_into().ok()?,
             request_id: RequestId(request_id),
             instrument: instrument.try_into().ok()?,

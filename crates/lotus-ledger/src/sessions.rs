@@ -267,7 +267,7 @@ impl SessionTable {
 
     #[cold]
     fn admit_first_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
-        self.activate_session(command.session, command.session_epoch)?;
+        self.activate_session(command.session, command.login_token)?;
         self.admit_request(command)
     }
 
@@ -280,8 +280,8 @@ impl SessionTable {
         };
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         let is_session_current = match self.labels.has_format_2_rules {
-            true => record.accepts_token && record.login.token == command.session_epoch,
-            false => record.has_format_1_epoch(command.session_epoch),
+            true => record.accepts_token && record.login.token == command.login_token,
+            false => record.has_format_1_epoch(command.login_token),
         };
         let is_current = is_session_current && gateway.epoch == command.gateway_epoch;
         if !is_current && !gateway.is_admitted_by_bug(command.gateway_epoch, is_session_current) {

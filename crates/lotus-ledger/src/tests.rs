@@ -72,7 +72,7 @@ fn create_listing(index: usize, lot_size: u64) -> Command {
 fn create_order(id: u64, side: Side, price: u64, quantity: u64) -> Command {
     Command::Request(RequestCommand {
         session: SESSION,
-        session_epoch: 1,
+        login_token: 1,
         gateway_epoch: 1,
         request_id: RequestId(id),
         instrument: 0,

@@ -186,7 +186,7 @@ mod tests {
         let command = RequestCommand {
             label: None,
             session: SessionId(firm),
-            session_epoch: 1,
+            login_token: 1,
             gateway_epoch: 1,
             request_id: RequestId(request_id),
             instrument: 0,

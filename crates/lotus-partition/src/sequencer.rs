@@ -271,7 +271,7 @@ impl Sequencer {
         let (gateway, nonce) = submission.origin;
         let declined = Downstream::Declined {
             session: submission.command.session,
-            session_epoch: submission.command.session_epoch,
+            login_token: submission.command.login_token,
             request_id: submission.command.request_id,
             reason,
         };

@@ -97,7 +97,7 @@ impl TestLog {
 pub(crate) fn create_request(session: u32, action: Action) -> RequestCommand {
     RequestCommand {
         session: SessionId(session),
-        session_epoch: 1,
+        login_token: 1,
         gateway_epoch: 1,
         request_id: RequestId(1),
         instrument: 0,

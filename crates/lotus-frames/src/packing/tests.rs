@@ -123,7 +123,7 @@ fn restores_commands_with_every_kind_of_action() {
             [vec![], vec![OrderId(base)]].map(|previous_order_ids| {
                 Command::Request(RequestCommand {
                     session: SessionId(base as u32 + 10),
-                    session_epoch: base + 11,
+                    login_token: base + 11,
                     gateway_epoch: base as u32 + 12,
                     request_id: RequestId(base + 13),
                     instrument: base as u32 + 20,
@@ -145,7 +145,7 @@ fn restores_forwarded_requests_with_every_kind_of_action() {
                 |previous_order_ids| {
                     Upstream::Request(ForwardedRequest {
                         session: SessionId(base as u32 + 10),
-                        session_epoch: base + 11,
+                        login_token: base + 11,
                         firm: FirmId(base as u32 + 12),
                         deadline: base + 20,
                         request: Request {

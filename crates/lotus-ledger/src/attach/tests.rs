@@ -77,7 +77,7 @@ impl Fixture {
     fn send_request(&mut self, login_token: u64, request_id: u64) -> bool {
         let command = Command::Request(RequestCommand {
             session: SESSION,
-            session_epoch: login_token,
+            login_token,
             gateway_epoch: 1,
             request_id: RequestId(request_id),
             instrument: 0,

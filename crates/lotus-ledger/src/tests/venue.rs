@@ -28,7 +28,7 @@ pub fn create_venue(instrument_count: u32) -> Replay {
 pub fn create_request(session: u32, instrument: InstrumentIndex, action: Action) -> Command {
     Command::Request(RequestCommand {
         session: SessionId(session),
-        session_epoch: 1,
+        login_token: 1,
         gateway_epoch: 1,
         request_id: RequestId(1),
         instrument,

@@ -82,7 +82,7 @@ impl CancelFilter {
         now: Time,
         live_target: Option<OrderId>,
     ) -> bool {
-        let connection = (command.session_epoch, command.gateway_epoch);
+        let connection = (command.login_token, command.gateway_epoch);
         let get_key = |order_id| (command.session, connection, command.instrument, order_id);
         let session = self.sessions.entry(command.session).or_default();
         if std::mem::replace(&mut session.start_version, firm.start_version) != firm.start_version {

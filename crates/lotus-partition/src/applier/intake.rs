@@ -85,7 +85,7 @@ impl Applier {
     ) {
         let ForwardedRequest {
             session,
-            session_epoch,
+            login_token,
             firm,
             deadline,
             request,
@@ -109,12 +109,12 @@ impl Applier {
         });
         let Some(instrument) = instrument else {
             let reason = DeclineReason::Invalid(RejectReason::UnknownSymbol);
-            let declined = Downstream::Declined { session, session_epoch, request_id, reason };
+            let declined = Downstream::Declined { session, login_token, request_id, reason };
             return self.send_at_once(origin.0, origin.1, &declined);
         };
         let command = RequestCommand {
             session,
-            session_epoch,
+            login_token,
             gateway_epoch,
             request_id,
             instrument,
