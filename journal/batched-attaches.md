@@ -55,3 +55,9 @@ only through its log: a deposed leader lacks the latest reports, and clients tre
 Refusing high ids would break programs that follow the released protocol. Exempting cancels from the check would not
 help the libraries, which stop once `highest_request_id` leaves them no id. So the next login starts again from 0, at the
 price that a resent request of that session is no longer recognized.
+
+## What failed
+
+A FIX `ResendRequest` can open a gap before the attach is answered. The first version asked for that replay at once. Its answer
+needs no commit, so it overtook the attach's, was ignored, and was never asked for again. Only the test with QuickFIX found that;
+the simulated FIX member never asks for confirmed reports.

@@ -181,7 +181,9 @@ impl Member {
             return self.settle_requests(partition, stream);
         }
         self.forward_held_cancels(partition, stream);
-        if has_gap && replay_nonce != Some(stream.nonce) {
+        // A replay needs no commit, so its answer would overtake that of the attach and be ignored.
+        let is_confirmed = self.get_attachment(partition).is_confirmed();
+        if has_gap && is_confirmed && replay_nonce != Some(stream.nonce) {
             self.request_replay(partition, stream);
         }
     }
