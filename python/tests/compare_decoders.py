@@ -5,6 +5,7 @@ Each input line has a frame in hexadecimal and the other decoder's Rust `Debug` 
 
 import json
 import re
+import struct
 import sys
 from enum import Enum
 
@@ -19,7 +20,7 @@ def list_wire_values(block):
             case None:
                 yield field.name, field.scalar.null_value
             case str(value):
-                yield field.name, list(value.encode("latin-1").ljust(8, b"\0"))
+                yield field.name, list(struct.pack(field.scalar.format, value.encode("latin-1")))
             case bytes(value):
                 yield field.name, list(value)
             case Enum(value=value) | int(value):
