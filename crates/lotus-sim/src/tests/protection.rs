@@ -254,3 +254,30 @@ fn keeps_a_firms_limits_at_a_successor_that_has_lost_its_disk() {
         Ok(())
     });
 }
+
+#[test]
+fn lists_the_orders_that_an_operator_has_not_canceled() {
+    run_with_orders(|simulation, _| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        let session = lotus_types::SessionId(simulation.plan.member_count as u32);
+        for command_id in 1..=3 {
+            send_action(
+                simulation,
+                Action::Protection(ProtectionAction::MassStatus { side: None }),
+            )?;
+            let order_id = lotus_types::OrderId(command_id);
+            let action = OperatorAction::CancelOrder { symbol, session, order_id };
+            simulation.poll_operator_command(OperatorCommand { command_id, action });
+            simulation.run_for(ROUND_TRIP)?;
+        }
+        let listed = list_reports(simulation).into_iter().filter_map(|kind| match kind {
+            ReportKind::OrderStatus { order_id, .. } | ReportKind::Rejected { order_id, .. } => {
+                Some((order_id.0, kind.get_request_id().is_some()))
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(listed), [(1, false), (2, true), (2, true), (0, true)]);
+        assert_eq!(list_canceled(simulation, CancelReason::Operator), [1, 2]);
+        Ok(())
+    });
+}
