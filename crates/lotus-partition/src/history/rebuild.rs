@@ -108,7 +108,12 @@ pub(crate) fn write_due_snapshots(
         let ledger = &replay.ledger;
         let boundary = ledger.trading_day.get_last_boundary();
         let is_due = schedule.is_due(ledger)
-            || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index);
+            || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index)
+            || ledger
+                .trading_day
+                .journal_cuts
+                .last()
+                .is_some_and(|cut| cut.1 == ledger.applied_index);
         // A snapshot beyond the archive could outlive the entries that it needs to be verified.
         if is_due && ledger.applied_index <= log.archived_index {
             let snapshot = replay.encode_snapshot();
