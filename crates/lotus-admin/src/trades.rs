@@ -1,10 +1,13 @@
-//! Reads a trading day's trades from a running cluster.
+//! Reads and breaks a trading day's trades on a running cluster.
 
+use crate::broadcast::{NODE_TIMEOUT, retry_until};
 use crate::replicas::Replicas;
-use anyhow::Result;
+use crate::{AdminClient, ClusterStatus};
+use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;
 use lotus_partition::{TradePage, TradeQuery, TradeSide};
-use lotus_types::PartitionId;
+use lotus_types::{BrokenSide, PartitionId, Sequence, Symbol};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const TRADE_PAGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,5 +28,64 @@ pub fn visit_trades(
         page.sides.into_iter().try_for_each(&mut visit)?;
         let Some(next_index) = page.next_index else { return Ok(page.has_day_ended) };
         query.after_index = next_index;
+    }
+}
+
+/// The JSON body of `POST /partitions/{partition}/broken-trades`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BreakRequest {
+    /// The instrument.
+    pub symbol: Symbol,
+    /// The `sequence` of the trade's reports.
+    pub trade_sequence: Sequence,
+}
+
+/// The leader's answer to a [`BreakRequest`].
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BreakResponse {
+    /// This request or an earlier one has broken the trade.
+    Broken(Vec<BrokenSide>),
+    /// The current day has no such trade.
+    Missing,
+    /// No attempt was applied before the instrument's next event.
+    Busy,
+}
+
+/// Breaks a trade of the current day, at most once however often it is called, and describes it.
+pub fn break_trade(
+    config: &ClusterConfig,
+    request: BreakRequest,
+    timeout: Duration,
+) -> Result<String> {
+    let BreakRequest { symbol, trade_sequence } = request;
+    let partition = symbol.get_partition(config.partition_count);
+    let response = retry_until(timeout, || {
+        let status = ClusterStatus::fetch(config, NODE_TIMEOUT);
+        let leader = status.partitions.get(usize::from(partition.0)).and_then(|found| found.leader);
+        let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;
+        let client =
+            AdminClient::for_cluster(config, status.nodes[usize::from(leader)].admin_address);
+        client
+            .with_timeout(timeout)
+            .post_json(&format!("/partitions/{partition}/broken-trades"), &request)
+    });
+    match response.context("the trade may have been broken; repeat the command")? {
+        BreakResponse::Broken(sides) => {
+            let [first, second] = sides[..] else { bail!("the node sent the sides {sides:?}") };
+            let (quantity, price) =
+                (first.execution.quantity, first.execution.price.format_decimal());
+            Ok(format!(
+                "Trade {symbol}#{trade_sequence} is broken: {quantity} at {price} between sessions {} and {}.",
+                first.session, second.session
+            ))
+        }
+        BreakResponse::Missing => bail!(
+            "the current trading day has no trade {symbol}#{trade_sequence} in the retained journal"
+        ),
+        BreakResponse::Busy => bail!(
+            "the break is not confirmed, probably because {symbol} is too busy; halt it and repeat the command"
+        ),
     }
 }

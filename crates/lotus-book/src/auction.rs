@@ -3,7 +3,7 @@
 use crate::event::{Event, EventKind, OrderState};
 use crate::{Book, BookHead, OrderPool, Preparation, RestingOrder};
 use lotus_types::{
-    Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradingPhase,
+    Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradeBreak, TradingPhase,
 };
 use std::cmp::{Ordering, Reverse};
 use std::ops::{Deref, DerefMut, Range};
@@ -186,6 +186,15 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             }
             BookControl::SetReferencePrice(price) => {
                 (self.head.state.reference_price, self.head.state.anchor) = (Some(price), None);
+            }
+            BookControl::BreakTrade(TradeBreak { trade_sequence, last_price, reference_price }) => {
+                let state = &mut self.head.state;
+                (state.last_price, state.reference_price, state.anchor) =
+                    (last_price, reference_price, None);
+                self.emit_event(
+                    EventKind::Public(FeedEvent::TradeBroken { trade_sequence }),
+                    events,
+                );
             }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
             BookControl::CancelOffer(session, order_id) => {

@@ -294,6 +294,14 @@ impl JournalModel {
                     (order.session, order.order_id) == (session, order_id)
                 });
             }
+            ProtectionEvent::BrokenSide(symbol, session, execution) => {
+                self.output.add_report(
+                    timestamp,
+                    symbol,
+                    session,
+                    ReportKind::TradeBroken(execution),
+                );
+            }
             // A control record follows if it takes effect.
             ProtectionEvent::Operator(OperatorAction::SetReferencePrice { .. }) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {

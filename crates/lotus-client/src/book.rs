@@ -166,6 +166,7 @@ impl OrderBook {
             FeedEvent::Unchanged
             | FeedEvent::Imbalance { .. }
             | FeedEvent::Uncrossed { .. }
+            | FeedEvent::TradeBroken { .. }
             | FeedEvent::DayEnded { .. } => {}
             FeedEvent::PhaseChanged { phase } => self.phase = phase,
         }

@@ -74,6 +74,11 @@ async function checkMembers(page) {
   await page.getByLabel("Order id").fill("2");
   await page.keyboard.press("Enter");
   await waitForText(page, "#search-results", /Canceled: AAPL, session 1.*7 removed \(operator\)/);
+  await page.getByLabel("Order id").fill("AAPL-1");
+  await clickButton(page, "Trace order");
+  await clickButton(page, "Break trade");
+  await clickButton(page, "Confirm");
+  await waitForText(page, "#notice", "Trade AAPL#3 is broken: 40 at 187.50");
 }
 
 /** @param {Page} page */

@@ -10,7 +10,7 @@ use lotus_admin::{
 };
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
-use lotus_types::{SessionId, TradingPhase};
+use lotus_types::{Sequence, SessionId, TradingPhase};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,7 @@ enum Action {
     Undrain { node: u16 },
     CrashProcess { node: u16, name: String },
     CancelOrder { symbol: String, session: SessionId, order_id: String },
+    BreakTrade { symbol: String, sequence: Sequence },
     SetFault { node: u16, fault: Option<DemoFault> },
     SubmitOrder { ticket: OrderTicket },
     CancelOrders { symbol: String },
@@ -89,6 +90,11 @@ impl Console {
                     MARKET_TIMEOUT,
                 )?;
                 "The order is canceled.".to_owned()
+            }
+            Action::BreakTrade { symbol, sequence } => {
+                let request =
+                    lotus_admin::BreakRequest { symbol: symbol.parse()?, trade_sequence: sequence };
+                lotus_admin::break_trade(&self.config, request, crate::members::SEARCH_TIMEOUT)?
             }
             Action::CrashProcess { node, name } => {
                 let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);

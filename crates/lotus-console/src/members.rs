@@ -14,7 +14,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ORDER_COUNT: usize = 500;
 
 #[derive(Deserialize)]

@@ -2,7 +2,7 @@
 
 import { executeAction, requestConfirmation } from "./actions.js";
 import { callApi, describeError } from "./api.js";
-import { createElement, createTable, getElement, getField } from "./dom.js";
+import { createActionButton, createElement, createTable, getElement, getField } from "./dom.js";
 import { formatCount, formatName, formatTime } from "./format.js";
 
 /**
@@ -27,7 +27,7 @@ import { formatCount, formatName, formatTime } from "./format.js";
  * @property {string | null} venue_order_id
  * @property {string} state
  * @property {boolean} is_carried
- * @property {{time: string, description: string}[]} events
+ * @property {{time: string, description: string, type: string, sequence?: number}[]} events
  */
 
 const MAX_CONNECTION_COUNT = 500;
@@ -128,13 +128,20 @@ function createTraceTable({ symbol, session, venue_order_id, state, is_carried, 
   const parts = [`${formatName(state)}: ${symbol}`, `session ${session}`];
   if (venue_order_id) parts.push(`OrderID ${venue_order_id}`);
   if (is_carried) parts.push("entered before the searched history");
-  const rows = events.map(({ time, description }) => [
+  const rows = events.map(({ time, description, type, sequence }) => [
+    type === "executed"
+      ? createActionButton(
+          "Break trade",
+          { type: "break_trade", symbol, sequence },
+          `Break trade ${symbol}#${sequence} for both sides? This cannot be undone.`,
+        )
+      : "",
     createElement("span.time.muted", time),
     description,
   ]);
   return [
     createElement("p", createElement("b", parts.join(", "))),
-    createTable(["Time", "Report"], rows),
+    createTable(["", "Time", "Report"], rows),
   ];
 }
 

@@ -44,6 +44,14 @@ pub(super) struct Session {
 }
 
 impl Session {
+    /// Native frames have version 1, because no receiver of a session can name a later one.
+    pub fn append_message(&self, message: &[u8], output: &mut Vec<u8>) {
+        match self.name.content {
+            Content::Native => lotus_protocol::ServerMessage::append_as_version_1(message, output),
+            _ => output.extend_from_slice(message),
+        }
+    }
+
     pub fn convert_to_position(&self, sequence: u64) -> u64 {
         sequence.saturating_add(self.positions.start - 1)
     }

@@ -219,7 +219,7 @@ impl SoupConnection {
                 let Some(session) = cursor.find_session(*day) else { return Ok(false) };
                 let end_position = session.positions.end;
                 let wait = cursor.read_messages(end_position, |message| {
-                    let encode = |output: &mut Vec<u8>| output.extend_from_slice(message);
+                    let encode = |output: &mut Vec<u8>| session.append_message(message, output);
                     socket.write_with(|output| append_sequenced(output, encode)).is_ok()
                 });
                 match wait {

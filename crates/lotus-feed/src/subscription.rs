@@ -10,7 +10,7 @@ pub(super) struct Subscription {
     pub end_number: u64,
     /// Whether a message was sent since the last heartbeat tick.
     pub has_sent: bool,
-    /// Whether the client can decode `GenerationStarted` and `HistoryLost`.
+    /// Whether the client has version 2, with `GenerationStarted`, `HistoryLost` and broken trades.
     pub knows_generations: bool,
 }
 
@@ -19,7 +19,11 @@ impl Subscription {
     pub fn send_messages(&mut self, connection: &Connection) -> Wait {
         let wait = self.cursor.read_messages(self.end_number, |message| {
             self.has_sent = true;
-            connection.socket.write_with(|output| output.extend_from_slice(message)).is_ok()
+            let append = |output: &mut Vec<u8>| match self.knows_generations {
+                true => output.extend_from_slice(message),
+                false => ServerMessage::append_as_version_1(message, output),
+            };
+            connection.socket.write_with(append).is_ok()
         });
         let partition = self.cursor.channel.id;
         let reason = match wait {

@@ -12,6 +12,7 @@ pub const CUM_QTY: u32 = 14;
 pub const END_SEQ_NO: u32 = 16;
 pub const EXEC_ID: u32 = 17;
 pub const EXEC_INST: u32 = 18;
+pub const EXEC_REF_ID: u32 = 19;
 pub const LAST_PX: u32 = 31;
 pub const LAST_QTY: u32 = 32;
 pub const MSG_SEQ_NUM: u32 = 34;

@@ -5,7 +5,7 @@
 use crate::{Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
 use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
 use lotus_protocol::{ClientMessage, ReportFrame, ServerMessage};
-use lotus_types::{FirmId, LabeledReport, OrderId, PartitionId, SessionId};
+use lotus_types::{FirmId, LabeledReport, OrderId, PartitionId, ReportKind, SessionId};
 
 impl FrameHeader {
     /// Appends the same bytes as `postcard`.
@@ -92,6 +92,10 @@ impl Item for Downstream {
         else {
             return false;
         };
+        // A gateway copies a packed report as it is, but must convert this one for version 1.
+        if let ReportKind::TradeBroken(_) = report.kind {
+            return false;
+        }
         let mut header = [PACKED_TAG; 13];
         header[1..5].copy_from_slice(&session.0.to_le_bytes());
         header[5..].copy_from_slice(&stream_number.to_le_bytes());

@@ -82,6 +82,11 @@ impl Member {
     #[inline]
     pub fn send_report(&mut self, report: Report, labels: Option<Box<ReportLabels>>) {
         match &mut self.adapter {
+            None if !self.knows_generations
+                && matches!(report.kind, lotus_types::ReportKind::TradeBroken(_)) =>
+            {
+                self.send(&ServerMessage::Report(report).into_version_1())
+            }
             None => self.send(&ServerMessage::Report(report)),
             Some(adapter) => adapter.handle_report(LabeledReport { report, labels }),
         }

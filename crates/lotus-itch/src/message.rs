@@ -171,6 +171,11 @@ define_bodies! {
         /// The order.
         reference: u64,
     }
+    /// `B`: a trade was broken.
+    BrokenTrade = b'B' {
+        /// The trade.
+        match_number: u64,
+    }
     /// `U`: an order left the book, and a new one on its side joined the back of a price level.
     Replaced = b'U' {
         /// The order that left.

@@ -29,6 +29,7 @@ fn encodes_each_message_with_its_specified_length() {
         (Body::ExecutedWithPrice { reference, shares, match_number, printable: 'N', price }, 36),
         (Body::Reduced { reference, shares }, 23),
         (Body::Deleted { reference }, 19),
+        (Body::BrokenTrade { match_number }, 19),
         (Body::Replaced { reference, new_reference: 5, shares, price }, 35),
         (Body::CrossTrade { shares: 2, symbol, price, match_number, cross_type: 'C' }, 40),
         (imbalance, 50),

@@ -44,8 +44,8 @@ mod testing;
 mod trace;
 
 pub use applier::Applier;
+pub use history::{BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState};
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
-pub use history::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};

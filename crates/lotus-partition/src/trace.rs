@@ -172,6 +172,18 @@ impl OutputSink for Tracer {
             | ReportKind::Executed { order_id, .. }
             | ReportKind::Rejected { order_id, .. } => [order_id; 2],
             ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => return,
+            // Its order may have finished, and another may have that id now.
+            ReportKind::TradeBroken(execution) => {
+                let is_execution =
+                    |labeled: &LabeledReport| labeled.report.number == execution.execution_number;
+                let trace = self.traces.values_mut().find(|trace| {
+                    (trace.symbol, trace.session) == (symbol, session)
+                        && trace.reports.iter().any(is_execution)
+                });
+                return trace
+                    .into_iter()
+                    .for_each(|trace| trace.reports.push(routed.to_labeled_report()));
+            }
         };
         let live_number = self.live_numbers.remove(&(symbol, session, order_ids[0]));
         let number = live_number.unwrap_or(FIRST_REPORT_NUMBER + routed.position);

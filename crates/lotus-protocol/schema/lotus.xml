@@ -379,6 +379,22 @@
     <field name="reason" id="31" type="RejectReason" offset="40"/>
   </sbe:message>
 
+  <sbe:message name="TradeBroken" id="116" blockLength="90" sinceVersion="2" description="Report: the operator has broken a trade; the order does not change">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="trade_sequence" id="242" type="uint64" offset="24"/>
+    <field name="execution_number" id="243" type="uint64" offset="32"/>
+    <field name="order_id" id="12" type="uint64" offset="40"/>
+    <field name="price" id="18" type="Price" offset="48"/>
+    <field name="quantity" id="14" type="uint64" offset="56"/>
+    <field name="remaining_quantity" id="244" type="uint64" offset="64"/>
+    <field name="executed_quantity" id="57" type="uint64" offset="72"/>
+    <field name="average_price" id="58" type="AveragePrice" offset="80"/>
+    <field name="side" id="15" type="Side" offset="88"/>
+    <field name="is_canceled" id="245" type="Boolean" offset="89"/>
+  </sbe:message>
+
   <sbe:message name="MassCanceled" id="117" blockLength="40" description="A MassCancel or KillSwitch is complete">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
@@ -562,5 +578,13 @@
     <field name="symbol" id="10" type="Symbol" offset="16"/>
     <field name="sequence" id="37" type="uint64" offset="24"/>
     <field name="closing_price" id="63" type="OptionalPrice" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="FeedTradeBroken" id="142" blockLength="40" sinceVersion="2" description="The operator has broken a trade of this day">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="trade_sequence" id="242" type="uint64" offset="32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -5,6 +5,8 @@
 //! Fields are only ever appended, and `schema/lotus.xml` changes with them. A field that a later
 //! version adds has `= value`, which is its value in a block that ends before it.
 
+mod version_1;
+
 use crate::{
     ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
     SubscribeRejectReason,
@@ -13,11 +15,11 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Account, Action, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FeedEvent,
-    FeedMessage, FirmId, Fork, Instrument, Liquidity, OrderId, OrderNames, OrderOptions,
-    PartitionId, Price, ProtectionAction, Quantity, RefuseReason, RejectReason, Report, ReportKind,
-    Request, RequestId, Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol,
-    TimeInForce, Timestamp, TradingPhase,
+    Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope,
+    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, Instrument, Liquidity, OrderId,
+    OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity, RefuseReason,
+    RejectReason, Report, ReportKind, Request, RequestId, Secret, SelfTradePrevention, Sequence,
+    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -301,6 +303,18 @@ define_codec! { ServerMessage:
         number, timestamp, symbol, kind: ReportKind::Rejected { request_id, order_id, reason },
     })]
 
+    116 TradeBroken {
+        number: u64, timestamp: Timestamp, symbol: Symbol, trade_sequence: Sequence,
+        execution_number: u64, order_id: OrderId, price: Price, quantity: Quantity,
+        remaining_quantity: Quantity, executed_quantity: Quantity, average_price: AveragePrice,
+        side: Side, is_canceled: bool,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::TradeBroken(
+        BrokenExecution {
+            trade_sequence, execution_number, order_id, side, price, quantity, remaining_quantity,
+            is_canceled, executed_quantity, average_price,
+        },
+    ) })]
+
     117 MassCanceled {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
         canceled_count: u64,
@@ -428,5 +442,12 @@ define_codec! { ServerMessage:
         closing_price: Option<Price>,
     } = [Self::Feed(FeedMessage {
         number, timestamp, symbol, sequence, event: FeedEvent::DayEnded { closing_price },
+    })]
+
+    142 FeedTradeBroken {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        trade_sequence: Sequence,
+    } = [Self::Feed(FeedMessage {
+        number, timestamp, symbol, sequence, event: FeedEvent::TradeBroken { trade_sequence },
     })]
 }

@@ -151,6 +151,18 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             liquidity,
         },
         ReportKind::Rejected { request_id, order_id, reason: RejectReason::SideMismatch },
+        ReportKind::TradeBroken(BrokenExecution {
+            trade_sequence: sequence,
+            execution_number: numbers[7],
+            order_id,
+            side,
+            price,
+            quantity,
+            remaining_quantity: open_quantity,
+            is_canceled: is_set,
+            executed_quantity,
+            average_price,
+        }),
         ReportKind::MassCanceled { request_id, canceled_count: numbers[7] },
         ReportKind::OrderStatus {
             request_id,
@@ -181,6 +193,7 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
         FeedEvent::AuctionExecuted { reference, side, price, quantity },
         FeedEvent::Uncrossed { auction: Auction::Reopening, price, quantity },
         FeedEvent::DayEnded { closing_price: limit },
+        FeedEvent::TradeBroken { trade_sequence: reference },
     ];
     let reports = reports.map(|kind| Report { number, timestamp, symbol, kind });
     let feed = events.map(|event| FeedMessage { number, timestamp, symbol, sequence, event });

@@ -124,4 +124,9 @@ pub enum FeedEvent {
         /// Price of the last trade on this or an earlier day.
         closing_price: Option<Price>,
     },
+    /// The operator has broken a trade of this day. The book does not change.
+    TradeBroken {
+        /// The event of the trade; in an auction, the buyer's.
+        trade_sequence: Sequence,
+    },
 }

@@ -21,6 +21,7 @@ mod scalar;
 mod secret;
 mod send_limiter;
 mod symbol;
+mod trade_break;
 
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
@@ -33,7 +34,8 @@ pub use label::{
     OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
 };
 pub use market::{
-    Auction, BookControl, DayBoundary, TradingCalendar, TradingPhase, TradingRules, Transition,
+    Auction, BookControl, DayBoundary, TradeBreak, TradingCalendar, TradingPhase, TradingRules,
+    Transition,
 };
 pub use node::NodeId;
 pub use protection::{
@@ -41,7 +43,9 @@ pub use protection::{
     RiskLimits,
 };
 pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
-pub use report::{CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind};
+pub use report::{
+    BrokenExecution, CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind,
+};
 pub use request::{
     Action, Instrument, OrderOptions, Origin, Request, SelfTradePrevention, Side, TimeInForce,
 };
@@ -52,3 +56,4 @@ pub use scalar::{
 pub use secret::{ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
 pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};
+pub use trade_break::{BreakCommand, BrokenSide};

@@ -128,6 +128,19 @@ pub enum BookControl {
     ExtendAuction(TradingPhase),
     /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.
     CancelOffer(SessionId, OrderId),
+    /// Announces that a trade is broken, and restores the prices.
+    BreakTrade(TradeBreak),
+}
+
+/// What breaking a trade does to its book. It is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeBreak {
+    /// The event of the trade.
+    pub trade_sequence: crate::Sequence,
+    /// The price of the last trade that stands.
+    pub last_price: Option<Price>,
+    /// That price, or a newer one of the operator.
+    pub reference_price: Option<Price>,
 }
 
 /// Where a trading day ends in a partition's history.

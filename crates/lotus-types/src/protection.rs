@@ -123,6 +123,8 @@ pub enum ProtectionEvent {
     DefaultLimits(RiskLimits),
     /// A firm got its own limits, or returned to the default ones.
     FirmLimits(FirmId, Option<RiskLimits>),
+    /// One side of a trade in this instrument is told that it is broken.
+    BrokenSide(Symbol, SessionId, crate::BrokenExecution),
     /// An operator intervened.
     Operator(OperatorAction),
     /// One session of a batch whose orders are canceled together, after the last of these records.

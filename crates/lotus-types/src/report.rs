@@ -138,6 +138,33 @@ pub enum ReportKind {
         /// Time in force of the order.
         time_in_force: TimeInForce,
     },
+    /// The operator has broken a trade, which will not settle. The order does not change.
+    TradeBroken(BrokenExecution),
+}
+
+/// One side of a broken trade, and the present state of its order. It is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokenExecution {
+    /// The `sequence` of the trade's `Executed` report.
+    pub trade_sequence: Sequence,
+    /// The `number` of that report.
+    pub execution_number: u64,
+    /// The last name of the order.
+    pub order_id: OrderId,
+    /// Side of the order.
+    pub side: Side,
+    /// Trade price.
+    pub price: Price,
+    /// Trade quantity.
+    pub quantity: Quantity,
+    /// Quantity that is open or, with `is_canceled`, was removed.
+    pub remaining_quantity: Quantity,
+    /// Whether the order has been canceled.
+    pub is_canceled: bool,
+    /// Quantity that has traded so far, broken trades included.
+    pub executed_quantity: Quantity,
+    /// Mean price of `executed_quantity`.
+    pub average_price: AveragePrice,
 }
 
 impl ReportKind {
@@ -151,7 +178,7 @@ impl ReportKind {
             | Self::OrderStatus { request_id, .. }
             | Self::Rejected { request_id, .. } => Some(request_id),
             Self::Canceled { request_id, .. } => request_id,
-            Self::Executed { .. } => None,
+            Self::Executed { .. } | Self::TradeBroken(_) => None,
         }
     }
 }

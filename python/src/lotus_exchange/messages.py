@@ -520,6 +520,26 @@ class Rejected:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class TradeBroken:
+    """Report: the operator has broken a trade; the order does not change."""
+
+    TEMPLATE_ID: ClassVar[int] = 116
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    trade_sequence: Uint64
+    execution_number: Uint64
+    order_id: Uint64
+    price: Price
+    quantity: Uint64
+    remaining_quantity: Uint64
+    executed_quantity: Uint64
+    average_price: AveragePrice
+    side: Side
+    is_canceled: bool
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class MassCanceled:
     """A MassCancel or KillSwitch is complete."""
 
@@ -800,6 +820,18 @@ class FeedDayEnded:
     closing_price: OptionalPrice
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class FeedTradeBroken:
+    """The operator has broken a trade of this day."""
+
+    TEMPLATE_ID: ClassVar[int] = 142
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    sequence: Uint64
+    trade_sequence: Uint64
+
+
 ClientMessage = (
     Login
     | NewOrder
@@ -833,6 +865,7 @@ ServerMessage = (
     | Canceled
     | Executed
     | Rejected
+    | TradeBroken
     | MassCanceled
     | OrderStatus
     | DropCopy
@@ -856,8 +889,18 @@ ServerMessage = (
     | FeedAuctionExecuted
     | FeedUncrossed
     | FeedDayEnded
+    | FeedTradeBroken
 )
-Report = Accepted | Replaced | Canceled | Executed | Rejected | MassCanceled | OrderStatus
+Report = (
+    Accepted
+    | Replaced
+    | Canceled
+    | Executed
+    | Rejected
+    | TradeBroken
+    | MassCanceled
+    | OrderStatus
+)
 FeedMessage = (
     FeedAdded
     | FeedExecuted
@@ -870,4 +913,5 @@ FeedMessage = (
     | FeedAuctionExecuted
     | FeedUncrossed
     | FeedDayEnded
+    | FeedTradeBroken
 )

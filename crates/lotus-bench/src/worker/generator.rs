@@ -160,7 +160,9 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             | ReportKind::Replaced { sequence, .. }
             | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
             ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => Outcome::Accepted,
-            ReportKind::Rejected { .. } | ReportKind::Executed { .. } => Outcome::Rejected,
+            ReportKind::Rejected { .. }
+            | ReportKind::Executed { .. }
+            | ReportKind::TradeBroken(_) => Outcome::Rejected,
         },
         SessionEvent::Invalid { .. } => Outcome::Rejected,
         SessionEvent::Refused { reason, .. } => Outcome::Refused(match reason {

@@ -44,6 +44,14 @@ impl ReferenceBook {
             BookControl::SetReferencePrice(price) => {
                 (self.operator_price, self.anchor) = (Some(price), None);
             }
+            BookControl::BreakTrade(change) => {
+                (self.last_price, self.operator_price, self.anchor) =
+                    (change.last_price, change.reference_price, None);
+                self.emit_event(
+                    FeedEvent::TradeBroken { trade_sequence: change.trade_sequence },
+                    [None, None],
+                );
+            }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection);

@@ -4,9 +4,9 @@
 use super::requests::get_message_type;
 use crate::{FormatValue, ReportId, ValueBuffer, Writer, message_type, tag};
 use lotus_types::{
-    AveragePrice, CancelReason, FinalStatus, FinishedOrder, Liquidity, OrderId, OrderOptions,
-    Quantity, RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel, Sequence,
-    SessionId, Side, Symbol, TargetState, Timestamp,
+    AveragePrice, BrokenExecution, CancelReason, FinalStatus, FinishedOrder, Liquidity, OrderId,
+    OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel,
+    Sequence, SessionId, Side, Symbol, TargetState, Timestamp,
 };
 use std::fmt::Display;
 
@@ -105,6 +105,19 @@ impl Response<'_> {
                 writer.put_value(tag::LAST_PX, price).put_value(tag::LAST_QTY, quantity);
                 writer.put_optional(tag::LAST_LIQUIDITY_IND, indicator);
                 ("F", Some(sequence))
+            }
+            ReportKind::TradeBroken(execution) => {
+                if let ResponseId::Report(id, session) = self.id {
+                    let id = ReportId { number: execution.execution_number, ..id };
+                    writer.put_value(tag::EXEC_REF_ID, ResponseId::Report(id, session));
+                }
+                writer
+                    .put_value(tag::LAST_PX, execution.price)
+                    .put_value(tag::LAST_QTY, execution.quantity);
+                if execution.is_canceled {
+                    (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
+                }
+                ("H", Some(execution.trade_sequence))
             }
             ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
                 price = Some(limit);
@@ -406,13 +419,20 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
         | Replaced { new_order_id: order_id, side, open_quantity, .. }
         | Executed { order_id, side, open_quantity, .. }
         | OrderStatus { order_id, side, open_quantity, .. } => (order_id, side, open_quantity),
-        Canceled { order_id, side, .. } => (order_id, side, Quantity(0)),
+        Canceled { order_id, side, .. }
+        | TradeBroken(BrokenExecution { order_id, side, is_canceled: true, .. }) => {
+            (order_id, side, Quantity(0))
+        }
+        TradeBroken(execution) => {
+            (execution.order_id, execution.side, execution.remaining_quantity)
+        }
         Rejected { .. } | MassCanceled { .. } => unreachable!("{kind:?} is not about an order"),
     };
     match *kind {
         Replaced { executed_quantity, average_price, .. }
         | Executed { executed_quantity, average_price, .. }
         | Canceled { executed_quantity, average_price, .. }
+        | TradeBroken(BrokenExecution { executed_quantity, average_price, .. })
         | OrderStatus { executed_quantity, average_price, .. } => {
             OrderState { order_id, side, open_quantity, executed_quantity, average_price }
         }

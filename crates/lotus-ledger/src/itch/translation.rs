@@ -141,6 +141,9 @@ impl<'a> Translator<'a> {
                 match_number: self.convert_sequence(sequence),
                 cross_type: convert_auction(auction),
             },
+            FeedEvent::TradeBroken { trade_sequence } => {
+                Body::BrokenTrade { match_number: self.convert_sequence(trade_sequence) }
+            }
             FeedEvent::Unchanged | FeedEvent::DayEnded { .. } => {
                 unreachable!("{event:?} has no ITCH message")
             }

@@ -175,7 +175,7 @@ impl LabelTable {
             ReportKind::Executed { order_id, .. } | ReportKind::Canceled { order_id, .. } => {
                 return self.orders.remove(&get_key(order_id));
             }
-            ReportKind::MassCanceled { .. } => return None,
+            ReportKind::MassCanceled { .. } | ReportKind::TradeBroken(_) => return None,
             ReportKind::Rejected { order_id, .. } | ReportKind::OrderStatus { order_id, .. } => {
                 return self.orders.get(&get_key(order_id)).copied();
             }

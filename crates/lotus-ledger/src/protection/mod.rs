@@ -4,6 +4,7 @@ pub(crate) mod limits;
 mod reference;
 mod status;
 mod sweep;
+mod trade_break;
 
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;
@@ -14,8 +15,8 @@ use super::{
 };
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, CancelReason, CancelScope, FirmId, OperatorAction, PartitionId, Price,
-    ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits, Sequence, SessionId,
+    AppliedRequest, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction, PartitionId,
+    Price, ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits, Sequence, SessionId,
     Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,8 @@ pub enum ProtectionCommand {
     SetSettings(Box<str>),
     /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
     SetInitialPrice(Symbol, Price),
+    /// Breaks a trade of the current day.
+    BreakTrade(Box<BreakCommand>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -150,6 +153,7 @@ impl Ledger {
             }
             ProtectionCommand::List(listing) => self.apply_listing(listing, step)?,
             ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
+            ProtectionCommand::BreakTrade(command) => self.break_trade(*command, step)?,
             ProtectionCommand::Delist(symbol) => self.delist_instrument(symbol, step)?,
             ProtectionCommand::RevokeFirm(firm, indexes) => {
                 if indexes.start == 0 {

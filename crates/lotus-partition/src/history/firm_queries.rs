@@ -29,7 +29,7 @@ pub struct TradeSide {
     pub firm: FirmId,
     /// Its session.
     pub session: SessionId,
-    /// The `Executed` report that the session received.
+    /// The `Executed` or `TradeBroken` report that the session received.
     pub execution: LabeledReport,
 }
 
@@ -90,8 +90,10 @@ impl History {
         }
         impl OutputSink for Collector {
             fn handle_report(&mut self, routed: &RoutedReport) {
-                if matches!(routed.report.kind, ReportKind::Executed { .. })
-                    && routed.position > self.after_position
+                if matches!(
+                    routed.report.kind,
+                    ReportKind::Executed { .. } | ReportKind::TradeBroken(_)
+                ) && routed.position > self.after_position
                     && !routed.report.symbol.is_reserved()
                 {
                     self.executions.push((

@@ -3,6 +3,7 @@
 //! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
 //! pure function of the log, so rebuilds, snapshots, old replays and audits are all one `Replay`.
 
+mod break_search;
 mod closed_days;
 mod firm_queries;
 mod log_view;
@@ -15,6 +16,7 @@ mod ring;
 #[cfg(test)]
 mod tests;
 
+pub use break_search::{BreakSearch, TradeState};
 pub use closed_days::RetentionOptions;
 pub(crate) use closed_days::{ClosedDays, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};

@@ -7,8 +7,8 @@ use lotus_ledger::{Ledger, Replay};
 use lotus_types::{FirmId, OrderLabel, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 
-/// A step of a trace ends after this much log, so that other jobs get their turn.
-const STEP_LOG_BYTES: u64 = 4 << 20;
+/// A step of a search ends after this much log, so that other jobs get their turn.
+pub(super) const STEP_LOG_BYTES: u64 = 4 << 20;
 
 /// Selects the open orders that match every filter that is given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +46,14 @@ pub struct TraceQuery {
 }
 
 impl History {
+    /// Starts no later than `day_number` does, as far as the history is retained.
+    pub(super) fn start_replay_of_day(&self, day_number: u32) -> Result<Replay, HistoryError> {
+        self.start_replay(|Ledger { trading_day, sessions, .. }| {
+            let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
+            (trading_day.get_day_number(), sessions.get_report_count()) <= (day_number, day_start)
+        })
+    }
+
     /// Returns the selected orders, by instrument and in priority order, and their total count.
     pub fn find_open_orders(
         &self,
@@ -98,11 +106,7 @@ impl TraceSearch {
     pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
         let Self { history, tracer, .. } = self;
         let Some(replay) = &mut self.replay else {
-            let replay = history.start_replay(|Ledger { trading_day, sessions, .. }| {
-                let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
-                (trading_day.get_day_number(), sessions.get_report_count())
-                    <= (self.first_day_number, day_start)
-            })?;
+            let replay = history.start_replay_of_day(self.first_day_number)?;
             tracer.start_pass(self.replay.insert(replay));
             return Ok(None);
         };

@@ -21,6 +21,7 @@ pub(super) fn reduce_native_message(message: &FeedMessage) -> Option<CommonEvent
         | FeedEvent::Reduced { reference, .. }
         | FeedEvent::Replaced { reference, .. }
         | FeedEvent::Deleted { reference }
+        | FeedEvent::TradeBroken { trade_sequence: reference }
         | FeedEvent::AuctionExecuted { reference, .. } => *reference = truncate(*reference),
         FeedEvent::PhaseChanged { phase } => {
             *phase = match *phase {

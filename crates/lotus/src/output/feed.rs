@@ -40,6 +40,7 @@ fn format_event(event: FeedEvent) -> String {
             format!("replaced: reference {reference}, now {quantity} at {}", price.format_decimal())
         }
         FeedEvent::Deleted { reference } => format!("deleted: reference {reference}"),
+        FeedEvent::TradeBroken { trade_sequence } => format!("trade {trade_sequence} broken"),
         FeedEvent::Unchanged => "unchanged".to_owned(),
         FeedEvent::PhaseChanged { phase } => format!("phase: {phase}"),
         FeedEvent::Imbalance { auction, price: Price(0), .. } => {
@@ -90,6 +91,9 @@ fn convert_event(event: FeedEvent) -> Value {
                     "quantity": quantity })
         }
         FeedEvent::Deleted { reference } => json!({ "type": "deleted", "reference": reference }),
+        FeedEvent::TradeBroken { trade_sequence } => {
+            json!({ "type": "trade_broken", "trade_sequence": trade_sequence })
+        }
         FeedEvent::Unchanged => json!({ "type": "unchanged" }),
         FeedEvent::PhaseChanged { phase } => json!({ "type": "phase_changed", "phase": phase }),
         FeedEvent::Imbalance {

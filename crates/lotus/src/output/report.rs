@@ -1,7 +1,9 @@
 //! How the member commands print reports.
 
 use crate::output::format_side;
-use lotus_types::{CancelReason, Liquidity, OrderId, Price, RejectReason, Report, ReportKind};
+use lotus_types::{
+    BrokenExecution, CancelReason, Liquidity, OrderId, Price, RejectReason, Report, ReportKind,
+};
 use serde_json::{Value, json};
 
 /// Returns the text form and the JSON form.
@@ -74,6 +76,21 @@ pub fn describe_report(report: &Report) -> (String, Value) {
                         "quantity": quantity, "open_quantity": open_quantity,
                         "liquidity": liquidity }),
             )
+        }
+        ReportKind::TradeBroken(BrokenExecution {
+            trade_sequence,
+            order_id,
+            side,
+            price,
+            quantity,
+            ..
+        }) => {
+            let price = price.format_decimal();
+            return (
+                format!("trade {trade_sequence} broken: order {order_id}, {quantity} at {price}"),
+                json!({ "type": "trade_broken", "trade_sequence": trade_sequence, "price": price,
+                        "order_id": order_id, "side": format_side(side), "quantity": quantity }),
+            );
         }
         ReportKind::MassCanceled { canceled_count, .. } => {
             return (

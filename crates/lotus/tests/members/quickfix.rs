@@ -1,5 +1,6 @@
 //! Stock QuickFIX, which validates every message against its stock dictionary.
 
+mod broken_trades;
 mod order_states;
 mod refusals;
 

@@ -5,11 +5,11 @@ use super::protection::check_action;
 use crate::output::{print_result, print_trace, run_with_progress};
 use anyhow::Result;
 use lotus_admin::{
-    ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, cancel_order, fetch_connections,
-    fetch_open_orders, fetch_traces,
+    BreakRequest, ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, break_trade, cancel_order,
+    fetch_connections, fetch_open_orders, fetch_traces,
 };
 use lotus_partition::{OrderQuery, TraceFilter};
-use lotus_types::{FirmId, OperatorAction, SessionId, Symbol};
+use lotus_types::{FirmId, OperatorAction, Sequence, SessionId, Symbol};
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -43,6 +43,16 @@ pub enum Command {
         /// The session that owns it
         #[arg(long, value_name = "ID")]
         session: u32,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Bust an erroneous trade of the current day, and tell both sides and the market
+    #[command(alias = "bust-trade")]
+    BreakTrade {
+        /// The instrument
+        symbol: Symbol,
+        /// The trade's sequence number, as in a trace or after the # of a trade_id
+        sequence: u64,
         #[command(flatten)]
         target: Target,
     },
@@ -101,6 +111,13 @@ pub fn run(command: Command) -> Result<()> {
                 target.timeout,
             )?;
             print_result(format!("Canceled order {order_id}."), json!({ "canceled_count": 1 }))
+        }
+        Command::BreakTrade { symbol, sequence, target } => {
+            let request = BreakRequest { symbol, trade_sequence: Sequence(sequence) };
+            let text = run_with_progress("Replaying the day", || {
+                break_trade(&target.load_config()?, request, target.timeout)
+            })?;
+            print_result(text, json!({ "symbol": symbol.to_string(), "sequence": sequence }))
         }
         Command::Trace { id, symbol, session, first_day_number, target } => {
             let filter = TraceFilter { id, symbol, session: session.map(SessionId) };

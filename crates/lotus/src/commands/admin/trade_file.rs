@@ -9,9 +9,12 @@ use lotus_partition::{TradeQuery, TradeSide};
 use lotus_types::{FirmId, PartitionId, ReportKind};
 use serde::Serialize;
 use serde_json::json;
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use tempfile::NamedTempFile;
 
+const TRADE_ID_COLUMN: usize = 2;
 const COLUMNS: &str = "day time trade_id symbol side quantity price liquidity firm firm_name \
     session order_id client_order_id account";
 
@@ -43,28 +46,56 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     let describe_failure = || format!("cannot write {}", path.display());
     let absolute_path = std::path::absolute(&path).with_context(describe_failure)?;
     let parent = absolute_path.parent().with_context(describe_failure)?;
-    let file = tempfile::NamedTempFile::new_in(parent).with_context(describe_failure)?;
+    let file = NamedTempFile::new_in(parent).with_context(describe_failure)?;
     let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(file);
     table.write_record(COLUMNS.split(' '))?;
     let (mut row_count, mut has_day_ended) = (0_u64, true);
+    let mut broken_ids = BTreeSet::new();
     let progress = start_progress("Reading partitions", Some(config.partition_count.into()));
     for partition in progress.wrap_iter((0..config.partition_count).map(PartitionId)) {
         let query = TradeQuery { day_number, firm, after_index: 0 };
         has_day_ended &= visit_trades(&config, partition, query, target.timeout, |side| {
+            let report = side.execution.report;
+            if let ReportKind::TradeBroken(execution) = report.kind {
+                broken_ids.insert(format!("{}#{}", report.symbol, execution.trade_sequence));
+                row_count -= 1;
+                return Ok(());
+            }
             row_count += 1;
             Ok(table.serialize(format_row(day_number, &side, &directory)?)?)
         })?;
     }
-    let file = table.into_inner().map_err(|error| error.into_error())?;
+    let mut file = table.into_inner().map_err(|error| error.into_error())?;
+    if !broken_ids.is_empty() {
+        file = remove_trades(&file, &broken_ids, parent).with_context(describe_failure)?;
+    }
     publish_file(file, &path, WriteMode::Replace).with_context(describe_failure)?;
     if !has_day_ended {
         eprintln!("warning: day {day_number} has not ended, so more trades may follow");
     }
-    let text = format!("Wrote {row_count} rows of day {day_number} to {}.", path.display());
+    let mut text = format!("Wrote {row_count} rows of day {day_number} to {}.", path.display());
+    text.extend(broken_ids.iter().map(|id| format!("\nOmitted the broken trade {id}.")));
     print_result(
         text,
-        json!({ "day_number": day_number, "row_count": row_count, "has_day_ended": has_day_ended }),
+        json!({ "day_number": day_number, "row_count": row_count, "has_day_ended": has_day_ended,
+                "broken_trade_ids": broken_ids }),
     )
+}
+
+/// Copies `file` without the rows of `trade_ids`. A trade is written before its break is known.
+fn remove_trades(
+    file: &NamedTempFile,
+    trade_ids: &BTreeSet<String>,
+    directory: &Path,
+) -> Result<NamedTempFile> {
+    let mut table = csv::Writer::from_writer(NamedTempFile::new_in(directory)?);
+    for row in csv::ReaderBuilder::new().has_headers(false).from_path(file)?.records() {
+        let row = row?;
+        if !trade_ids.contains(&row[TRADE_ID_COLUMN]) {
+            table.write_record(&row)?;
+        }
+    }
+    Ok(table.into_inner().map_err(|error| error.into_error())?)
 }
 
 /// A spreadsheet rounds numbers to 15 digits, so ids have a `#` that makes them text.

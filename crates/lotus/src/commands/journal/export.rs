@@ -61,6 +61,16 @@ pub fn write_rows(
             (Kind::Phases, JournalRecord::Feed(message)) if !message.symbol.is_reserved() => {
                 written = write_phase(&mut output, &message);
             }
+            (
+                Kind::Trades,
+                JournalRecord::Feed(FeedMessage {
+                    symbol,
+                    event: FeedEvent::TradeBroken { trade_sequence },
+                    ..
+                }),
+            ) => {
+                eprintln!("warning: the listed trade {symbol}#{trade_sequence} was broken");
+            }
             (_, JournalRecord::Protection(_, ProtectionEvent::Attached { session, firm, .. })) => {
                 firms.insert(session, firm);
             }
@@ -153,6 +163,9 @@ fn write_phase(output: &mut impl Write, message: &FeedMessage) -> io::Result<()>
         FeedEvent::PhaseChanged { phase } => (phase.to_string(), None, None),
         FeedEvent::Uncrossed { auction, price, quantity } => {
             (format!("{auction}-uncross"), Some(price), Some(quantity))
+        }
+        FeedEvent::TradeBroken { trade_sequence } => {
+            return writeln!(output, "{timestamp},{symbol},{trade_sequence},broken-trade,,");
         }
         FeedEvent::DayEnded { closing_price } => ("end-of-day".to_owned(), closing_price, None),
         _ => return Ok(()),

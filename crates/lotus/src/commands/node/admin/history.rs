@@ -1,4 +1,4 @@
-//! The queries that replay a partition's log in background jobs: trades, open orders and traces.
+//! The requests that replay a partition's log in background jobs: trades, orders, traces, breaks.
 
 use super::{Answer, Api, ApiError};
 use crate::output::{create_order_view, create_trace_view};
@@ -6,11 +6,13 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{MAX_ORDER_COUNT, OrderList, TraceView};
+use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, TraceView};
 use lotus_partition::{
-    History, HistoryError, OrderQuery, TraceQuery, TraceSearch, TradePage, TradeQuery,
+    BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch, TradePage, TradeQuery,
+    TradeState,
 };
 use lotus_types::PartitionId;
+use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 
 /// Bounds the operators' jobs in the node's queue.
@@ -18,12 +20,15 @@ static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
 /// Bounds the traces, each of which holds a copy of its partition's state.
 static TRACE_PERMITS: Semaphore = Semaphore::const_new(2);
 const MAX_TRACE_RESULT_COUNT: usize = 100_000;
+const MAX_BREAK_ATTEMPT_COUNT: usize = 200;
+const BREAK_ATTEMPT_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/partitions/{partition}/trades", get(get_applied_index).post(query_trades))
         .route("/partitions/{partition}/orders", post(query_orders))
         .route("/partitions/{partition}/traces", post(query_traces))
+        .route("/partitions/{partition}/broken-trades", post(break_trade))
 }
 
 impl Api {
@@ -94,4 +99,40 @@ async fn query_traces(
          session, or run `lotus journal trace` on a backup"
     );
     Err((StatusCode::UNPROCESSABLE_ENTITY, message))
+}
+
+async fn break_trade(
+    State(api): State<Api>,
+    Path(partition): Path<PartitionId>,
+    Json(request): Json<BreakRequest>,
+) -> Answer<BreakResponse> {
+    tracing::info!(?request, "an operator breaks a trade");
+    let _permit = TRACE_PERMITS.acquire().await;
+    let (mut search, mut attempt_count) =
+        (BreakSearch::new(request.symbol, request.trade_sequence), 0);
+    loop {
+        let state;
+        let history = api.capture_history(partition).await?;
+        (state, search) = api.run_scan(move || Ok((search.run_step(&history)?, search))).await?;
+        let command = match state {
+            None => continue,
+            Some(TradeState::Missing) => return Ok(Json(BreakResponse::Missing)),
+            Some(TradeState::Broken) => {
+                return Ok(Json(BreakResponse::Broken(search.get_sides().to_vec())));
+            }
+            Some(_) if attempt_count == MAX_BREAK_ATTEMPT_COUNT => {
+                return Ok(Json(BreakResponse::Busy));
+            }
+            Some(TradeState::Standing(command)) => command,
+        };
+        attempt_count += 1;
+        if !api.execute(move |running| running.node.propose_trade_break(partition, command)).await?
+        {
+            return Err((
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("the node does not lead partition {partition}"),
+            ));
+        }
+        tokio::time::sleep(BREAK_ATTEMPT_INTERVAL).await;
+    }
 }

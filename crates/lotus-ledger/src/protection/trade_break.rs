@@ -1,0 +1,34 @@
+//! Breaks a trade. The ledger keeps no trades, so the command carries what a replay has found.
+
+use crate::{ApplyError, Books, Ledger, OutputSink, Step};
+use lotus_types::{
+    BookControl, BreakCommand, BrokenSide, ProtectionEvent, ReportKind, ReportLabels,
+};
+
+impl Ledger {
+    pub(super) fn break_trade(
+        &mut self,
+        BreakCommand { symbol, last_sequence, change, sides }: BreakCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let Some(instrument) = self.find_instrument(symbol) else { return Ok(()) };
+        if self.skip_if_declared(instrument, step)?
+            || step.read_book(instrument, |book| book.get_last_sequence())? != last_sequence
+        {
+            return Ok(());
+        }
+        self.apply_control(instrument, BookControl::BreakTrade(change), step)?;
+        for BrokenSide { session, execution, label } in sides {
+            step.sink.handle_protection(
+                step.timestamp,
+                ProtectionEvent::BrokenSide(symbol, session, execution),
+            );
+            let kind = ReportKind::TradeBroken(execution);
+            let mut report = self.sessions.number_report(session, step.timestamp, symbol, kind);
+            report.labels =
+                label.map(|_| Box::new(ReportLabels { order: label, ..Default::default() }));
+            step.sink.handle_report(&report);
+        }
+        Ok(())
+    }
+}

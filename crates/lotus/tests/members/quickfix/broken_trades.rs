@@ -1,0 +1,121 @@
+//! What every interface shows after `lotus admin break-trade`.
+
+use super::QuickFix;
+use crate::inspection::run_json;
+use crate::venue::*;
+use lotus_protocol::{ClientMessage, Message, ServerMessage};
+use lotus_types::*;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+/// Sends `requests`, and returns the name of the report or feed message with `number`.
+fn read_message_name(address: SocketAddr, requests: &[ClientMessage], number: u64) -> &'static str {
+    let (mut stream, mut input) = (TcpStream::connect(address).unwrap(), Vec::new());
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
+    loop {
+        let Some((message, _)) = ServerMessage::decode(&input).unwrap() else {
+            assert_eq!((&mut stream).take(1).read_to_end(&mut input).unwrap(), 1);
+            continue;
+        };
+        input.clear();
+        if let ServerMessage::Report(Report { number: actual, .. })
+        | ServerMessage::Feed(FeedMessage { number: actual, .. }) = message
+            && actual == number
+        {
+            return message.get_name();
+        }
+    }
+}
+
+#[test]
+fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    let mut seller = venue.connect_client(1, 1);
+    // The trades have the sequence numbers 3 and 6.
+    for (order_id, quantity, price) in [(1, 2, "100"), (2, 9, "104")] {
+        let order =
+            format!("35=D|11=o{order_id}|1=fund|55=AAPL|54=1|38={quantity}|40=2|44={price}");
+        fix.exchange_messages(&order, "150=0");
+        submit_action(&mut seller, create_order(order_id, Side::Sell, 2, price));
+        fix.expect_message(&format!("150=F|17=0-{}-0|527={}", 2 * order_id, 3 * order_id));
+        receive_report(&mut seller);
+    }
+    fix.exchange_messages("35=G|41=o2|11=o3|55=AAPL|54=1|38=8|40=2|44=99", "150=5");
+    assert!(venue.run_operator_command("admin break-trade AAPL 5", 1).contains("no trade AAPL#5"));
+
+    for _ in 0..2 {
+        let text = venue.run_operator_command("admin break-trade AAPL 6", 0);
+        assert!(text.contains("2 at 104.00 between sessions 0 and 1"), "{text}");
+    }
+
+    fix.expect_message("150=H|19=0-4-0|527=6|31=104|32=2|11=o3|37=AAPL-4|1=fund|39=1|151=6|14=2");
+    fix.exchange_messages("35=F|41=o3|11=c|55=AAPL|54=1", "150=4");
+    let ReportKind::TradeBroken(execution) = receive_report(&mut seller).kind else {
+        panic!("expected TradeBroken")
+    };
+    assert_eq!(
+        (execution.order_id, execution.execution_number, execution.remaining_quantity),
+        (OrderId(2), 4, Quantity(0))
+    );
+    assert_eq!(
+        run_json(&venue, "drop-copy --session 1 --today --count 5", 0)[4]["trade_sequence"],
+        6
+    );
+    assert!(venue.run_operator_command("admin trace o2", 0).contains("trade 6 broken: order o3"));
+    let path = venue.directory.path().join("trades.csv");
+    let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+    let rows = std::fs::read_to_string(path).unwrap();
+    assert!(text.contains("Wrote 2 rows") && rows.starts_with("day,"), "{text}{rows}");
+    assert_eq!([rows.matches("AAPL#3").count(), rows.matches("AAPL#6").count()], [2, 0]);
+
+    let (node, partition) =
+        (&venue.cluster.get_config().nodes[0], SYMBOL.get_partition(PARTITION_COUNT));
+    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
+    for (protocol_version, report, event) in
+        [(1, "MassCanceled", "FeedUnchanged"), (2, "TradeBroken", "FeedTradeBroken")]
+    {
+        let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
+        let login = ClientMessage::FeedLogin { protocol_version, session, secret };
+        assert_eq!(read_message_name(node.feed_address, &[login, subscribe()], 8), event);
+        let login = ClientMessage::DropCopyLogin { protocol_version, session, secret };
+        assert_eq!(read_message_name(node.feed_address, &[login, subscribe()], 5), report);
+        let login = ClientMessage::Login {
+            protocol_version,
+            session,
+            secret,
+            login_epoch: std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64,
+            cancel_on_disconnect: false,
+            is_auxiliary: false,
+            disconnect_grace_period_ms: 0,
+            partitions: Vec::new(),
+        };
+        assert_eq!(read_message_name(node.order_address, &[login], 5), report);
+    }
+    lotus_testing::retry_until_ok(|| {
+        let messages = run_json(&venue, "feed AAPL --itch --from 1 --seconds 1", 0);
+        let list_matches = |kind| {
+            Vec::from_iter(
+                messages
+                    .iter()
+                    .filter(|found| found["type"] == kind)
+                    .map(|found| &found["match_number"]),
+            )
+        };
+        let (trades, breaks) = (list_matches("executed"), list_matches("broken_trade"));
+        (trades.len() == 2 && breaks == trades[1..]).then_some(()).ok_or(format!("{messages:?}"))
+    });
+
+    venue.run_operator_command("admin end-day", 0);
+    venue.run_operator_command("admin break-trade AAPL 3", 1);
+    venue.wait_until_replicated();
+    venue.cluster.stop().unwrap();
+    venue.run_operator_command("journal verify", 0);
+    let text = venue.run_operator_command("journal export --kind phases", 0);
+    assert_eq!(text.matches("AAPL,6,broken-trade").count(), 1, "{text}");
+    assert!(
+        text.contains("end-of-day,1000000,"),
+        "the closing price is not that of trade 3: {text}"
+    );
+}
