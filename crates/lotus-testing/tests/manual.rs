@@ -59,7 +59,8 @@ fn find_broken_links(path: &Path) -> Vec<String> {
 #[test]
 fn every_link_has_a_target() {
     let pages = ["docs", "journal"].map(|name| list_files(&get_repository_path(name), "md"));
-    let pages = pages.into_iter().flatten().chain([get_repository_path("README.md")]);
+    let pages =
+        pages.into_iter().flatten().chain(["README.md", "CHANGELOG.md"].map(get_repository_path));
     let mut failures: Vec<_> = pages.map(|path| (find_broken_links(&path), path)).collect();
     failures.retain(|(links, _)| !links.is_empty());
 
