@@ -93,8 +93,10 @@ def format_unions(messages: list[Element]) -> Iterator[str]:
             unions.setdefault(union, []).append(name)
     yield "\n"
     for union, names in unions.items():
-        line = f"{union} = {' | '.join(names)}"
-        yield line if len(line) <= 100 else f"{union} = (\n    " + "\n    | ".join(names) + "\n)"
+        members = " | ".join(names)
+        layouts = [f"{union} = {members}", f"{union} = (\n    {members}\n)"]
+        layouts.append(layouts[-1].replace(" | ", "\n    | "))
+        yield next(text for text in layouts if max(map(len, text.splitlines())) <= 100)
 
 
 def generate_module() -> str:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/concepts/performance.md from reports of `lotus bench`. Needs matplotlib."""
+"""Draws the plots of docs/concepts/performance.md from `lotus bench` reports. Needs matplotlib."""
 
 import argparse
 import json

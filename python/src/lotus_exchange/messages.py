@@ -892,14 +892,7 @@ ServerMessage = (
     | FeedTradeBroken
 )
 Report = (
-    Accepted
-    | Replaced
-    | Canceled
-    | Executed
-    | Rejected
-    | TradeBroken
-    | MassCanceled
-    | OrderStatus
+    Accepted | Replaced | Canceled | Executed | Rejected | TradeBroken | MassCanceled | OrderStatus
 )
 FeedMessage = (
     FeedAdded
