@@ -20,7 +20,13 @@ position needs a new field. The ledger keeps each stream's last number before ea
 the limit of a million events per second on average, but exceed 2^53, which JSON readers round.
 
 ITCH sessions count from 1, so there the name changes instead. Five digits cannot both increase and differ between
-restores that are seconds apart, and released clients reject letters. The name is therefore the time modulo 22 hours.
+restores that are seconds apart, and released clients reject letters. The name is therefore the time modulo 11 hours.
+
+At first the name advanced once a second, and in about 1 of 50 test runs two restores fell into the same second, so a lost position
+was served the new history. A finer unit alone would only make that rarer. A delay before the generation is logged would
+postpone its record. Instead, each replica installs the rebuilt state only once the clock has advanced the name twice,
+0.5 to 1 s after the generation's time. Once is not enough, because a receiver takes a name's successor for the next day.
+With a unit of a second, the delay of up to 2 s left a simulated receiver untold 3 s after the recovery, so the unit is half that.
 
 ## The trigger
 

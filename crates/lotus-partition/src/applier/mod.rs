@@ -13,7 +13,7 @@ use super::streams::Streams;
 use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
-use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger};
+use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger};
 use lotus_runtime::{Class, Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
@@ -29,8 +29,8 @@ enum Phase {
     /// The rebuild found a gap in the history, and is repeated at this time.
     AwaitingHistory(Time),
     AwaitingSkip(SkipWait),
-    /// These books have yet to reach their owners.
-    Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>),
+    /// These books have yet to reach their owners, which starts at this time.
+    Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>, Time),
     Running(Box<PartitionState>),
 }
 
@@ -238,7 +238,7 @@ impl Applier {
     fn discard_state(&mut self) {
         let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(state) => Box::new((state.ledger, state.pool, state.reports)),
-            Phase::Installing(rebuilt, books) => Box::new((rebuilt, books)),
+            Phase::Installing(rebuilt, books, _) => Box::new((rebuilt, books)),
             _ => return,
         };
         let Partition { system, id, applier, .. } = &*self.partition;
@@ -272,7 +272,13 @@ impl Applier {
             Ok(mut rebuilt) => {
                 partition.last_failure.set(None);
                 let books = std::mem::take(&mut rebuilt.replay.books.heads);
-                self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter());
+                // Only a rebuild starts a generation, so no replica publishes one before this delay.
+                let delay = ItchSessions::compute_publication_delay(
+                    rebuilt.replay.ledger.generations.get_current_number(),
+                    partition.get_wall_time().0 / 1000,
+                );
+                let start_time = partition.system.get_time() + delay;
+                self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter(), start_time);
             }
             Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
                 if partition.last_failure.replace(Some(position)) == Some(position) {
@@ -297,15 +303,18 @@ impl Applier {
     #[cold]
     fn install_books(&mut self, context: &mut Context<Self>) {
         let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
-        let Phase::Installing(rebuilt, mut books) = phase else { return self.phase = phase };
-        while !self.partition.system.should_yield() {
+        let Phase::Installing(rebuilt, mut books, start_time) = phase else {
+            return self.phase = phase;
+        };
+        let is_due = self.partition.system.get_time() >= start_time;
+        while is_due && !self.partition.system.should_yield() {
             let Some(book) = books.next() else {
                 return self.phase = Phase::Running(Box::new(PartitionState::new(*rebuilt)));
             };
             self.partition.install_book(book);
         }
-        self.phase = Phase::Installing(rebuilt, books);
-        context.set_timer(context.get_time());
+        self.phase = Phase::Installing(rebuilt, books, start_time);
+        context.set_timer(context.get_time().max(start_time));
     }
 
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {

@@ -38,12 +38,8 @@ fn lose_history(
     force_recovery(simulation, [leader, successor], &create_kill(&[third]))
 }
 
-/// Wipes `nodes`, ends the survivor's `fault`, forces the recovery, and returns the clients' events.
-fn force_recovery(
-    simulation: &mut Simulation,
-    nodes: [usize; 2],
-    fault: &Fault,
-) -> Result<Vec<String>, Vec<String>> {
+/// Wipes `nodes`, ends the survivor's `fault`, and forces the recovery.
+fn start_recovery(simulation: &mut Simulation, nodes: [usize; 2], fault: &Fault) -> Verdict {
     simulation.start_fault(&create_kill(&nodes));
     nodes.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Wipe));
     simulation.end_fault(&create_kill(&nodes));
@@ -51,7 +47,16 @@ fn force_recovery(
     simulation.wait_until(5 * SECOND, |simulation| {
         let is_forced = simulation.nodes[nodes[0]].force_recovery(PARTITION, simulation.now);
         is_forced.then_some(()).ok_or("the replica cannot be forced".to_owned())
-    })?;
+    })
+}
+
+/// Completes [`start_recovery`], and returns the clients' events.
+fn force_recovery(
+    simulation: &mut Simulation,
+    nodes: [usize; 2],
+    fault: &Fault,
+) -> Result<Vec<String>, Vec<String>> {
+    start_recovery(simulation, nodes, fault)?;
     let (end_time, mut events) = (simulation.now + 3 * SECOND, Vec::new());
     while simulation.now < end_time {
         events.extend(simulation.run_for(end_time - simulation.now).err().unwrap_or_default());
@@ -179,6 +184,40 @@ fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
             assert_eq!(order_ids, [1]);
             Ok(())
         });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn publishes_no_generation_while_a_restore_could_repeat_its_itch_session_name() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                simulation.run_for(2 * SECOND)?;
+                let kill = create_kill(&[roles.third]);
+                simulation.start_fault(&kill);
+                start_recovery(simulation, [roles.leader, roles.successor], &kill)?;
+
+                let mut feed_number = 0;
+                simulation.wait_until(5 * SECOND, |simulation| {
+                    let get_number = |&node: &usize| {
+                        Some(simulation.nodes[node].get_status()?.partitions.first()?.feed_number)
+                    };
+                    feed_number = REPLICAS.iter().filter_map(get_number).max().unwrap_or(0);
+                    let has_generation = feed_number >= crate::clock::WALL_TIME_ORIGIN / 1000;
+                    has_generation
+                        .then_some(())
+                        .ok_or("no replica has started a generation".to_owned())
+                })?;
+
+                let interval_count =
+                    (crate::clock::WALL_TIME_ORIGIN + simulation.now) / (SECOND / 2);
+                assert_eq!(interval_count, feed_number / 500_000 + 2, "seed {seed}");
+                Ok(())
+            },
+        );
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
