@@ -51,12 +51,15 @@ a purchase under the same report number, and no client was refused.
 | Keep their numbers, and check positions against an earlier point | ExecIDs and trade ids still repeat, and every protocol needs a second fork point |
 | **Start the new numbers before them** | Chosen. No gateway, feed or client changes |
 
-A replica notes the first entry that only the override has committed, and the leader logs that index with the generation.
+The first entry after an override records the first entry that only the override commits, and the leader logs that index with the generation.
 Replays already looked ahead for skipped commands, and now find generations in the same pass. The market still closes after
 those entries, so they keep their outcomes. A replica stores its commit index only with later entries, so after a restart its
 last entry would always be renumbered; a committed position that another node reports prevents that.
 
-The index is in memory until it is logged. A leader that has restarted or caught up within that round trip does not know it.
+At first the index was in memory until it was logged, so a leader that had restarted or caught up within that round trip
+did not know it. Holding back the stored commit index would cover only the restart. Renumbering from the last snapshot would
+refuse almost every client. The index is now in the entry's configuration, which every log, archive and catch-up carries.
+It is a distance in the upper 19 bits of the forced index, which leaves the encoding of format 1 unchanged.
 
 ## Evidence of loss
 

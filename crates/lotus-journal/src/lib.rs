@@ -41,6 +41,6 @@ pub use restore::{read_identity, restore_store};
 pub use state_file::StateFile;
 pub use store::{Store, StoreContents, create_store, open_store, read_store};
 pub use types::{
-    ClusterId, Configuration, Durability, Entry, GroupId, HardState, Identity, LogPosition,
-    StoredGroup, Ticket, get_fork_count, get_next_fork_term,
+    ClusterId, Configuration, Durability, Entry, ForcedRange, GroupId, HardState, Identity,
+    LogPosition, StoredGroup, Ticket, get_fork_count, get_next_fork_term,
 };

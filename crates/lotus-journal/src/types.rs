@@ -49,8 +49,37 @@ pub struct Configuration {
     pub voters: u128,
     /// The members that are joining or leaving.
     pub nonvoters: u128,
-    /// The index of the first entry after the latest restore or operator's override, or 0.
-    pub forced_index: u64,
+    /// The entries that only the latest restore or operator's override has committed.
+    pub forced_range: ForcedRange,
+}
+
+/// A range of log indexes. The length is in the upper bits of the end index, because format 1
+/// stores only that index, and so has empty ranges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ForcedRange(u64);
+
+impl ForcedRange {
+    /// The other 19 bits count 64 MiB of uncommitted entries that take 128 bytes of memory each.
+    const INDEX_BITS: u32 = 45;
+
+    /// Creates `first_index..end_index`, or its last 2^19 - 1 indexes if it has more.
+    pub fn new(first_index: u64, end_index: u64) -> Self {
+        assert!(end_index >> Self::INDEX_BITS == 0, "end_index {end_index} is too large");
+        let length = end_index.saturating_sub(first_index).min(u64::MAX >> Self::INDEX_BITS);
+        Self((length << Self::INDEX_BITS) | end_index)
+    }
+
+    /// Returns the first index, unless the range is empty.
+    pub fn get_first_index(self) -> Option<u64> {
+        let length = self.0 >> Self::INDEX_BITS;
+        self.get_end_index().checked_sub(length).filter(|_| length > 0)
+    }
+
+    /// Returns the index of the first entry after the restore or override, or 0 if there was none.
+    pub fn get_end_index(self) -> u64 {
+        self.0 & ((1 << Self::INDEX_BITS) - 1)
+    }
 }
 
 /// One entry of a group's log.

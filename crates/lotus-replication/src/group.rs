@@ -124,10 +124,10 @@ impl Group {
         self.get_consensus().get_log().hard_state.commit
     }
 
-    /// Returns the first entry that the last override has committed, if this replica saw that. The
-    /// lost replicas may have committed other entries from this index on.
+    /// Returns the first entry that the last override has committed. The lost replicas
+    /// may have committed other entries from this index on.
     pub fn get_first_forced_commit(&self) -> Option<u64> {
-        self.get_consensus().get_log().get_first_forced_commit()
+        self.get_consensus().get_log().get_committed_configuration().forced_range.get_first_index()
     }
 
     /// Returns the last index of the log, committed or not.

@@ -8,7 +8,8 @@
 use std::collections::VecDeque;
 
 use lotus_journal::{
-    ArchiveEnd, Configuration, Entry, HardState, LogPosition, StoredGroup, get_fork_count,
+    ArchiveEnd, Configuration, Entry, ForcedRange, HardState, LogPosition, StoredGroup,
+    get_fork_count,
 };
 use raft::eraftpb::{self, ConfState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
@@ -32,8 +33,6 @@ pub(super) struct Log {
     has_group: bool,
     /// The highest position that another node has reported as committed.
     reported_commit: LogPosition,
-    /// A fork count, and the first entry that only that override is known to have committed.
-    first_forced_commit: Option<(u64, u64)>,
     /// The position before the first entry in memory.
     base: LogPosition,
     base_configuration: Configuration,
@@ -134,25 +133,12 @@ impl Log {
         self.reported_commit = self.reported_commit.max(position);
     }
 
-    /// Sets the state, and notes the earlier entries that the first commit after an override includes.
-    pub fn set_hard_state(&mut self, state: HardState) {
-        let old_commit = std::mem::replace(&mut self.hard_state, state).commit;
-        if get_fork_count(state.term) == 0 {
-            return;
-        }
-        let fork_count = get_fork_count(self.get_commit_position().term);
-        let reported = Some(self.reported_commit).filter(|&position| {
-            get_fork_count(position.term) < fork_count && self.contains_position(position)
-        });
-        let index = old_commit.max(reported.unwrap_or_default().index) + 1;
-        if self.get_term(index).is_some_and(|term| get_fork_count(term) < fork_count) {
-            self.first_forced_commit = Some((fork_count, index));
-        }
-    }
-
-    pub fn get_first_forced_commit(&self) -> Option<u64> {
-        let (fork_count, index) = self.first_forced_commit?;
-        (fork_count == get_fork_count(self.hard_state.term)).then_some(index)
+    /// Returns the entries before `end_index` that are not known to be committed.
+    pub fn compute_forced_range(&self, end_index: u64) -> ForcedRange {
+        let reported =
+            Some(self.reported_commit).filter(|&position| self.contains_position(position));
+        let commit_index = self.hard_state.commit.max(reported.unwrap_or_default().index);
+        ForcedRange::new(commit_index + 1, end_index)
     }
 
     /// Returns whether no log can contain both `position` and the committed entries.
@@ -236,7 +222,7 @@ impl Log {
             if entry.data.is_empty()
                 && get_fork_count(entry.term) > get_fork_count(self.get_last_position().term)
             {
-                entry.configuration.forced_index = entry.index;
+                entry.configuration.forced_range = self.compute_forced_range(entry.index);
             }
         }
         if entry.data.is_empty() {
@@ -305,5 +291,39 @@ impl Storage for Log {
     /// Raft snapshots are never sent: a standby behind the base catches up from an archive.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::configuration::create_configuration;
+    use lotus_journal::get_next_fork_term;
+    use lotus_types::NodeId;
+
+    #[test]
+    fn keeps_the_forced_range_after_a_restart_and_a_catch_up() {
+        let base_configuration = create_configuration(&[NodeId(0)]);
+        let create_disk = || StoredGroup { base_configuration, ..StoredGroup::default() };
+        let (mut leader_log, fork_term) = (Log::new(create_disk()), get_next_fork_term(1));
+        for (index, term) in (1..).zip([1, 1, 1, fork_term, fork_term + 1]) {
+            leader_log.append_entry(Entry { index, term, ..Entry::default() });
+            leader_log.hard_state.commit = 1;
+        }
+
+        let restarted_log = Log::new(StoredGroup {
+            hard_state: HardState { term: fork_term + 1, vote: 0, commit: 5 },
+            entries: leader_log.iterate_entries(1, 5, u64::MAX).collect(),
+            ..create_disk()
+        });
+        let mut caught_up_log = Log::new(create_disk());
+        let configuration = leader_log.get_configuration();
+        caught_up_log
+            .reset_entries(ArchiveEnd { position: leader_log.get_last_position(), configuration });
+
+        for log in [restarted_log, caught_up_log] {
+            let range = log.get_committed_configuration().forced_range;
+            assert_eq!((range.get_first_index(), range.get_end_index()), (Some(2), 4));
+        }
     }
 }

@@ -67,7 +67,7 @@ impl Consensus {
         self.become_follower(self.raft.term + FORCED_TERM_INCREMENT);
         let forced_index = self.get_log().get_last_index() + 1;
         self.append_configuration(Configuration {
-            forced_index,
+            forced_range: self.get_log().compute_forced_range(forced_index),
             ..create_configuration(&[self.node])
         });
         self.broadcast(&Message::Forced { index: forced_index });
@@ -75,7 +75,7 @@ impl Consensus {
     }
 
     pub(super) fn report_forced_index(&mut self, node: NodeId) {
-        let index = self.get_log().get_committed_configuration().forced_index;
+        let index = self.get_log().get_committed_configuration().forced_range.get_end_index();
         if index > 0 {
             self.send(node, Message::Forced { index });
         }
@@ -85,7 +85,8 @@ impl Consensus {
     /// Raft would take its commit index as proof that the two logs agree.
     pub(super) fn handle_forced(&mut self, index: u64) {
         let log = self.get_log();
-        if log.hard_state.commit >= index && log.get_committed_configuration().forced_index < index
+        if log.hard_state.commit >= index
+            && log.get_committed_configuration().forced_range.get_end_index() < index
         {
             self.withdraw_as_diverged();
         }

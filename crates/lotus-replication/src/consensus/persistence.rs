@@ -111,7 +111,7 @@ impl Consensus {
             self.invalidate_writes(first_index);
             self.persistence.record_append(first_index);
         }
-        self.raft.mut_store().set_hard_state(state);
+        self.raft.mut_store().hard_state = state;
     }
 
     /// Records that no write issued so far covers the entries from `first_index` on.
