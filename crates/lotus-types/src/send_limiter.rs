@@ -16,6 +16,8 @@ const LARGE_OUTPUT_BYTES: usize = 16 << 10;
 pub struct SendLimiter {
     /// When the sends so far would have ended if they had been evenly spaced.
     schedule_end: u64,
+    /// Replaces the default interval.
+    pub interval_ns: Option<u64>,
 }
 
 impl SendLimiter {
@@ -23,9 +25,9 @@ impl SendLimiter {
     #[inline]
     pub fn get_send_time(&self, byte_count: usize) -> u64 {
         match byte_count {
-            1..LARGE_OUTPUT_BYTES => {
-                self.schedule_end.saturating_sub(SEND_INTERVAL_NS * BURST_COUNT)
-            }
+            1..LARGE_OUTPUT_BYTES => self
+                .schedule_end
+                .saturating_sub(self.interval_ns.unwrap_or(SEND_INTERVAL_NS) * BURST_COUNT),
             _ => 0,
         }
     }
@@ -34,7 +36,8 @@ impl SendLimiter {
     #[inline]
     pub fn record_send(&mut self, now: u64) {
         if now >= self.get_send_time(1) {
-            self.schedule_end = self.schedule_end.max(now) + SEND_INTERVAL_NS;
+            self.schedule_end =
+                self.schedule_end.max(now) + self.interval_ns.unwrap_or(SEND_INTERVAL_NS);
         }
     }
 }

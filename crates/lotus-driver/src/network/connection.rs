@@ -201,6 +201,15 @@ impl Connection {
         if link.delay.is_zero() && self.delay_queue.is_none() {
             let length = self.port.get_output_length();
             if length > 0 && !self.is_closing {
+                let index = if self.port.is_urgent() {
+                    1
+                } else if self.port.get_peer_tag().is_some() {
+                    2
+                } else {
+                    3
+                };
+                self.send_limiter.interval_ns =
+                    Some(lotus_types::get_experiment_value(index, 200) * 1000);
                 let (now, send_time) = (get_time(), Time(self.send_limiter.get_send_time(length)));
                 if now < send_time {
                     return WriteResult::DelayedUntil(send_time);
