@@ -184,11 +184,7 @@ impl Driver {
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
         let is_idle = deadline > now && !self.runtime.has_work() && !self.network.has_work();
         if !is_idle {
-            if lotus_types::get_experiment_value(0, 1) == 1 {
-                self.runtime.run_foreground();
-            } else {
-                self.runtime.run_turn();
-            }
+            self.runtime.run_foreground();
         }
         // After a failure, such as that of the disk, nothing more may leave the node.
         if self.runtime.get_exit_reason().is_some() {

@@ -46,16 +46,7 @@ pub(crate) struct TurnBudget {
 
 impl TurnBudget {
     pub fn new(open_classes: u8) -> Self {
-        Self {
-            classes: std::array::from_fn(|index| {
-                if (1..5).contains(&index) {
-                    create_budget(lotus_types::get_experiment_value(5, 8))
-                } else {
-                    CLASS_BUDGETS[index]
-                }
-            }),
-            open_classes,
-        }
+        Self { classes: CLASS_BUDGETS, open_classes }
     }
 
     /// Charges one activation to `class`.

@@ -11,13 +11,11 @@ const BURST_COUNT: u64 = 2;
 /// Output of this size gains nothing by waiting.
 const LARGE_OUTPUT_BYTES: usize = 16 << 10;
 
-/// Paces the sends of one connection, in a node or a client. Times are in nanoseconds.
+/// Paces the sends of one connection of a client. Times are in nanoseconds.
 #[derive(Debug, Default)]
 pub struct SendLimiter {
     /// When the sends so far would have ended if they had been evenly spaced.
     schedule_end: u64,
-    /// Replaces the default interval.
-    pub interval_ns: Option<u64>,
 }
 
 impl SendLimiter {
@@ -25,9 +23,9 @@ impl SendLimiter {
     #[inline]
     pub fn get_send_time(&self, byte_count: usize) -> u64 {
         match byte_count {
-            1..LARGE_OUTPUT_BYTES => self
-                .schedule_end
-                .saturating_sub(self.interval_ns.unwrap_or(SEND_INTERVAL_NS) * BURST_COUNT),
+            1..LARGE_OUTPUT_BYTES => {
+                self.schedule_end.saturating_sub(SEND_INTERVAL_NS * BURST_COUNT)
+            }
             _ => 0,
         }
     }
@@ -36,8 +34,7 @@ impl SendLimiter {
     #[inline]
     pub fn record_send(&mut self, now: u64) {
         if now >= self.get_send_time(1) {
-            self.schedule_end =
-                self.schedule_end.max(now) + self.interval_ns.unwrap_or(SEND_INTERVAL_NS);
+            self.schedule_end = self.schedule_end.max(now) + SEND_INTERVAL_NS;
         }
     }
 }

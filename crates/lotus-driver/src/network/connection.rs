@@ -54,7 +54,6 @@ pub(super) struct Connection {
     has_reached_peer: bool,
     is_descriptor_raised: bool,
     delay_queue: Option<Box<DelayQueue>>,
-    send_limiter: lotus_types::SendLimiter,
 }
 
 impl Connection {
@@ -74,7 +73,6 @@ impl Connection {
             has_reached_peer: false,
             is_descriptor_raised: false,
             delay_queue: None,
-            send_limiter: Default::default(),
         }
     }
 
@@ -199,23 +197,6 @@ impl Connection {
         };
         let is_full = &mut self.is_send_buffer_full;
         if link.delay.is_zero() && self.delay_queue.is_none() {
-            let length = self.port.get_output_length();
-            if length > 0 && !self.is_closing {
-                let index = if self.port.is_urgent() {
-                    1
-                } else if self.port.get_peer_tag().is_some() {
-                    2
-                } else {
-                    3
-                };
-                self.send_limiter.interval_ns =
-                    Some(lotus_types::get_experiment_value(index, 200) * 1000);
-                let (now, send_time) = (get_time(), Time(self.send_limiter.get_send_time(length)));
-                if now < send_time {
-                    return WriteResult::DelayedUntil(send_time);
-                }
-                self.send_limiter.record_send(now.0);
-            }
             self.port.drain_output(|bytes| stream.send(bytes, is_full));
         } else {
             let now = get_time();

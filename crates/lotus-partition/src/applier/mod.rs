@@ -14,7 +14,7 @@ use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebui
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
 use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger};
-use lotus_runtime::{Class, Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
@@ -184,11 +184,7 @@ impl Applier {
 
     /// Follows the replica's leadership. Serving starts only with everything committed applied.
     fn update_serving(&mut self, progress: Progress, now: Time) {
-        let Partition { group, peers, applier, .. } = &*self.partition;
-        let term = group.get_serving_term();
-        // No member waits for a standby.
-        let is_standby = group.get_leader().is_some_and(|node| node != peers.get_local_node());
-        applier.set_wakeup_class(if is_standby { Class::Deferred } else { Class::Urgent });
+        let term = self.partition.group.get_serving_term();
         let applied_index = self.get_state().map_or(0, |state| state.ledger.applied_index);
         if self.serving_term.is_some() {
             let sequencer_term = self.call_sequencer(|sequencer| {

@@ -105,11 +105,7 @@ impl Network {
             None => &self.0.dirty_client_sockets,
         };
         if !self.0.is_discarded.get() {
-            if port.is_urgent() && lotus_types::get_experiment_value(4, 0) == 1 {
-                queue.borrow_mut().push_front(port)
-            } else {
-                queue.borrow_mut().push_back(port)
-            }
+            queue.borrow_mut().push_back(port);
         }
     }
 

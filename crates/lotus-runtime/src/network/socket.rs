@@ -48,7 +48,6 @@ struct SocketState {
     output_limit: Cell<usize>,
     /// The socket is in one of the network's dirty queues.
     is_dirty: Cell<bool>,
-    is_urgent: Cell<bool>,
     is_awaiting_drain: Cell<bool>,
     driver_token: Cell<Option<usize>>,
 }
@@ -101,7 +100,6 @@ impl Socket {
             output: RefCell::new(None),
             output_limit: Cell::new(DEFAULT_OUTPUT_LIMIT),
             is_dirty: Cell::new(false),
-            is_urgent: Cell::new(false),
             is_awaiting_drain: Cell::new(false),
             driver_token: Cell::new(None),
         });
@@ -232,11 +230,6 @@ impl Socket {
         self.0.peer_tag.set(Some(peer_tag));
     }
 
-    /// Makes drivers serve this peer connection before the others.
-    pub fn set_urgent(&self) {
-        self.0.is_urgent.set(true);
-    }
-
     /// Records that the remote end has logged in as `account`, such as a session id. A driver may
     /// close an accepted connection without an account to admit another, and limits each account.
     pub fn set_authenticated(&self, account: u32) {
@@ -283,12 +276,6 @@ impl SocketPort {
     #[inline]
     pub fn get_peer_tag(&self) -> Option<u16> {
         self.0.peer_tag.get()
-    }
-
-    /// Returns whether [`Socket::set_urgent`] was called.
-    #[inline]
-    pub fn is_urgent(&self) -> bool {
-        self.0.is_urgent.get()
     }
 
     /// Returns the value of [`Socket::set_authenticated`].

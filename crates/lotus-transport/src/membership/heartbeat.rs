@@ -134,9 +134,6 @@ impl Peers {
         let can_be_idle = !view.monitored_peers.contains(node) && !self.is_suspected(node);
         let phase = u32::from(node.0 + self.get_local_node().0);
         let is_due = self.get_peer(node).borrow_mut().link.as_mut().is_some_and(|link| {
-            if view.monitored_peers.contains(node) {
-                link.socket.set_urgent();
-            }
             link.activity.handle_tick(can_be_idle)
                 || link.activity.announced_peers != view.direct_peers
                 || tick_number == phase % IDLE_TICK_COUNT
