@@ -184,7 +184,7 @@ impl Driver {
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
         let is_idle = deadline > now && !self.runtime.has_work() && !self.network.has_work();
         if !is_idle {
-            self.runtime.run_foreground();
+            self.runtime.run_turn();
         }
         // After a failure, such as that of the disk, nothing more may leave the node.
         if self.runtime.get_exit_reason().is_some() {
@@ -200,7 +200,6 @@ impl Driver {
             };
         }
         self.network.write_output();
-        self.runtime.run_deferred();
         self.iteration_latency.record_interval(now, self.runtime.get_system().get_time());
         self.spin_policy.record_activity(now, activity_count);
         Ok(())

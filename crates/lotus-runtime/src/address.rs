@@ -7,9 +7,7 @@ use std::rc::Rc;
 use lotus_types::prefetch;
 
 use crate::cell::ProcessCell;
-use crate::{
-    Class, Context, ExitReason, Lane, Process, ProcessHandle, ProcessId, SendError, Time, Waker,
-};
+use crate::{Context, ExitReason, Lane, Process, ProcessHandle, ProcessId, SendError, Time, Waker};
 
 /// Why [`Address::call`] returned no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,14 +98,6 @@ impl<P: Process> Address<P> {
     /// Schedules [`Process::handle_wakeup`].
     pub fn wake(&self) {
         self.cell.header.wake();
-    }
-
-    /// Changes the class of [`Process::handle_wakeup`], also for a wakeup that is pending.
-    pub fn set_wakeup_class(&self, class: Class) {
-        let header = &self.cell.header;
-        if header.wakeup_class.replace(class) != class && header.is_woken.get() {
-            header.schedule(class);
-        }
     }
 
     /// Exits the process with `reason`, which it cannot trap; its supervisor applies the restart

@@ -28,25 +28,19 @@ const fn create_budget(slice_count: u64) -> ClassBudget {
 
 /// Indexed by [`Class`]. The foreground budgets exceed what one poll's input normally needs: a turn
 /// that ends early repeats the sends to every peer (`journal/reductions.md`).
-const CLASS_BUDGETS: [ClassBudget; 6] = [
-    create_budget(16),
-    create_budget(8),
-    create_budget(8),
-    create_budget(8),
-    create_budget(8),
-    create_budget(1),
-];
+const CLASS_BUDGETS: [ClassBudget; 5] =
+    [create_budget(16), create_budget(8), create_budget(8), create_budget(8), create_budget(1)];
 
 /// The budgets of one turn.
 pub(crate) struct TurnBudget {
-    classes: [ClassBudget; 6],
+    classes: [ClassBudget; 5],
     /// The bits of the classes that may still run.
     pub open_classes: u8,
 }
 
 impl TurnBudget {
-    pub fn new(open_classes: u8) -> Self {
-        Self { classes: CLASS_BUDGETS, open_classes }
+    pub fn new() -> Self {
+        Self { classes: CLASS_BUDGETS, open_classes: u8::MAX }
     }
 
     /// Charges one activation to `class`.

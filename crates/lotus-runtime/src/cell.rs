@@ -183,7 +183,7 @@ impl<P: Process> ProcessCell<P> {
         if class == header.timer_class && can_run() && header.is_timer_due.take() {
             process.handle_timer(context)?;
         }
-        if class == header.wakeup_class.get() && can_run() && header.is_woken.take() {
+        if class == header.wakeup_class && can_run() && header.is_woken.take() {
             process.handle_wakeup(context)?;
         }
         // The length of a background slice is checked between activations.

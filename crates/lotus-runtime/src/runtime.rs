@@ -7,7 +7,7 @@ use lotus_types::get_reduction_count;
 
 use crate::activations::{ActivationHistory, LongestActivations};
 use crate::budget::{SLICE_REDUCTIONS, TurnBudget};
-use crate::{Class, Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
+use crate::{Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
 
 /// Further timers that are due fire in the next turn.
 const MAX_ALARMS_PER_TURN: usize = 1024;
@@ -60,28 +60,11 @@ impl Runtime {
     ///
     /// Returns [`has_work`](Self::has_work).
     pub fn run_turn(&mut self) -> bool {
-        self.run_classes(u8::MAX)
-    }
-
-    /// Runs the part of a turn that responses wait for: the classes above [`Class::Deferred`].
-    pub fn run_foreground(&mut self) {
-        self.run_classes(Class::Deferred.get_bit() - 1);
-    }
-
-    /// Runs the rest of the turn.
-    pub fn run_deferred(&mut self) {
-        let class_mask = !(Class::Deferred.get_bit() - 1);
-        if self.system.inner.run_queues.get_highest_class(class_mask).is_some() {
-            self.run_classes(class_mask);
-        }
-    }
-
-    fn run_classes(&mut self, class_mask: u8) -> bool {
         let state = &*self.system.inner;
         state.is_in_turn.set(true);
         self.fire_alarms();
         let interval = self.activation_history.open_interval(self.system.get_time());
-        let mut budget = TurnBudget::new(class_mask);
+        let mut budget = TurnBudget::new();
         while !self.system.is_stopped()
             && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
             && let Some(task) = state.run_queues.pop(class)

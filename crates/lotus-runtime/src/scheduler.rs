@@ -17,21 +17,13 @@ pub enum Class {
     Normal,
     /// Batching: runs when the classes above are idle or have used their budgets.
     Flush,
-    /// Work that no response waits for. A driver sends the turn's output before it.
-    Deferred,
-    /// Deferred work that gets one short slice per turn.
+    /// Work that gets one short slice per turn.
     Background,
 }
 
 impl Class {
-    const ALL: [Class; 6] = [
-        Class::Control,
-        Class::Urgent,
-        Class::Normal,
-        Class::Flush,
-        Class::Deferred,
-        Class::Background,
-    ];
+    const ALL: [Class; 5] =
+        [Class::Control, Class::Urgent, Class::Normal, Class::Flush, Class::Background];
 
     #[inline]
     pub(crate) fn get_bit(self) -> u8 {

@@ -36,7 +36,7 @@ pub(crate) struct Header {
     pub incarnation: Cell<u32>,
     pub is_running: Cell<bool>,
     queued_classes: Cell<u8>,
-    pub wakeup_class: Cell<Class>,
+    pub wakeup_class: Class,
     pub timer_class: Class,
     pub is_woken: Cell<bool>,
     pub is_timer_due: Cell<bool>,
@@ -66,7 +66,7 @@ impl Header {
             incarnation: Cell::new(0),
             is_running: Cell::new(false),
             queued_classes: Cell::new(0),
-            wakeup_class: Cell::new(options.wakeup_class),
+            wakeup_class: options.wakeup_class,
             timer_class: options.timer_class,
             is_woken: Cell::new(false),
             is_timer_due: Cell::new(false),
@@ -106,7 +106,7 @@ impl Header {
     pub fn wake(&self) {
         if self.is_running.get() {
             self.is_woken.set(true);
-            self.schedule(self.wakeup_class.get());
+            self.schedule(self.wakeup_class);
         }
     }
 

@@ -68,20 +68,6 @@ fn urgent_lane_stays_ahead_of_the_normal_lane_after_its_class_has_used_its_budge
 }
 
 #[test]
-fn deferred_wakeup_runs_after_the_foreground() {
-    let mut fixture = Fixture::new();
-    let (a, b) = (fixture.start_temporary("a"), fixture.start_temporary("b"));
-    a.wake();
-    b.wake();
-    a.set_wakeup_class(Class::Deferred);
-
-    fixture.runtime.run_foreground();
-    assert_eq!(fixture.log.take(), ["b wakeup"]);
-    fixture.runtime.run_deferred();
-    assert_eq!(fixture.log.take(), ["a wakeup"]);
-}
-
-#[test]
 fn wakeups_coalesce() {
     let mut fixture = Fixture::new();
     let waker = fixture.start_temporary("a").get_waker();
