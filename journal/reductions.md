@@ -16,3 +16,8 @@ should yield, so each long loop had its own constant or none.
   leaves ordinary input unfinished pays that again without reading anything new. The driver bounds the input, and long work yields after
   a slice of about 100 µs.
 - **Links and monitors were deleted.** Nothing but their tests used them.
+
+## A wrong guess
+
+Separate budgets let an owner take orders from its mailbox after the class of cancels had used its budget, so a session's order could pass its earlier
+cancel. Five of 12,000 simulated seeds showed it. An activation now always takes the urgent lane first.

@@ -11,7 +11,7 @@ const BURST_COUNT: u64 = 2;
 /// Output of this size gains nothing by waiting.
 const LARGE_OUTPUT_BYTES: usize = 16 << 10;
 
-/// Paces the sends of one connection of a client. Times are in nanoseconds.
+/// Paces the sends of one connection, in a node or a client. Times are in nanoseconds.
 #[derive(Debug, Default)]
 pub struct SendLimiter {
     /// When the sends so far would have ended if they had been evenly spaced.

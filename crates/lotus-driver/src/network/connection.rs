@@ -54,6 +54,7 @@ pub(super) struct Connection {
     has_reached_peer: bool,
     is_descriptor_raised: bool,
     delay_queue: Option<Box<DelayQueue>>,
+    send_limiter: lotus_types::SendLimiter,
 }
 
 impl Connection {
@@ -73,6 +74,7 @@ impl Connection {
             has_reached_peer: false,
             is_descriptor_raised: false,
             delay_queue: None,
+            send_limiter: Default::default(),
         }
     }
 
@@ -197,6 +199,14 @@ impl Connection {
         };
         let is_full = &mut self.is_send_buffer_full;
         if link.delay.is_zero() && self.delay_queue.is_none() {
+            let length = self.port.get_output_length();
+            if length > 0 && !self.is_closing {
+                let (now, send_time) = (get_time(), Time(self.send_limiter.get_send_time(length)));
+                if now < send_time {
+                    return WriteResult::DelayedUntil(send_time);
+                }
+                self.send_limiter.record_send(now.0);
+            }
             self.port.drain_output(|bytes| stream.send(bytes, is_full));
         } else {
             let now = get_time();

@@ -59,7 +59,7 @@ pub(crate) struct OsNetwork {
     client_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
     client_writes: VecDeque<usize>,
-    /// When each connection that has an injected delay can send next.
+    /// When each connection that gathers its output, or has an injected delay, can send next.
     delayed_writes: BTreeMap<usize, Time>,
     /// How many consecutive iterations have exhausted the client write budget.
     backlogged_iteration_count: usize,

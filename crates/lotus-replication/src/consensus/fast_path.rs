@@ -3,7 +3,7 @@
 //! Within one term and one configuration, Raft does five things: the leader appends and sends, a
 //! follower appends at the end of its log or learns a commit index, and the leader counts an
 //! acknowledgement. Each function here makes exactly the change to Raft's state that `Raft::step`
-//! would, or returns false and changes nothing. `journal/replication-fast-path.md` has the gain.
+//! would, or returns false and changes nothing. `journal/replication-fast-path.md` has the reasons.
 
 use bytes::Bytes;
 use lotus_journal::Entry;
