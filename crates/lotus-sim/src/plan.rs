@@ -21,8 +21,6 @@ use std::time::Duration;
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 pub(crate) const ARCHIVE_DIRECTORY: &str = "/archive";
 const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
-/// A group whose archive is slower than its members never leaves backpressure.
-const MIN_ARCHIVE_BYTES_PER_SECOND: u64 = 32 << 10;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub(crate) const SECRET: Secret = Secret([2; 32]);
 
@@ -142,10 +140,6 @@ impl Plan {
                 ..DetectorOptions::default()
             },
         };
-        // A node's groups share one queue, in which each archives at most four batches per round.
-        let round_duration = plan.max_job_latency * u64::from(plan.partition_count);
-        let min_batch_bytes = round_duration * MIN_ARCHIVE_BYTES_PER_SECOND / SECOND / 4;
-        plan.replica.archive_batch_bytes = plan.replica.archive_batch_bytes.max(min_batch_bytes);
         // A catch-up moves one chunk per round of jobs, and must be able to outrun the members.
         let min_chunk_bytes = plan.max_job_latency * MIN_CATCH_UP_BYTES_PER_SECOND / SECOND;
         plan.replica.catch_up_chunk_bytes =
