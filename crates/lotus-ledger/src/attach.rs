@@ -124,7 +124,7 @@ pub(crate) struct IdleSession {
     pub session: SessionId,
     pub firm: FirmId,
     login: Login,
-    gateway: NodeId,
+    pub gateway: NodeId,
     failover_timeout_seconds: u16,
     /// Equals the firm's count of revocations, unless the session or the firm was revoked since.
     pub revocation_count: u16,

@@ -97,6 +97,7 @@ impl Ledger {
         };
         let reply = self.send_command(instrument, command, step)?;
         self.publish_events(self.get_symbol(instrument, step.position)?, request_id, step);
+        self.charge_match(0);
         self.detect_volatility_halt(instrument, step.timestamp);
         self.skip_if_declared(instrument, step)?;
         step.position.offset += 1;

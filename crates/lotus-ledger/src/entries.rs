@@ -90,6 +90,9 @@ impl Ledger {
                 Some(EntryHeader::Commands { timestamp }) => {
                     self.log_time = self.log_time.max(timestamp);
                     step.timestamp = self.log_time;
+                    if self.has_format_2_rules {
+                        self.event_accounts.advance_time(timestamp);
+                    }
                 }
                 Some(EntryHeader::Skip(position)) => self.check_skipped(position)?,
                 None => {}

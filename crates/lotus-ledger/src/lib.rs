@@ -13,6 +13,7 @@ mod day_end;
 pub mod encoding;
 mod entries;
 mod epoch_bugs;
+mod event_allowance;
 mod exempt_orders;
 mod firm_sessions;
 mod format1;
@@ -51,6 +52,7 @@ pub use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
 use continuation::Continuation;
+use event_allowance::{EventAccounts, FREE_EVENT_COUNT};
 use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
     Action, AppliedRequest, FeedMessage, FirmId, Instrument, Origin, RejectReason, ReportKind,
@@ -105,6 +107,7 @@ pub struct Ledger {
     pub protection: protection::ProtectionState,
     /// Rules, phases and closed days.
     pub trading_day: TradingDay,
+    event_accounts: EventAccounts,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
@@ -257,6 +260,9 @@ impl Ledger {
         command: &RequestCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        if self.has_debts() && self.decline_if_in_debt(command, step.sink) {
+            return Ok(());
+        }
         let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
             return Ok(());
         };
@@ -343,8 +349,11 @@ impl Ledger {
             step.sink.handle_report(&report);
         }
         self.publish_events(symbol, request_id, step);
-        if self.events.len() > lotus_book::MATCH_STEP_LENGTH {
-            self.set_continuation(Continuation::Match(instrument, request_id));
+        if self.events.len() > FREE_EVENT_COUNT {
+            self.charge_match(FREE_EVENT_COUNT);
+            if self.events.len() > lotus_book::MATCH_STEP_LENGTH {
+                self.set_continuation(Continuation::Match(instrument, request_id));
+            }
         }
         self.detect_volatility_halt(instrument, step.timestamp);
         if is_skipped {

@@ -1,11 +1,12 @@
 //! What applying a command produces.
 
-use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim};
+use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim, RequestCommand};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, Instrument, LabeledReport,
     NodeId, ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Receives the output of a [`Ledger`](super::Ledger), in log order.
 pub trait OutputSink {
@@ -19,6 +20,8 @@ pub trait OutputSink {
     fn handle_listing(&mut self, _instrument: Instrument) {}
     /// A member request was applied or rejected.
     fn handle_request(&mut self, _request: &AppliedRequest) {}
+    /// A member request had no effect, because its firm is in debt for this long.
+    fn handle_throttle(&mut self, _gateway: NodeId, _: &RequestCommand, _debt: Duration) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     /// The market phase changed.

@@ -265,6 +265,18 @@ impl SessionTable {
         Some(record)
     }
 
+    /// Returns the firm and gateway of the command's session, if its gateway epoch is current.
+    pub(crate) fn find_sender(&self, command: &RequestCommand) -> Option<(FirmId, NodeId)> {
+        let (firm, gateway) = match self.records.get(command.session) {
+            Some(record) => (record.firm, record.gateway),
+            None => {
+                self.idle_sessions.get(command.session).map(|idle| (idle.firm, idle.gateway))?
+            }
+        };
+        let epoch = self.gateways.get(gateway.get_index())?.epoch;
+        (epoch == command.gateway_epoch).then_some((firm, gateway))
+    }
+
     #[cold]
     fn admit_first_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
         self.activate_session(command.session, command.login_token)?;

@@ -1,6 +1,7 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod bounded_work;
+mod event_allowance;
 mod sweep_positions;
 mod venue;
 
@@ -31,11 +32,16 @@ impl OutputSink for Output {
     }
 }
 
-fn create_entry(replay: &Replay, commands: impl IntoIterator<Item = Command>) -> (u64, Vec<u8>) {
-    let (index, mut data) = (replay.ledger.applied_index + 1, Vec::new());
-    append_encoded(&mut data, &EntryHeader::Commands { timestamp: Timestamp(index) });
+fn encode_entry(timestamp: Timestamp, commands: impl IntoIterator<Item = Command>) -> Vec<u8> {
+    let mut data = Vec::new();
+    append_encoded(&mut data, &EntryHeader::Commands { timestamp });
     commands.into_iter().for_each(|command| append_encoded(&mut data, &command));
-    (index, data)
+    data
+}
+
+fn create_entry(replay: &Replay, commands: impl IntoIterator<Item = Command>) -> (u64, Vec<u8>) {
+    let index = replay.ledger.applied_index + 1;
+    (index, encode_entry(Timestamp(index), commands))
 }
 
 fn apply_commands(replay: &mut Replay, commands: impl IntoIterator<Item = Command>) -> Output {

@@ -7,7 +7,6 @@
 use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids};
 use super::allowances::Allowances;
-use super::allowances::listings::PendingListings;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
@@ -40,7 +39,6 @@ pub(super) struct Sequencer {
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
     barriers: Barriers,
-    pub listings: PendingListings,
     pub allowances: Allowances,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
@@ -63,7 +61,6 @@ impl Sequencer {
             mailbox_request_count: 0,
             barriers: Barriers::default(),
             allowances: Allowances::default(),
-            listings: PendingListings::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),
@@ -82,7 +79,6 @@ impl Sequencer {
         self.batch.clear();
         self.batch_command_count = 0;
         self.window = CommitWindow::default();
-        self.listings = PendingListings::default();
         self.unblock_owners();
     }
 
@@ -172,7 +168,8 @@ impl Sequencer {
             } else if let Action::Protection(ProtectionAction::MassStatus { .. }) =
                 cancel.command.action
             {
-                return self.sequence_mass_status(cancel, now);
+                // It may span instruments, so it passes through no owner's mailbox.
+                return self.sequence_request(cancel, now);
             }
         }
         let target = self.queued.find_target(&cancel);
@@ -196,20 +193,6 @@ impl Sequencer {
         };
         if let Some(cancel) = rejected {
             self.refuse(&cancel, RefuseReason::Overloaded);
-        }
-    }
-
-    /// It may span instruments, so it passes through no owner's mailbox.
-    fn sequence_mass_status(&mut self, submission: Submission, now: Time) {
-        let key = (submission.command.session, submission.command.instrument);
-        if self.listings.has_request(key) {
-            return self.refuse(&submission, RefuseReason::Overloaded);
-        }
-        let (index, count) =
-            (self.partition.group.get_last_index() + 1, self.get_uncommitted_count());
-        self.sequence_request(submission, now);
-        if self.get_uncommitted_count() > count {
-            self.listings.insert_request(key, index);
         }
     }
 

@@ -8,10 +8,10 @@ use super::snapshots::Snapshotter;
 use super::streams::Streams;
 use crate::history::{History, LogView, Rebuilt, Ring};
 use lotus_book::OrderPool;
-use lotus_frames::Downstream;
+use lotus_frames::{DeclineReason, Downstream};
 use lotus_ledger::{
     ApplyError, AttachError, AttachReply, CheckpointReply, GatewayState, Ledger, Login, OutputSink,
-    ReportClaim, RoutedReport, SliceEnd,
+    ReportClaim, RequestCommand, RoutedReport, SliceEnd,
 };
 use lotus_options::PlantedBug;
 use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
@@ -75,7 +75,7 @@ impl PartitionState {
         let _ = partition.sequencer.call(|sequencer, _| {
             for charge in charges {
                 let firm = self.ledger.sessions.get_firm(charge.session);
-                sequencer.allowances.charge_firm(firm, charge, age, now);
+                sequencer.allowances.charge_firm(firm, charge.count, age, now);
             }
         });
     }
@@ -148,6 +148,13 @@ impl OutputSink for LiveSink<'_> {
     #[inline]
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.feed_messages.push(*message);
+    }
+
+    fn handle_throttle(&mut self, gateway: NodeId, command: &RequestCommand, debt: Duration) {
+        let RequestCommand { session, login_token, request_id, .. } = *command;
+        let reason = DeclineReason::Throttled(debt);
+        let declined = Downstream::Declined { session, login_token, request_id, reason };
+        self.streams.send(gateway, &declined);
     }
 
     fn handle_attach(&mut self, gateway: NodeId, reply: AttachReply) {

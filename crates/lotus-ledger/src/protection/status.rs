@@ -1,5 +1,6 @@
 //! Reports the state of one live order, or of all of a session's, one order in each step.
 
+use crate::event_allowance::FREE_EVENT_COUNT;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{OrderFilter, Owner, RestingOrder, Selection};
 use lotus_types::{AppliedRequest, OrderId, RejectReason, ReportKind, RequestId, SessionId};
@@ -10,6 +11,7 @@ pub(crate) struct MassStatus {
     /// `None` once the orders are selected.
     filter: Option<OrderFilter>,
     selection: Selection,
+    reported_count: usize,
 }
 
 fn create_report(
@@ -64,13 +66,14 @@ impl Ledger {
 
     pub(super) fn start_mass_status(&mut self, applied: AppliedRequest, filter: OrderFilter) {
         let (filter, selection) = (Some(filter), Selection::default());
-        self.set_continuation(Continuation::MassStatus(MassStatus { applied, filter, selection }));
+        let status = MassStatus { applied, filter, selection, reported_count: 0 };
+        self.set_continuation(Continuation::MassStatus(status));
     }
 
     /// Takes one step, and returns whether it has reported the outcome.
     pub(crate) fn continue_mass_status(
         &mut self,
-        MassStatus { applied, filter, selection }: &mut MassStatus,
+        MassStatus { applied, filter, selection, reported_count }: &mut MassStatus,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
         let (AppliedRequest { session, request, .. }, pool) = (*applied, step.books.get_pool());
@@ -101,6 +104,8 @@ impl Ledger {
         self.send_report(session, symbol, create_report(request_id, order.order_id, found), step);
         self.skip_if_declared(instrument, step)?;
         step.position.offset += 1;
+        *reported_count += 1;
+        self.charge_events(session, usize::from(*reported_count > FREE_EVENT_COUNT));
         Ok(is_last)
     }
 }

@@ -9,6 +9,7 @@
 //!
 //! [`CommandPosition`]: crate::CommandPosition
 
+use crate::event_allowance::FREE_EVENT_COUNT;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, Owner, Selection};
 use lotus_types::{
@@ -199,6 +200,9 @@ impl Ledger {
             self.send_command(instrument, BookCommand::Cancel(&order, reason), step)?;
             self.publish_events(symbol, RequestId(0), step);
             sweep.canceled_count += 1;
+            if sweep.canceled_count > FREE_EVENT_COUNT as u64 && reason != CancelReason::Operator {
+                self.charge_events(order.session, 1);
+            }
         }
         step.position.offset += 1;
         Ok(())

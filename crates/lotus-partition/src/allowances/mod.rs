@@ -1,15 +1,14 @@
-//! What each firm may cost a partition (`journal/firm-allowances.md`).
+//! Each firm's allowance of no-op cancels (`journal/firm-allowances.md`).
 //!
-//! Work is charged after it is applied, so a firm can run into debt. Every replica keeps the
+//! A no-op is charged after it is applied, so a firm can run into debt. Every replica keeps the
 //! accounts, so a debt outlives a failover. They decide only what is sequenced, and are not logged.
 
 mod filter;
-pub(crate) mod listings;
 mod meter;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use meter::{Charge, ChargeKind, Meter};
+pub(crate) use meter::Meter;
 
 use filter::{CancelFilter, FirmState};
 use lotus_ledger::RequestCommand;
@@ -18,9 +17,6 @@ use lotus_types::{FirmId, OrderId, charge_reductions};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
-/// 100,000 events at once, and 50,000 per second.
-const EVENT_ALLOWANCE: Allowance =
-    Allowance { interval: Duration::from_micros(20), burst: Duration::from_secs(2) };
 /// 10,000 no-op cancels at once, and 1,000 per second.
 const NO_OP_ALLOWANCE: Allowance =
     Allowance { interval: Duration::from_millis(1), burst: Duration::from_secs(10) };
@@ -48,7 +44,6 @@ impl Allowance {
 
 #[derive(Default)]
 struct Account {
-    event_bucket: Time,
     no_op_bucket: Time,
     /// Until then, the filter sees every request of the firm.
     filter_end: Time,
@@ -62,39 +57,26 @@ impl Account {
         }
         self.filter_end = self.filter_end.max(end);
     }
-
-    fn get_restriction_end(&self) -> Time {
-        self.filter_end.max(EVENT_ALLOWANCE.get_debt_end(self.event_bucket))
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Allowances {
     accounts: FxHashMap<FirmId, Account>,
     filter: CancelFilter,
-    /// From then on, no firm is in debt or filtered.
+    /// From then on, no firm is filtered.
     restriction_end: Time,
 }
 
 impl Allowances {
-    /// Charges for a command that was sequenced `age` ago, which is long on a standby that catches up.
-    pub fn charge_firm(&mut self, firm: FirmId, charge: Charge, age: Duration, now: Time) {
+    /// Charges for no-ops that were sequenced `age` ago, which is long on a standby that catches up.
+    pub fn charge_firm(&mut self, firm: FirmId, count: u32, age: Duration, now: Time) {
         let (account, time) = (self.accounts.entry(firm).or_default(), now - age);
-        match charge.kind {
-            ChargeKind::Event => {
-                account.event_bucket =
-                    EVENT_ALLOWANCE.add_charge(account.event_bucket, charge.count, time);
-            }
-            ChargeKind::NoOp => {
-                let full_time =
-                    NO_OP_ALLOWANCE.add_charge(account.no_op_bucket, charge.count, time);
-                account.no_op_bucket = full_time.min(now + MAX_FILTER_DURATION);
-                if now < NO_OP_ALLOWANCE.get_debt_end(account.no_op_bucket) {
-                    account.extend_filter(account.no_op_bucket, now);
-                }
-            }
+        let full_time = NO_OP_ALLOWANCE.add_charge(account.no_op_bucket, count, time);
+        account.no_op_bucket = full_time.min(now + MAX_FILTER_DURATION);
+        if now < NO_OP_ALLOWANCE.get_debt_end(account.no_op_bucket) {
+            account.extend_filter(account.no_op_bucket, now);
         }
-        self.restriction_end = self.restriction_end.max(account.get_restriction_end());
+        self.restriction_end = self.restriction_end.max(account.filter_end);
     }
 
     /// Returns whether [`check_request`](Self::check_request) is needed although the disks have space.
@@ -115,10 +97,6 @@ impl Allowances {
         live_target: Option<OrderId>,
     ) -> Result<(), Duration> {
         let account = self.accounts.entry(firm).or_default();
-        let debt_end = EVENT_ALLOWANCE.get_debt_end(account.event_bucket);
-        if now < debt_end && (!command.action.is_cancel() || command.action.is_status_request()) {
-            return Err(debt_end - now);
-        }
         if is_low_on_space {
             account.extend_filter(now + MAX_FILTER_DURATION, now);
             self.restriction_end = self.restriction_end.max(account.filter_end);

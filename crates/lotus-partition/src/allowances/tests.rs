@@ -1,11 +1,10 @@
 use super::filter::INITIAL_CREDIT_COUNT;
+use super::meter::Charge;
 use super::*;
 use crate::admission::iterate_order_ids;
-use crate::testing::{TestLog, create_iceberg, create_order, create_request};
-use lotus_ledger::{Command, MarketCommand, OutputSink, RoutedReport};
-use lotus_types::{
-    Action, AppliedRequest, CancelScope, ProtectionAction, SessionId, Side, TradingPhase,
-};
+use crate::testing::{TestLog, create_iceberg, create_request};
+use lotus_ledger::{OutputSink, RoutedReport};
+use lotus_types::{Action, AppliedRequest, CancelScope, ProtectionAction, SessionId, Side};
 
 const NOW: Time = Time(1 << 40);
 const FIRM: FirmId = FirmId(1);
@@ -14,7 +13,6 @@ const MASS_CANCEL: Action =
     Action::Protection(ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None });
 const ENGAGE: Action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
 const RELEASE: Action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
-const STATUS: Action = Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
 
 impl OutputSink for Meter {
     fn handle_request(&mut self, request: &AppliedRequest) {
@@ -26,33 +24,12 @@ impl OutputSink for Meter {
     }
 }
 
-/// Returns the charges of sessions 1 and 2.
-fn sum_charges(log: &TestLog, kind: ChargeKind) -> [u32; 2] {
-    let mut meter = Meter::default();
-    log.apply_entries(&mut meter);
-    [1, 2].map(|session| {
-        let is_selected = |charge: &&Charge| (charge.session.0, charge.kind) == (session, kind);
-        meter.charges.iter().filter(is_selected).map(|charge| charge.count).sum()
-    })
-}
-
 fn create_cancel(order_id: u64) -> Action {
     Action::Cancel { order_id: OrderId(order_id), side: Side::Sell }
 }
 
 fn find_live_target(command: &RequestCommand) -> Option<OrderId> {
     iterate_order_ids(command).find(|order_id| order_id.0 == LIVE_ORDER_ID)
-}
-
-fn create_allowances(kind: ChargeKind, count: u32) -> Allowances {
-    let mut allowances = Allowances::default();
-    allowances.charge_firm(
-        FIRM,
-        Charge { session: SessionId(1), kind, count },
-        Duration::ZERO,
-        NOW,
-    );
-    allowances
 }
 
 impl Allowances {
@@ -70,65 +47,28 @@ impl Allowances {
 
 /// Returns allowances in which `FIRM` is filtered and session 1 has no credit.
 fn create_filtered_allowances() -> Allowances {
-    let mut allowances = create_allowances(ChargeKind::NoOp, 11_000);
+    let mut allowances = Allowances::default();
+    allowances.charge_firm(FIRM, 11_000, Duration::ZERO, NOW);
     assert_eq!(allowances.count_admitted(1, create_cancel(9)), INITIAL_CREDIT_COUNT);
     allowances
 }
 
 #[test]
-fn charges_trades_to_the_taker_and_refreshes_to_the_owner() {
-    let mut log = TestLog::new();
-    log.append_actions(1, (1..=10).map(create_iceberg));
-    log.append_actions(2, [create_order(1, Side::Buy, 1000)]);
-
-    assert_eq!(sum_charges(&log, ChargeKind::Event), [990, 1000 - 32]);
-}
-
-#[test]
-fn charges_a_mass_cancel_for_its_orders_and_its_repetitions_as_no_ops() {
-    let mut log = TestLog::new();
+fn charges_the_repetitions_of_a_cancel_and_a_mass_cancel_as_no_ops() {
+    let (mut log, mut meter) = (TestLog::new(), Meter::default());
     log.append_actions(1, (1..=101).map(create_iceberg));
     log.append_actions(1, [create_cancel(1), MASS_CANCEL, MASS_CANCEL, create_cancel(1), ENGAGE]);
 
-    assert_eq!(sum_charges(&log, ChargeKind::Event), [100 - 32, 0]);
-    assert_eq!(sum_charges(&log, ChargeKind::NoOp), [3, 0]);
-}
+    log.apply_entries(&mut meter);
 
-#[test]
-fn charges_nobody_for_small_trades_or_an_uncross() {
-    let mut log = TestLog::new();
-    for phase in [TradingPhase::OpeningAuction, TradingPhase::Continuous] {
-        log.append_actions(1, (1..=1000).map(|id| create_order(id, Side::Sell, 1)));
-        log.append_actions(2, (1..=50).map(|id| create_order(id, Side::Buy, 20)));
-        let set_phase = MarketCommand::SetPhase { phase, scheduled_time: None };
-        log.append_commands([set_phase, MarketCommand::Advance(0)].map(Command::Market));
-    }
-
-    let ledger = log.apply_entries(&mut ()).ledger;
-    assert_eq!(ledger.sessions.get_last_report_number(SessionId(1)), 4000);
-    assert_eq!(sum_charges(&log, ChargeKind::Event), [0, 0]);
-}
-
-#[test]
-fn refuses_only_the_orders_and_status_requests_of_the_firm_in_debt() {
-    let mut allowances = create_allowances(ChargeKind::Event, 1_000_000);
-    let (order, debt) = (create_request(1, create_iceberg(2)), Duration::from_secs(18));
-
-    let counts = [order.action, STATUS, create_cancel(9), MASS_CANCEL, ENGAGE]
-        .map(|action| allowances.count_admitted(1, action));
-
-    assert_eq!(counts, [0, 0, 1000, 1000, 1000]);
-    assert_eq!(allowances.check_request(&order, FIRM, false, NOW, None), Err(debt));
-    assert!(allowances.admit_command(&order, FirmId(2), NOW));
-    assert!(!allowances.has_restrictions(NOW + debt));
+    assert_eq!(meter.charges, [Charge { session: SessionId(1), count: 3 }]);
 }
 
 #[test]
 fn creates_no_debt_when_a_standby_applies_a_backlog() {
     let mut allowances = Allowances::default();
-    let charge = Charge { session: SessionId(1), kind: ChargeKind::Event, count: 40_000 };
     for seconds in (0..60).rev() {
-        allowances.charge_firm(FIRM, charge, Duration::from_secs(seconds), NOW);
+        allowances.charge_firm(FIRM, 800, Duration::from_secs(seconds), NOW);
     }
 
     assert!(!allowances.has_restrictions(NOW));
@@ -137,13 +77,12 @@ fn creates_no_debt_when_a_standby_applies_a_backlog() {
 #[test]
 fn refuses_none_of_two_million_requests_per_second_whose_cancels_are_often_too_late() {
     let mut allowances = Allowances::default();
-    let charge = Charge { session: SessionId(1), kind: ChargeKind::NoOp, count: 50 };
     for step in 0..600 {
         let now = NOW + Duration::from_micros(500) * step;
         for action in (2..502).map(create_iceberg).chain((2..502).map(create_cancel)) {
             assert!(allowances.admit_command(&create_request(1, action), FIRM, now));
         }
-        allowances.charge_firm(FIRM, charge, Duration::ZERO, now);
+        allowances.charge_firm(FIRM, 50, Duration::ZERO, now);
     }
 
     assert!(allowances.has_restrictions(NOW + Duration::from_secs(1)));

@@ -107,11 +107,18 @@ impl Applier {
             let id = request.symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
         });
-        let Some(instrument) = instrument else {
-            let reason = DeclineReason::Invalid(RejectReason::UnknownSymbol);
+        let decline_request = |reason| {
             let declined = Downstream::Declined { session, login_token, request_id, reason };
-            return self.send_at_once(origin.0, origin.1, &declined);
+            self.send_at_once(origin.0, origin.1, &declined)
         };
+        let Some(instrument) = instrument else {
+            return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));
+        };
+        if let Some(ledger) = self.get_ledger().filter(|ledger| ledger.has_debts())
+            && let Some(debt) = ledger.find_debt(firm, &action, self.partition.get_wall_time())
+        {
+            return decline_request(DeclineReason::Throttled(debt));
+        }
         let command = RequestCommand {
             session,
             login_token,
@@ -125,9 +132,6 @@ impl Applier {
         let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();
         self.call_sequencer(|sequencer| {
-            if let (Action::Protection(_), Some(state)) = (action, self.get_state()) {
-                sequencer.listings.release_applied(state.ledger.applied_index);
-            }
             sequencer.admit_request(
                 Submission {
                     command,

@@ -139,6 +139,24 @@ fn follows_a_sweep_of_icebergs_with_a_snapshot_and_a_debt_that_outlives_the_lead
 }
 
 #[test]
+fn refuses_the_orders_that_were_sequenced_behind_their_firms_sweep() {
+    run_with_default_limits(|simulation, Roles { leader, .. }| {
+        let debtor = simulation.plan.member_count;
+        let quantity = 10 * simulation.plan.instruments[0].lot_size.0;
+        start_sweep(simulation, 600)?;
+        let orders = (1..10).map(|index| create_order((1 << 19) + index, Side::Buy, quantity));
+        send_actions(simulation, debtor, orders);
+        wait_for_outcomes(simulation, debtor)?;
+
+        let is_purchase =
+            |report: &_| matches!(report, ReportKind::Accepted { side: Side::Buy, .. });
+        assert_eq!(list_reports(simulation).into_iter().filter(is_purchase).count(), 1);
+        assert_eq!(simulation.find_leader(PARTITION), Some(leader));
+        Ok(())
+    });
+}
+
+#[test]
 fn refuses_an_order_behind_a_long_command_instead_of_accepting_it_late() {
     run_with_default_limits(|simulation, Roles { leader, .. }| {
         start_sweep(simulation, 400)?;

@@ -1,0 +1,125 @@
+//! The events that each firm may cause beyond those of ordinary requests
+//! (`journal/pipelined-sweeps.md`).
+//!
+//! A command is charged while it is applied, so a firm can run into debt. Its orders that are
+//! already in the log are then declined: like those of a stale epoch, they change nothing and have no
+//! report. The constants here therefore decide outcomes, and are part of format 2.
+
+use crate::{Ledger, OutputSink, RequestCommand};
+use lotus_types::{
+    Action, CancelReason, FirmId, Liquidity, ReportKind, RequestId, SessionId, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The trades, cancels or listed orders of one command that the request rates already cover.
+pub(crate) const FREE_EVENT_COUNT: usize = 32;
+/// 50,000 events per second.
+const NANOSECONDS_PER_EVENT: u64 = 20_000;
+/// 100,000 events at once.
+const BURST_NANOSECONDS: u64 = 100_000 * NANOSECONDS_PER_EVENT;
+
+/// A token bucket for each firm that was ever charged.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct EventAccounts {
+    /// The last entry's own timestamp.
+    timestamp: Timestamp,
+    /// The sum of the increases of `timestamp`. Unlike log time, it does not stop after a wall clock
+    /// has stepped back.
+    time: u64,
+    /// From this `time` on, no firm is in debt.
+    debt_end: u64,
+    /// The `time` at which each bucket is full again.
+    full_times: BTreeMap<FirmId, u64>,
+}
+
+impl EventAccounts {
+    #[inline]
+    pub fn advance_time(&mut self, timestamp: Timestamp) {
+        self.time = self.time.saturating_add(timestamp.0.saturating_sub(self.timestamp.0));
+        self.timestamp = timestamp;
+    }
+}
+
+impl Ledger {
+    /// Returns whether any firm was in debt at the last entry.
+    #[inline(always)]
+    pub fn has_debts(&self) -> bool {
+        self.event_accounts.time < self.event_accounts.debt_end
+    }
+
+    /// Returns how long after `wall_time` a debt still stops `action` of `firm`. If `wall_time`
+    /// precedes the last entry it returns `None`, which leaves the decision to the log.
+    #[cold]
+    pub fn find_debt(
+        &self,
+        firm: FirmId,
+        action: &Action,
+        wall_time: Timestamp,
+    ) -> Option<Duration> {
+        let EventAccounts { timestamp, time, ref full_times, .. } = self.event_accounts;
+        let now = time.saturating_add(wall_time.0.checked_sub(timestamp.0)?);
+        let debt_end = full_times.get(&firm)?.saturating_sub(BURST_NANOSECONDS);
+        (now < debt_end && (!action.is_cancel() || action.is_status_request()))
+            .then(|| Duration::from_nanos(debt_end - now))
+    }
+
+    /// Declines `command` and returns true if a debt of its firm stops it.
+    #[cold]
+    pub(crate) fn decline_if_in_debt(
+        &self,
+        command: &RequestCommand,
+        sink: &mut impl OutputSink,
+    ) -> bool {
+        let Some((firm, gateway)) = self.sessions.find_sender(command) else { return false };
+        let debt = self.find_debt(firm, &command.action, self.event_accounts.timestamp);
+        debt.map(|debt| sink.handle_throttle(gateway, command, debt)).is_some()
+    }
+
+    /// Charges `count` events to the firm of `session`.
+    pub(crate) fn charge_events(&mut self, session: SessionId, count: usize) {
+        if !self.has_format_2_rules || count == 0 {
+            return;
+        }
+        let EventAccounts { time, debt_end, full_times, .. } = &mut self.event_accounts;
+        let full_time = full_times.entry(self.sessions.get_firm(session)).or_default();
+        *full_time = (*full_time).max(*time).saturating_add(count as u64 * NANOSECONDS_PER_EVENT);
+        *debt_end = (*debt_end).max(full_time.saturating_sub(BURST_NANOSECONDS));
+    }
+
+    /// Charges for the step of a match that is in `events`: refreshes to the icebergs' owners, and
+    /// the trades and cancels after the first `free_count` to the incoming order's.
+    #[cold]
+    pub(crate) fn charge_match(&mut self, free_count: usize) {
+        let events = std::mem::take(&mut self.events);
+        let (mut taker, mut taker_count, mut open_maker) = (SessionId(0), 0_usize, None);
+        for event in &events {
+            event.for_each_report(RequestId(0), |session, kind| match kind {
+                ReportKind::Executed { liquidity: Liquidity::Maker, open_quantity, .. } => {
+                    open_maker = (open_quantity.0 > 0).then_some(session);
+                }
+                ReportKind::Executed { open_quantity, .. } => {
+                    (taker, taker_count) = (session, taker_count + 1);
+                    // A trade leaves both orders open only if an iceberg then refreshes.
+                    if let Some(maker) = open_maker.filter(|_| open_quantity.0 > 0) {
+                        self.charge_events(maker, 1);
+                    }
+                }
+                ReportKind::Canceled { reason: CancelReason::SelfTrade, .. } => {
+                    (taker, taker_count) = (session, taker_count + 1);
+                }
+                _ => {}
+            });
+        }
+        self.charge_events(taker, taker_count.saturating_sub(free_count));
+        self.events = events;
+    }
+
+    /// Returns the events that the bucket of `firm` lacks.
+    #[cfg(test)]
+    pub(crate) fn count_charged_events(&self, firm: FirmId) -> u64 {
+        let full_time = self.event_accounts.full_times.get(&firm).copied().unwrap_or(0);
+        full_time.saturating_sub(self.event_accounts.time).div_ceil(NANOSECONDS_PER_EVENT)
+    }
+}
