@@ -1,0 +1,198 @@
+//! Dispatches a session's input, closed connections and timers according to its phase.
+
+use super::liveness::TimerAction;
+use super::{IDLE_DEADLINE, Phase, SessionEvent, SessionState, URGENT_DEADLINE};
+use crate::machine::convert_to_ns;
+use crate::{Command, ConnectionId, DisconnectReason, ReconnectPriority, StateMachine};
+use lotus_protocol::{ClientMessage, ServerMessage};
+use lotus_types::RefuseReason;
+
+impl SessionState {
+    fn handle_message(
+        &mut self,
+        now: u64,
+        message: ServerMessage,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), DisconnectReason> {
+        let is_expected = match (&mut self.phase, &message) {
+            (_, ServerMessage::Logout { reason, value, text }) => {
+                let (reason, value, text) = (*reason, *value, text.clone());
+                return Err(DisconnectReason::Logout { reason, value, text });
+            }
+            (&mut Phase::LoggingIn { connection, send_time, .. }, _) => {
+                self.accept_login(now, connection, send_time, &message, events)
+            }
+            (
+                Phase::LoggedIn { liveness, .. },
+                &ServerMessage::Heartbeat { client_time, gateway_time },
+            ) => liveness.record_reply(now, client_time, gateway_time),
+            (
+                Phase::LoggingOut { .. },
+                ServerMessage::Heartbeat { .. } | ServerMessage::MoveRequest,
+            ) => true,
+            (_, ServerMessage::GatewayList { addresses }) => {
+                self.selector.directory.update_listing(addresses);
+                true
+            }
+            (_, ServerMessage::MoveRequest) => {
+                self.selector.handle_move_request(now);
+                true
+            }
+            _ => {
+                self.ledger.handle_message(&message, events)?;
+                self.record_outcome(now, events.last());
+                true
+            }
+        };
+        if is_expected {
+            Ok(())
+        } else {
+            Err(DisconnectReason::UnexpectedMessage(message.get_name()))
+        }
+    }
+
+    /// Counts the outcomes that show whether the gateway gets requests sequenced. The other refusals
+    /// follow from the firm's own load, which a move would only take along.
+    #[inline]
+    fn record_outcome(&self, now: u64, event: Option<&SessionEvent>) {
+        match event {
+            Some(SessionEvent::Report { is_outcome: true, .. }) => {
+                self.selector.current.record_success()
+            }
+            Some(SessionEvent::Refused {
+                reason: RefuseReason::Unavailable | RefuseReason::DeadlineExpired,
+                ..
+            }) => self.selector.current.record_refusal(now, self.order_deadline_ns),
+            _ => {}
+        }
+    }
+}
+
+impl StateMachine for SessionState {
+    type Event = SessionEvent;
+
+    fn handle_input(
+        &mut self,
+        now: u64,
+        connection: ConnectionId,
+        bytes: &[u8],
+        events: &mut Vec<SessionEvent>,
+    ) -> usize {
+        if let Some(probe) = self.selector.find_probe(connection) {
+            return probe.handle_input(now, bytes, now + self.order_deadline_ns / 2);
+        }
+        if self.get_connection() == Some(connection) {
+            self.selector.current.record_input(now);
+            if let Phase::LoggedIn { liveness, .. } = &mut self.phase {
+                liveness.silence.record_input();
+            }
+        }
+        let mut consumed_length = 0;
+        while self.get_connection() == Some(connection) {
+            let result = match ServerMessage::decode(&bytes[consumed_length..]) {
+                Ok(None) => return consumed_length,
+                Ok(Some((message, length))) => {
+                    consumed_length += length;
+                    self.handle_message(now, message, events)
+                }
+                Err(error) => Err(DisconnectReason::Malformed(error)),
+            };
+            if let Err(reason) = result {
+                self.end_connection(now, reason, events);
+            }
+        }
+        bytes.len()
+    }
+
+    fn handle_close(&mut self, now: u64, connection: ConnectionId, events: &mut Vec<SessionEvent>) {
+        if self.get_connection() == Some(connection) {
+            self.end_connection(now, DisconnectReason::Closed, events);
+        } else if let Some(probe) = self.selector.find_probe(connection) {
+            probe.handle_close(now);
+        }
+    }
+
+    fn handle_timer(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        self.held.refuse_expired(now, events);
+        let probe_timeout_ns = convert_to_ns(self.options.login_timeout) / 2;
+        self.selector.handle_timer(now, probe_timeout_ns, &mut self.commands, &mut self.random);
+        match &mut self.phase {
+            Phase::Stopped => {}
+            Phase::Waiting { retry_time } => {
+                if now >= *retry_time {
+                    self.start_login(now);
+                }
+            }
+            Phase::LoggingIn { timeout, .. } => {
+                let has_failed =
+                    now >= timeout.get_deadline() && self.selector.find_departure(now).is_some();
+                if timeout.advance(now) || has_failed {
+                    self.end_connection(now, DisconnectReason::LoginTimeout, events);
+                }
+            }
+            Phase::LoggingOut { timeout, .. } => {
+                if timeout.advance(now) {
+                    self.end_connection(now, DisconnectReason::ResponseTimeout, events);
+                }
+            }
+            Phase::LoggedIn { connection, liveness, .. } => {
+                match liveness.handle_timer(
+                    now,
+                    &mut self.ledger.outstanding,
+                    &self.selector.current,
+                ) {
+                    Some(TimerAction::SendHeartbeat) => {
+                        let heartbeat = ClientMessage::Heartbeat { client_time: now };
+                        self.commands.send(*connection, &heartbeat);
+                    }
+                    Some(TimerAction::Disconnect) => {
+                        self.end_connection(now, DisconnectReason::ResponseTimeout, events);
+                    }
+                    None => {}
+                }
+            }
+        }
+        if self.is_logged_in() {
+            self.move_if_due(now, events);
+        }
+    }
+
+    fn get_next_deadline(&self) -> Option<u64> {
+        let deadline = match &self.phase {
+            Phase::Stopped => None,
+            Phase::Waiting { retry_time } => Some(*retry_time),
+            Phase::LoggingIn { timeout, .. } | Phase::LoggingOut { timeout, .. } => {
+                Some(timeout.get_deadline())
+            }
+            Phase::LoggedIn { .. } if self.is_move_urgent() => Some(URGENT_DEADLINE),
+            Phase::LoggedIn { .. } if self.selector.current.is_abandoned() => Some(IDLE_DEADLINE),
+            Phase::LoggedIn { liveness, .. } => Some(liveness.get_deadline()),
+        };
+        [deadline, self.held.get_deadline(), self.selector.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        let will_connect = match self.phase {
+            Phase::Waiting { .. } => true,
+            Phase::LoggedIn { .. } if !self.selector.is_target_ready() => {
+                self.has_held_requests() || self.selector.current.is_abandoned()
+            }
+            _ => false,
+        };
+        will_connect.then(|| match self.get_outstanding_count() {
+            0 => ReconnectPriority::Idle,
+            _ => ReconnectPriority::Busy,
+        })
+    }
+
+    fn share_directory(&mut self) {
+        self.set_directory(self.selector.directory.share_with_process());
+    }
+
+    fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {
+        self.commands.drain(execute);
+    }
+}
