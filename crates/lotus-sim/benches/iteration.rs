@@ -8,11 +8,13 @@ use std::time::Duration;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Name, nodes, partitions, sessions, requests per second, microseconds per iteration, and requests.
-const LOADS: [(&str, u16, u16, usize, u64, u64, u64); 4] = [
+const LOADS: [(&str, u16, u16, usize, u64, u64, u64); 6] = [
     ("steady", 16, 32, 48, 120_000, 40, 60_000),
     ("open", 16, 32, 48, 600_000, 200, 120_000),
     ("burst", 3, 12, 48, 1_500_000, 200, 300_000),
     ("sparse", 3, 12, 1000, 20_000, 40, 20_000),
+    ("fix", 16, 32, 48, 120_000, 40, 60_000),
+    ("micro", 16, 32, 48, 100_000, 40, 80_000),
 ];
 
 fn main() {
@@ -29,6 +31,8 @@ fn main() {
             node_count,
             partition_count,
             session_count,
+            has_fix_sessions: name == "fix",
+            burst_length: if name == "micro" { 2000 } else { 1 },
             rate,
             iteration_time,
             request_count,

@@ -4,16 +4,20 @@
 
 use crate::network::NetworkOptions;
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
-use crate::random::{MICROSECOND, MILLISECOND, SECOND};
+use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::runner::run_simulation;
-use crate::simulation::Simulation;
-use lotus_types::{Instrument, Price, Quantity};
+use crate::simulation::{Simulation, Verdict};
+use lotus_types::{
+    Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce,
+};
 use std::time::Duration;
 
 const INSTRUMENT_COUNT: usize = 4000;
 const SEND_INTERVAL: u64 = 50 * MICROSECOND;
 /// The share of the requests that warm up the nodes before the measurement, as a divisor.
 const WARM_UP_DIVISOR: u64 = 4;
+/// A run in which a lower percentage of the requests is journaled has measured refusals, and fails.
+const MIN_JOURNALED_PERCENT: u64 = 99;
 
 /// A cluster with default settings and the requests that its sessions send to it.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +28,10 @@ pub struct Load {
     pub partition_count: u16,
     /// The sessions that share the requests equally.
     pub session_count: usize,
+    /// Whether every second session uses FIX.
+    pub has_fix_sessions: bool,
+    /// The number of requests that a session sends at once.
+    pub burst_length: u64,
     /// Requests per second of virtual time.
     pub rate: u64,
     /// The virtual duration of an iteration, which determines the size of its batches.
@@ -41,6 +49,76 @@ pub struct Cost {
     pub iteration_count: u64,
     /// The number of log entries committed. Each is on three nodes.
     pub entry_count: u64,
+}
+
+/// Generates one session's requests: 48% resting orders, 2% that trade, 40% cancels and 10% replaces.
+#[derive(Clone, Default)]
+struct OrderFlow {
+    resting_orders: Vec<(Symbol, OrderId, Side)>,
+    last_order_id: u64,
+}
+
+impl OrderFlow {
+    fn generate_request(&mut self, plan: &Plan, random: &mut Random) -> (Symbol, Action) {
+        self.last_order_id += 1;
+        let new_order_id = OrderId(self.last_order_id);
+        let quantity = Quantity(100 * random.draw_uniform(1..=9));
+        let distance = 100 * random.draw_logarithmic(1..=30);
+        let get_price = |side| match side {
+            Side::Buy => Price(1_000_000 - distance),
+            Side::Sell => Price(1_000_000 + distance),
+        };
+        if !self.resting_orders.is_empty() && random.draw_chance(50) {
+            let index = random.draw_index(self.resting_orders.len());
+            let (symbol, order_id, side) = self.resting_orders.swap_remove(index);
+            if random.draw_chance(80) {
+                return (symbol, Action::Cancel { order_id, side });
+            }
+            self.resting_orders.push((symbol, new_order_id, side));
+            let price = get_price(side);
+            return (symbol, Action::Replace { order_id, new_order_id, side, price, quantity });
+        }
+        let rank = random.draw_logarithmic(1..=INSTRUMENT_COUNT as u64);
+        let symbol = plan.instruments[rank as usize - 1].symbol;
+        let side = random.choose(&[Side::Buy, Side::Sell]);
+        let (price, time_in_force) = match random.draw_chance(4) {
+            true => (get_price(side.get_opposite()), TimeInForce::ImmediateOrCancel),
+            false => (get_price(side), TimeInForce::Day),
+        };
+        self.resting_orders.extend(time_in_force.can_rest().then_some((
+            symbol,
+            new_order_id,
+            side,
+        )));
+        let (order_id, price, options) = (new_order_id, Some(price), OrderOptions::NONE);
+        (symbol, Action::New { order_id, side, price, quantity, time_in_force, options })
+    }
+}
+
+/// Not inlined, so that `callgrind` can leave out the start and the warm-up:
+/// pass its name to `--zero-before` and `--dump-after`.
+#[inline(never)]
+fn send_requests(
+    simulation: &mut Simulation,
+    load: Load,
+    flows: &mut [OrderFlow],
+    random: &mut Random,
+) -> Verdict {
+    let (start_time, mut sent_count) = (simulation.now, 0);
+    while sent_count < load.request_count {
+        let index = random.draw_index(flows.len());
+        for _ in 0..load.burst_length {
+            let (symbol, action) = flows[index].generate_request(&simulation.plan, random);
+            simulation.access_member(index, |member, context| {
+                member.send_request(symbol, action, context)
+            });
+        }
+        sent_count += load.burst_length;
+        while (simulation.now - start_time + SEND_INTERVAL) * load.rate <= sent_count * SECOND {
+            simulation.run_for(SEND_INTERVAL)?;
+        }
+    }
+    Ok(())
 }
 
 fn configure_plan(plan: &mut Plan, load: Load) {
@@ -64,6 +142,7 @@ fn configure_plan(plan: &mut Plan, load: Load) {
     };
     (plan.max_sync_latency, plan.max_job_latency) = (800 * MICROSECOND, MILLISECOND);
     plan.activation_cost = 10;
+    plan.fix_garble_percent = load.has_fix_sessions.then_some(0);
     (plan.control, plan.venue, plan.store, plan.replica) = Default::default();
 }
 
@@ -88,19 +167,21 @@ pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
         for node in &mut simulation.nodes {
             node.turn_cost = load.iteration_time.as_nanos() as u64;
         }
-        let batch_length = load.rate * SEND_INTERVAL / SECOND;
-        for request_count in [load.request_count / WARM_UP_DIVISOR, load.request_count] {
-            for _ in 0..request_count / batch_length {
-                for _ in 0..batch_length {
-                    let index = random.draw_index(simulation.plan.member_count);
-                    simulation
-                        .access_member(index, |member, context| member.send_burst(1, context));
-                }
-                simulation.run_for(SEND_INTERVAL)?;
-            }
+        let mut flows = vec![OrderFlow::default(); load.session_count];
+        let request_counts = [load.request_count / WARM_UP_DIVISOR, load.request_count];
+        for request_count in request_counts {
+            send_requests(simulation, Load { request_count, ..load }, &mut flows, &mut random)?;
             totals.push(sum_costs(simulation));
         }
-        simulation.check_history()
+        simulation.check_history()?;
+        let (journaled_count, sent_count) =
+            (simulation.request_count, request_counts.iter().sum::<u64>());
+        match journaled_count * 100 >= sent_count * MIN_JOURNALED_PERCENT {
+            true => Ok(()),
+            false => {
+                Err(vec![format!("only {journaled_count} of {sent_count} requests were journaled")])
+            }
+        }
     });
     match totals[..] {
         [start, end] if result.violations.is_empty() => Ok(Cost {
