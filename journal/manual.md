@@ -13,3 +13,20 @@ without refusals while the performance page reported 15. Other pages now link to
 
 We expected the removal of repetition to shorten the manual. It did not. The pages were compressed more than they were
 repetitive, so the explanations and the two new pages added more words than were removed.
+
+## The second pass: from 52,000 words to 34,000
+
+The first pass had looked for text that two pages repeat. Most of the excess repeated something else:
+
+| Removed | It is now in |
+|---|---|
+| Options of `bench`, `up`, `order`, `feed` and `sim`; exit statuses | `--help` |
+| The table of every metric | the descriptions in `GET /metrics` |
+| Client options, byte layouts of files, bodies of admin requests | rustdoc |
+| Defaults of venue settings, which stood on two or three pages | the one section that defines each |
+| Tuning constants, the simulator's probabilities, the assertions of each fuzz target | the code |
+| About 100 test names in the guarantees | a few for each promise |
+
+The internals pages lost half of their words, and keep the designs, their reasons and their limits. The wire specifications and the
+rule book lost under a tenth, because a member has no other source for them. They are now a third of the manual. We kept the
+message tables although the SBE schema repeats them: a test compares the two, and the fault check's client was written from the tables.
