@@ -93,7 +93,11 @@ fn populate_pages() {
             let page = slot.load(Ordering::Relaxed);
             if std::mem::replace(handled_page, page) != page {
                 let next_region = (page + 1).next_multiple_of(PAGES_PER_REGION);
-                (page + 1..=page + LEAD_PAGE_COUNT).chain([next_region]).for_each(populate_page);
+                (page + 1
+                    ..=page
+                        + lotus_types::get_experiment_value(5, LEAD_PAGE_COUNT as u64) as usize)
+                    .chain([next_region])
+                    .for_each(populate_page);
             }
         }
     }

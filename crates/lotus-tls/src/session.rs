@@ -76,9 +76,14 @@ impl TlsSession {
         }
     }
 
-    /// Sends the alert of a failure, or else `close_notify`, if `socket` takes it at once.
-    pub fn close(&mut self, socket: impl Write) {
+    /// Makes the next write send the alert of a failure, or else `close_notify`.
+    pub fn queue_close(&mut self) {
         self.0.send_close_notify();
+    }
+
+    /// Like [`queue_close`](Self::queue_close), and writes what `socket` takes at once.
+    pub fn close(&mut self, socket: impl Write) {
+        self.queue_close();
         // The connection is closed whatever the result.
         let _ = self.write(socket, &[]);
     }

@@ -3,9 +3,11 @@
 use std::io;
 
 use lotus_runtime::{SocketPort, Time};
+use lotus_types::get_experiment_value;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use super::dual_path::DualPath;
 use super::faults::{DelayQueue, LinkFaults, PeerFaults};
 use super::handshakes::HandshakeRole;
 use super::stream::Stream;
@@ -25,7 +27,7 @@ pub(super) enum ReadResult {
 pub(super) enum WriteResult {
     /// Nothing more can be sent until new output, an event or a change of the faults.
     Waiting,
-    /// Delayed output is due at this time.
+    /// Delayed output or a retransmission is due at this time.
     DelayedUntil(Time),
     /// The connection can be closed.
     Finished,
@@ -45,6 +47,10 @@ pub(super) struct Connection {
     /// that empties the kernel's buffer clears it, so a backlog stays old to its last byte.
     pub input_time: Option<Time>,
     pub is_in_read_queue: bool,
+    /// The time of its entry among the write timers, or `Time::MAX`.
+    pub write_time: Time,
+    /// Moves to `stream` when that is created.
+    pub dual_path: Option<Box<DualPath>>,
     /// The remote end has closed or reset the connection.
     pub is_hung_up: bool,
     pub is_send_buffer_full: bool,
@@ -68,6 +74,8 @@ impl Connection {
             is_connecting: false,
             input_time: None,
             is_in_read_queue: false,
+            write_time: Time::MAX,
+            dual_path: None,
             is_hung_up: false,
             is_send_buffer_full: false,
             is_closing: false,
@@ -90,7 +98,8 @@ impl Connection {
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        self.stream = Some(Stream { socket: stream, session: None });
+        self.stream =
+            Some(Stream { socket: stream, session: None, dual_path: self.dual_path.take() });
         self.has_socket = true;
         Ok(())
     }
@@ -159,6 +168,23 @@ impl Connection {
         (count, ReadResult::Waiting)
     }
 
+    /// Delivers `datagram`, or drops it if the connection takes no input now.
+    pub fn handle_datagram(
+        &mut self,
+        datagram: &[u8],
+        input_time: Time,
+        faults: &PeerFaults,
+    ) -> io::Result<()> {
+        let is_held = self.is_closing || self.apply_faults(faults).is_inbound_blocked;
+        let is_open = !is_held && self.handshake_role.is_none();
+        match &mut self.stream {
+            Some(stream) if is_open && self.port.get_input_capacity() > 0 => {
+                stream.handle_datagram(datagram, |bytes| self.port.deliver_input(bytes, input_time))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A short read has emptied the kernel's buffer (see epoll(7)), which saves a second call.
     /// After a hang-up no further event comes, so reading continues to the end of the stream.
     pub fn may_have_more_input(&self, read_count: usize, read_size: usize) -> bool {
@@ -197,23 +223,23 @@ impl Connection {
         else {
             return WriteResult::Waiting;
         };
-        let is_full = &mut self.is_send_buffer_full;
+        let (is_full, now) = (&mut self.is_send_buffer_full, get_time());
         if link.delay.is_zero() && self.delay_queue.is_none() {
             let length = self.port.get_output_length();
             if length > 0 && !self.is_closing {
-                let (now, send_time) = (get_time(), Time(self.send_limiter.get_send_time(length)));
-                if now < send_time {
+                let send_time = Time(self.send_limiter.get_send_time(length));
+                let is_exempt = stream.dual_path.is_some() && get_experiment_value(1, 0) == 1;
+                if now < send_time && !is_exempt {
                     return WriteResult::DelayedUntil(send_time);
                 }
                 self.send_limiter.record_send(now.0);
             }
-            self.port.drain_output(|bytes| stream.send(bytes, is_full));
+            self.port.drain_output(|bytes| stream.send(bytes, is_full, now));
         } else {
-            let now = get_time();
             let queue = self.delay_queue.get_or_insert_default();
             // A TLS session may hold output whose delay has passed.
-            stream.send(&[], is_full);
-            queue.release_chunks(now - link.delay, |bytes| stream.send(bytes, is_full));
+            stream.send(&[], is_full, now);
+            queue.release_chunks(now - link.delay, |bytes| stream.send(bytes, is_full, now));
             queue.take_output(&self.port, now);
             match queue.get_oldest_time() {
                 Some(time) if !*is_full => return WriteResult::DelayedUntil(time + link.delay),
@@ -221,6 +247,9 @@ impl Connection {
                 None => self.delay_queue = None,
             }
         }
-        if self.is_closing { WriteResult::Finished } else { WriteResult::Waiting }
+        if self.is_closing {
+            return WriteResult::Finished;
+        }
+        stream.get_timeout().map_or(WriteResult::Waiting, WriteResult::DelayedUntil)
     }
 }

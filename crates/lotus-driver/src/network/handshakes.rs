@@ -76,7 +76,7 @@ impl Step {
             }
             result => result.inspect_err(|_| stream.prepare_close(buffer))?,
         };
-        stream.send(&[], &mut is_send_buffer_full);
+        stream.send(&[], &mut is_send_buffer_full, self.input_time);
         let is_finished = stream.session.as_ref().is_some_and(|session| !session.is_handshaking());
         Ok(StepOutput { plaintext, read_count, is_send_buffer_full, is_finished })
     }

@@ -6,6 +6,7 @@
 
 mod connection;
 mod datagram;
+mod dual_path;
 mod faults;
 mod handshakes;
 mod limits;
@@ -13,27 +14,34 @@ mod listener;
 mod stream;
 mod warning_limiter;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 pub use faults::PeerFaults;
 pub(crate) use handshakes::Handshakes;
 pub use handshakes::NodeTls;
-use lotus_runtime::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time};
+use lotus_runtime::{
+    Counter, CounterFamily, ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time,
+};
+use lotus_types::get_experiment_value;
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
 
 use connection::{Connection, ReadResult, WriteResult};
 use datagram::{DATAGRAM_TOKEN, DatagramSockets};
+use dual_path::{DualPath, PEER_DATAGRAM_TOKEN, PeerSocket};
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
 pub(crate) use limits::ConnectionBudget;
 use listener::Listener;
+use stream::Stream;
 
 /// The most bytes read from one socket in an iteration.
 const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
+const MAX_PEER_DATAGRAM_READS: usize = 256;
 /// The budgets of one iteration for all clients together.
 const MAX_CLIENT_READS: u32 = 128;
 const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
@@ -45,11 +53,20 @@ const BACKLOG_READ_INTERVAL: usize = 4;
 /// A connection's token is its key; a listener's is its key plus this offset.
 const LISTENER_TOKEN_OFFSET: usize = 1 << 30;
 
+static PEER_READS: CounterFamily = CounterFamily {
+    name: "peer_reads",
+    label: "protocol",
+    help: "Reads from other nodes. A busy link uses UDP if its datagrams arrive",
+};
+
 pub(crate) struct OsNetwork {
     system: System,
     registry: Registry,
     pub budget: ConnectionBudget,
     peer_address: Option<SocketAddr>,
+    peer_socket: Option<PeerSocket>,
+    tcp_read_count: Counter,
+    udp_read_count: Counter,
     listeners: Slab<Listener>,
     connections: Slab<Connection>,
     datagrams: DatagramSockets,
@@ -59,12 +76,20 @@ pub(crate) struct OsNetwork {
     client_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
     client_writes: VecDeque<usize>,
-    /// When each connection that gathers its output, or has an injected delay, can send next.
-    delayed_writes: BTreeMap<usize, Time>,
+    /// When connections have delayed output or a retransmission. An entry is stale unless its time
+    /// is the connection's `write_time`.
+    write_timers: BinaryHeap<Reverse<(Time, usize)>>,
     /// How many consecutive iterations have exhausted the client write budget.
     backlogged_iteration_count: usize,
     faults: PeerFaults,
     read_buffer: Box<[u8]>,
+    warning_limiter: warning_limiter::WarningLimiter,
+}
+
+/// Returns how many of `waiting_count` clients one iteration serves.
+fn compute_share(waiting_count: usize) -> usize {
+    let divisor = get_experiment_value(2, 1) as usize;
+    waiting_count.div_ceil(divisor).max(get_experiment_value(3, 3) as usize).min(waiting_count)
 }
 
 impl OsNetwork {
@@ -76,10 +101,13 @@ impl OsNetwork {
         handshakes: Handshakes,
     ) -> OsNetwork {
         OsNetwork {
+            tcp_read_count: system.get_metrics().register_counter(&PEER_READS, "tcp"),
+            udp_read_count: system.get_metrics().register_counter(&PEER_READS, "udp"),
             system,
             registry,
             budget,
             peer_address,
+            peer_socket: None,
             listeners: Slab::new(),
             connections: Slab::new(),
             accepted: AcceptedConnections::new(),
@@ -88,10 +116,11 @@ impl OsNetwork {
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
             client_writes: VecDeque::new(),
-            delayed_writes: BTreeMap::new(),
+            write_timers: BinaryHeap::new(),
             backlogged_iteration_count: 0,
             faults: PeerFaults::default(),
             read_buffer: vec![0; PEER_READ_SIZE].into(),
+            warning_limiter: Default::default(),
         }
     }
 
@@ -100,18 +129,22 @@ impl OsNetwork {
         let queues = [&self.peer_reads, &self.client_reads, &self.client_writes];
         queues.iter().any(|queue| !queue.is_empty())
             || self.datagrams.is_readable
+            || self.peer_socket.as_ref().is_some_and(|socket| socket.input_time.is_some())
             || self.system.get_network().has_work()
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let listeners = self.listeners.iter().filter(|&(key, _)| self.can_accept(key));
         let accept_times = listeners.filter_map(|(_, entry)| entry.get_accept_time());
-        accept_times.chain(self.delayed_writes.values().copied()).min()
+        accept_times.chain(self.write_timers.peek().map(|&Reverse((time, _))| time)).min()
     }
 
     /// Records `event`, which reports nothing that had arrived by `earliest_time`.
     pub fn handle_event(&mut self, event: &Event, earliest_time: Time) {
         self.datagrams.is_readable |= event.token() == DATAGRAM_TOKEN;
+        if let (PEER_DATAGRAM_TOKEN, Some(socket)) = (event.token(), &mut self.peer_socket) {
+            socket.input_time.get_or_insert(earliest_time);
+        }
         let key = event.token().0;
         if let Some(listener_key) = key.checked_sub(LISTENER_TOKEN_OFFSET) {
             if let Some(listener) = self.listeners.get_mut(listener_key) {
@@ -140,8 +173,11 @@ impl OsNetwork {
         self.complete_handshake_steps(now);
         for _ in 0..self.peer_reads.len() {
             let Some(key) = self.peer_reads.pop_front() else { break };
+            self.tcp_read_count.increment();
             self.read_connection(key, PEER_READ_SIZE);
+            self.schedule_retransmission(key);
         }
+        self.read_peer_datagrams();
         if !self.backlogged_iteration_count.is_multiple_of(BACKLOG_READ_INTERVAL) {
             return 0;
         }
@@ -150,7 +186,8 @@ impl OsNetwork {
             self.accept_connections(listener_key, now);
         }
         let (mut read_count, mut byte_count) = (0, 0);
-        let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
+        let max_read_count =
+            compute_share(self.client_reads.len()).min(MAX_CLIENT_READS as usize) as u32;
         while read_count < max_read_count
             && byte_count < MAX_CLIENT_READ_BYTES
             && let Some(key) = self.client_reads.pop_front()
@@ -177,10 +214,24 @@ impl OsNetwork {
         while let Some(port) = network.pop_dirty_peer_socket() {
             port.get_token().into_iter().for_each(|key| self.write_connection(key));
         }
-        for key in std::mem::take(&mut self.delayed_writes).into_keys() {
-            self.write_connection(key);
+        let now = self.system.get_time();
+        while let Some(&Reverse((time, key))) = self.write_timers.peek()
+            && time <= now
+        {
+            self.write_timers.pop();
+            if let Some(connection) = self.connections.get_mut(key)
+                && connection.write_time == time
+            {
+                connection.write_time = Time::MAX;
+                self.schedule_write(key);
+            }
         }
+        let write_count = compute_share(self.client_writes.len() + network.count_dirty_sockets());
         for index in 0..MAX_CLIENT_WRITES {
+            if index == write_count {
+                self.backlogged_iteration_count = 0;
+                return network.has_work() || !self.client_writes.is_empty();
+            }
             // The two sources alternate, so that thousands of closes do not delay responses.
             let mut pop_scheduled = || self.client_writes.pop_front().map(Some);
             let pop_dirty = || network.pop_dirty_socket().map(|port| port.get_token());
@@ -225,6 +276,7 @@ impl OsNetwork {
             NetworkCommand::Connect(port) => {
                 let has_tls = self.handshakes.is_required(port.get_remote_address());
                 let key = self.add_connection(port);
+                self.connections[key].dual_path = self.create_dual_path(key, true);
                 self.connections[key].handshake_role = has_tls.then_some(HandshakeRole::Dialer);
                 self.dial_connection(key);
             }
@@ -278,7 +330,9 @@ impl OsNetwork {
             }
             let port = listener.port.deliver_connection(remote_address);
             let key = self.add_connection(port);
+            let dual_path = if is_peer { self.create_dual_path(key, false) } else { None };
             let connection = &mut self.connections[key];
+            connection.dual_path = dual_path;
             if let Err(error) = connection.attach_stream(stream, &self.registry, Token(key)) {
                 self.listeners[listener_key].log_failure(now, format_args!("{error}"));
                 self.remove_connection(key);
@@ -298,6 +352,54 @@ impl OsNetwork {
         port.set_token(Some(self.connections.vacant_key()));
         self.budget.set_count(self.connections.len() + 1);
         self.connections.insert(Connection::new(port))
+    }
+
+    /// Binds the UDP socket if that has not succeeded yet. Without it, connections use only TCP.
+    fn create_dual_path(&mut self, key: usize, is_dialer: bool) -> Option<Box<DualPath>> {
+        let address = self.peer_address.filter(|_| get_experiment_value(0, 1) == 1)?;
+        if self.peer_socket.is_none() {
+            match PeerSocket::bind(address, &self.registry) {
+                Ok(socket) => self.peer_socket = Some(socket),
+                Err(error) if self.warning_limiter.admit_warning(self.system.get_time()) => {
+                    tracing::warn!("cannot bind UDP address {address}, so links use TCP: {error}");
+                }
+                Err(_) => {}
+            }
+        }
+        Some(DualPath::new(self.peer_socket.as_ref(), key, is_dialer))
+    }
+
+    fn read_peer_datagrams(&mut self) {
+        for _ in 0..MAX_PEER_DATAGRAM_READS {
+            let Some(socket) = &mut self.peer_socket else { return };
+            let Some((datagram, time)) = socket.read_datagram(&mut self.read_buffer) else {
+                return;
+            };
+            self.udp_read_count.increment();
+            if let Some(key) = DualPath::read_key(datagram)
+                && let Some(connection) = self.connections.get_mut(key)
+            {
+                match connection.handle_datagram(datagram, time, &self.faults) {
+                    Ok(()) => self.schedule_retransmission(key),
+                    Err(_) => self.remove_connection(key),
+                }
+            }
+        }
+    }
+
+    /// Input can report a gap, which makes a retransmission due at once.
+    fn schedule_retransmission(&mut self, key: usize) {
+        let stream = self.connections.get(key).and_then(|connection| connection.stream.as_ref());
+        if let Some(time) = stream.and_then(Stream::get_timeout) {
+            self.set_write_timer(key, time);
+        }
+    }
+
+    fn set_write_timer(&mut self, key: usize, time: Time) {
+        if time < self.connections[key].write_time {
+            self.connections[key].write_time = time;
+            self.write_timers.push(Reverse((time, key)));
+        }
     }
 
     fn dial_connection(&mut self, key: usize) {
@@ -360,7 +462,7 @@ impl OsNetwork {
         let Some(connection) = self.connections.get_mut(key) else { return };
         match connection.write(&self.faults, || self.system.get_time()) {
             WriteResult::Waiting => {}
-            WriteResult::DelayedUntil(time) => _ = self.delayed_writes.insert(key, time),
+            WriteResult::DelayedUntil(time) => self.set_write_timer(key, time),
             WriteResult::Finished => {
                 if let Some(stream) = &mut connection.stream {
                     stream.prepare_close(&mut self.read_buffer);

@@ -1,9 +1,12 @@
-//! A TCP stream, with its TLS session if it has one.
+//! A TCP stream, with its TLS session and its datagram path if it has them.
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use lotus_runtime::Time;
 use lotus_tls::TlsSession;
 use mio::net::TcpStream;
+
+use super::dual_path::DualPath;
 
 /// The most plaintext in one TLS record.
 const TLS_RECORD_SIZE: usize = 16 << 10;
@@ -11,6 +14,8 @@ const TLS_RECORD_SIZE: usize = 16 << 10;
 pub(super) struct Stream {
     pub socket: TcpStream,
     pub session: Option<TlsSession>,
+    /// `Some` between nodes.
+    pub dual_path: Option<Box<DualPath>>,
 }
 
 impl Stream {
@@ -26,46 +31,95 @@ impl Stream {
     pub fn read(&mut self, buffer: &mut [u8], mut deliver: impl FnMut(&[u8])) -> io::Result<usize> {
         let count = loop {
             match self.socket.read(buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => break result?,
             }
         };
-        let mut is_open = count > 0;
-        match &mut self.session {
-            Some(session) => is_open &= session.decrypt(&buffer[..count], deliver)?,
-            None => deliver(&buffer[..count]),
+        let mut decrypt = |bytes: &[u8]| decrypt_input(&mut self.session, bytes, &mut deliver);
+        match &mut self.dual_path {
+            Some(path) => path.handle_tcp_input(&self.socket, &buffer[..count], decrypt)?,
+            None => decrypt(&buffer[..count])?,
         }
-        if is_open { Ok(count) } else { Err(ErrorKind::UnexpectedEof.into()) }
+        Ok(count)
+    }
+
+    /// Passes the plaintext that `datagram` completes to `deliver`.
+    pub fn handle_datagram(
+        &mut self,
+        datagram: &[u8],
+        mut deliver: impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        let Some(path) = &mut self.dual_path else { return Ok(()) };
+        path.handle_datagram(datagram, |bytes| {
+            decrypt_input(&mut self.session, bytes, &mut deliver)
+        })
+    }
+
+    /// Returns when [`send`](Self::send) must be called next, even without output.
+    pub fn get_timeout(&self) -> Option<Time> {
+        self.dual_path.as_ref()?.get_timeout()
     }
 
     /// Returns how many of `bytes` are done with, and sets `is_full` if the kernel refused some.
     /// A failure also raises an event. Reading reports it, after the remaining input.
-    pub fn send(&mut self, bytes: &[u8], is_full: &mut bool) -> usize {
-        if let (Some(session), false) = (&mut self.session, *is_full) {
-            let Ok(progress) = session.write(&self.socket, bytes) else { return bytes.len() };
-            *is_full = progress.is_blocked;
-            return progress.length;
-        }
-        let mut sent_count = 0;
-        while sent_count < bytes.len() && !*is_full {
-            match self.socket.write(&bytes[sent_count..]) {
-                Ok(count) => sent_count += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => *is_full = true,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(_) => return bytes.len(),
-            }
-        }
-        sent_count
+    pub fn send(&mut self, bytes: &[u8], is_full: &mut bool, now: Time) -> usize {
+        let session = self.session.as_mut();
+        let result = match &mut self.dual_path {
+            _ if *is_full => Ok(0),
+            Some(path) => send_output(path.get_writer(&self.socket, now), session, bytes, is_full),
+            None => send_output(&self.socket, session, bytes, is_full),
+        };
+        result.unwrap_or(bytes.len())
     }
 
     /// Ends the TLS session and discards input: closing a socket with unread input resets it,
     /// which can discard its last output.
     pub fn prepare_close(&mut self, buffer: &mut [u8]) {
-        if let Some(session) = &mut self.session {
-            session.close(&self.socket);
-        }
+        self.session.iter_mut().for_each(TlsSession::queue_close);
+        self.send(&[], &mut false, Time::MAX);
         // The connection is closed whatever the result.
         let _ = self.socket.read(buffer);
     }
+}
+
+/// The end of the TLS session is an error.
+#[inline]
+fn decrypt_input(
+    session: &mut Option<TlsSession>,
+    bytes: &[u8],
+    mut deliver: impl FnMut(&[u8]),
+) -> io::Result<()> {
+    let Some(session) = session else {
+        deliver(bytes);
+        return Ok(());
+    };
+    if session.decrypt(bytes, deliver)? { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+}
+
+fn send_output(
+    mut writer: impl Write,
+    session: Option<&mut TlsSession>,
+    bytes: &[u8],
+    is_full: &mut bool,
+) -> io::Result<usize> {
+    let mut sent_count = 0;
+    if let Some(session) = session {
+        let progress = session.write(&mut writer, bytes)?;
+        (sent_count, *is_full) = (progress.length, progress.is_blocked);
+    } else {
+        while sent_count < bytes.len() && !*is_full {
+            match writer.write(&bytes[sent_count..]) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => *is_full = true,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => sent_count += result?,
+            }
+        }
+    }
+    match writer.flush() {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => *is_full = true,
+        result => result?,
+    }
+    Ok(sent_count)
 }

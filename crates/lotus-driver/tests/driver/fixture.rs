@@ -46,9 +46,12 @@ impl Fixture {
     }
 
     pub fn with_options(options: DriverOptions) -> Fixture {
+        Fixture::with_port(options, ReservedPort::new())
+    }
+
+    pub fn with_port(options: DriverOptions, port: ReservedPort) -> Fixture {
         let mut driver = Driver::new(options).unwrap();
         let system = driver.get_runtime().get_system().clone();
-        let port = ReservedPort::new();
         let listener = system.get_network().listen(port.address, Waker::noop());
         driver.run_iteration().unwrap();
         Fixture { driver, system, port, listener }

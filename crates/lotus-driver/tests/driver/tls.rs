@@ -1,4 +1,4 @@
-//! TLS below the socket port, between two drivers.
+//! TLS and datagrams below the socket port, between two drivers.
 
 use std::io::Write;
 use std::time::{Duration, Instant};
@@ -81,6 +81,53 @@ fn transfers_more_than_all_buffers_hold_to_a_slow_reader_with_and_without_delay(
         drop(receiver);
         pair.run_until(|| sender.is_closed());
         assert_eq!(read_all(&sender), b"logout");
+    }
+}
+
+#[test]
+fn carries_a_busy_peer_stream_in_datagrams_and_repeats_the_lost_ones() {
+    for tls in [None, Some(create_tls("127.0.0.1"))] {
+        let [dialer, acceptor] = [(); 2].map(|()| {
+            let port = ReservedPort::new();
+            let (peer_address, tls) = (Some(port.address), tls.clone());
+            Fixture::with_port(DriverOptions { peer_address, tls, ..Default::default() }, port)
+        });
+        let system = acceptor.system.clone();
+        let count_datagrams = || {
+            let counters = system.get_metrics().take_snapshot().counters;
+            counters.iter().find(|(_, label, _)| *label == "udp").unwrap().2
+        };
+        let mut pair = Pair { dialer, acceptor };
+        let (sender, receiver) = pair.connect_sockets();
+        sender.set_peer_tag(1);
+        receiver.set_peer_tag(0);
+        let lose_datagram = |pair: &mut Pair| {
+            let (expected_count, mut unread_length) = (count_datagrams() + 100, 0);
+            pair.run_until(|| {
+                write_bytes(&sender, b"x");
+                write_bytes(&receiver, b"y");
+                read_all(&sender);
+                unread_length = unread_length + 1 - read_all(&receiver).len();
+                count_datagrams() >= expected_count
+            });
+            pair.run_until(|| receiver.get_input_length() == unread_length);
+            read_all(&receiver);
+            pair.acceptor.driver.update_peer_faults(|faults| _ = faults.blocked_inbound.insert(0));
+            write_bytes(&sender, b"lost");
+            pair.run_until(|| sender.get_output_length() == 0);
+            pair.acceptor.run_briefly();
+            assert_eq!(receiver.get_input_length(), 0);
+            pair.acceptor.driver.update_peer_faults(|faults| faults.blocked_inbound.clear());
+        };
+
+        lose_datagram(&mut pair);
+        pair.run_until(|| receiver.get_input_length() >= 4);
+        assert_eq!(read_all(&receiver), b"lost");
+
+        lose_datagram(&mut pair);
+        drop(sender);
+        pair.run_until(|| receiver.is_closed());
+        assert_eq!(read_all(&receiver), b"lost");
     }
 }
 

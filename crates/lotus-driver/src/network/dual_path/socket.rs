@@ -1,0 +1,186 @@
+//! The node's UDP socket, and one connection's use of it.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use lotus_runtime::Time;
+use mio::net::{TcpStream, UdpSocket};
+use mio::{Interest, Registry, Token};
+use socket2::SockRef;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::receiver::Receiver;
+use super::sender::{DatagramPath, Sender};
+use super::{ConnectionId, MAGIC, Preamble, SegmentHeader};
+use crate::network::LISTENER_TOKEN_OFFSET;
+
+pub(crate) const PEER_DATAGRAM_TOKEN: Token = Token(LISTENER_TOKEN_OFFSET - 2);
+/// The kernel lowers this to `net.core.rmem_max`.
+const RECEIVE_BUFFER_SIZE: usize = 4 << 20;
+/// A datagram is also no longer than the connection's TCP segments, so it is not fragmented.
+const MAX_DATAGRAM_LENGTH: usize = 8960;
+
+/// The UDP socket at the node's peer address.
+pub(crate) struct PeerSocket {
+    socket: Arc<UdpSocket>,
+    port: u16,
+    /// `Some` if the kernel may hold datagrams, none of which is older than this time.
+    pub input_time: Option<Time>,
+}
+
+impl PeerSocket {
+    pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
+        let mut socket = UdpSocket::bind(address)?;
+        SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
+        registry.register(&mut socket, PEER_DATAGRAM_TOKEN, Interest::READABLE)?;
+        Ok(Self { port: socket.local_addr()?.port(), socket: Arc::new(socket), input_time: None })
+    }
+
+    /// Returns the next datagram and its earliest arrival time.
+    pub fn read_datagram<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Time)> {
+        let input_time = self.input_time?;
+        match self.socket.recv(buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.input_time = None;
+                None
+            }
+            result => Some((&buffer[..result.unwrap_or(0)], input_time)),
+        }
+    }
+}
+
+/// Where the datagrams of one connection go.
+struct Destination {
+    socket: Arc<UdpSocket>,
+    address: SocketAddr,
+    max_length: usize,
+    /// Starts with the remote [`ConnectionId`].
+    buffer: Vec<u8>,
+}
+
+impl DatagramPath for Option<Destination> {
+    fn get_max_length(&self) -> usize {
+        self.as_ref().map_or(0, |destination| destination.max_length)
+    }
+
+    fn send_segment(&mut self, header: &SegmentHeader, payload: &[u8]) {
+        let Some(Destination { socket, address, buffer, .. }) = self else { return };
+        buffer.truncate(size_of::<ConnectionId>());
+        buffer.extend_from_slice(header.as_bytes());
+        buffer.extend_from_slice(payload);
+        // A failure is a lost datagram.
+        let _ = socket.send_to(buffer, *address);
+    }
+}
+
+/// One connection's state.
+pub(crate) struct DualPath {
+    /// `None` if the node has no UDP socket.
+    local: Option<(Arc<UdpSocket>, Preamble)>,
+    is_dialer: bool,
+    /// Whether the output has segments. The first write decides: an acceptor follows its dialer.
+    has_segments: Option<bool>,
+    destination: Option<Destination>,
+    sender: Sender,
+    receiver: Receiver,
+}
+
+impl DualPath {
+    pub fn new(socket: Option<&PeerSocket>, key: usize, is_dialer: bool) -> Box<Self> {
+        let local = socket.zip(getrandom::u64().ok()).map(|(local, nonce)| {
+            let id = ConnectionId { key: (key as u32).into(), nonce: nonce.into() };
+            (local.socket.clone(), Preamble { magic: MAGIC, id, port: local.port.into() })
+        });
+        Box::new(Self {
+            local,
+            is_dialer,
+            has_segments: None,
+            destination: None,
+            sender: Sender::default(),
+            receiver: Receiver::default(),
+        })
+    }
+
+    /// Returns the key of the connection that `datagram` claims to belong to.
+    pub fn read_key(datagram: &[u8]) -> Option<usize> {
+        Some(ConnectionId::read_from_prefix(datagram).ok()?.0.key.get() as usize)
+    }
+
+    /// Returns when the writer must be flushed next.
+    pub fn get_timeout(&self) -> Option<Time> {
+        self.sender.get_timeout()
+    }
+
+    /// Passes the part of the stream that `bytes`, read from `socket`, completes to `deliver`.
+    pub fn handle_tcp_input(
+        &mut self,
+        socket: &TcpStream,
+        bytes: &[u8],
+        deliver: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.receiver.handle_tcp_input(bytes, &mut self.sender, deliver)?;
+        // A socket without an address has been reset, which a later read reports.
+        if let Some(remote) = self.receiver.remote_preamble.take()
+            && let Some((datagram_socket, _)) = &self.local
+            && let Ok(address) = socket.peer_addr()
+            && let Ok(segment_size) = SockRef::from(socket).tcp_mss()
+        {
+            let header_length = size_of::<(ConnectionId, SegmentHeader)>();
+            let datagram_length = MAX_DATAGRAM_LENGTH.min(segment_size as usize);
+            self.destination = Some(Destination {
+                socket: datagram_socket.clone(),
+                address: SocketAddr::new(address.ip(), remote.port.get()),
+                max_length: datagram_length.saturating_sub(header_length),
+                buffer: remote.id.as_bytes().to_vec(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Like [`handle_tcp_input`](Self::handle_tcp_input). Ignores another connection's `datagram`.
+    pub fn handle_datagram(
+        &mut self,
+        datagram: &[u8],
+        deliver: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match self.local.as_ref().and_then(|(_, local)| datagram.strip_prefix(local.id.as_bytes()))
+        {
+            Some(segment) => self.receiver.handle_datagram(segment, &mut self.sender, deliver),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the stream's writer, which must be flushed. A `now` of `Time::MAX` leaves nothing to
+    /// a later retransmission.
+    pub fn get_writer<'a>(&'a mut self, socket: &'a TcpStream, now: Time) -> impl Write + 'a {
+        Writer { path: self, socket, now }
+    }
+}
+
+struct Writer<'a> {
+    path: &'a mut DualPath,
+    socket: &'a TcpStream,
+    now: Time,
+}
+
+impl Write for Writer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.flush()?;
+        let DualPath { local, is_dialer, has_segments, destination, sender, receiver } = self.path;
+        let has_segments = *has_segments.get_or_insert_with(|| {
+            let local = local.as_ref().filter(|_| *is_dialer || destination.is_some());
+            local.inspect(|(_, preamble)| sender.tcp_output.extend(preamble.as_bytes())).is_some()
+        });
+        if !has_segments || bytes.is_empty() {
+            return self.socket.write(bytes);
+        }
+        let acknowledgement = receiver.get_acknowledgement();
+        receiver.has_unreported_probe = false;
+        Ok(sender.write(bytes, acknowledgement, self.now, destination))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.path.sender.flush(self.path.receiver.get_acknowledgement(), self.now, self.socket)
+    }
+}
