@@ -28,6 +28,11 @@ postpone its record. Instead, each replica installs the rebuilt state only once 
 0.5 to 1 s after the generation's time. Once is not enough, because a receiver takes a name's successor for the next day.
 With a unit of a second, the delay of up to 2 s left a simulated receiver untold 3 s after the recovery, so the unit is half that.
 
+The collision beyond 11 hours stays. A generation cannot know the names of one that is lost, so only time can keep them apart.
+Two base-36 characters for the channel and seven for the session would last 1,200 years, but a released MoldUDP64 receiver drops
+such packets silently, and multicast cannot negotiate a version. A unit of 30 s would last 27 days, and delay every recovery by a
+minute. Starting the sequence numbers at the generation's number breaks the rule that a session counts from 1.
+
 ## The trigger
 
 A changed cluster id was the first idea. It misses a restore into a copy of the original `lotus init` directory, and
@@ -60,6 +65,30 @@ At first the index was in memory until it was logged, so a leader that had resta
 did not know it. Holding back the stored commit index would cover only the restart. Renumbering from the last snapshot would
 refuse almost every client. The index is now in the entry's configuration, which every log, archive and catch-up carries.
 It is a distance in the upper 19 bits of the forced index, which leaves the encoding of format 1 unchanged.
+
+### A standby's last entries
+
+That rule refused a member whose order was acknowledged just before the failure, although nothing was lost: the gossip of committed
+positions is seconds old. Its test hid this behind a wait of 2 s, which is now removed.
+
+| Option | Verdict |
+|---|---|
+| Write the commit index when the log is idle | Passes the test, but under load the last entries still lack it |
+| Send the commit position with every frame of reports | Costs the order path, and by default the gateways fail together with the replicas |
+| **A standby counts the entries of its current term as final** | Chosen. With three voters, it and their leader are a majority, and Recovery asks it before a restarted leader votes again |
+
+The stored vote says that a replica did not lead its term, so Recovery now ends by moving the spent vote to the leader. Probe answers
+carry the position to whoever leads next. A former leader still renumbers the entries whose commit neither it nor the gossip knows.
+
+The price: the leader loses an unsynced entry, the standby that had it loses its disk at the same time, and that very disk later
+returns as the only survivor. The entry then keeps numbers that others had. Any running node that knows of a later term prevents this.
+
+### A second override
+
+A second override before the generation was logged replaced the first one's range, whose entries then kept their numbers. The log cannot
+merge the ranges, because it does not know whether a generation lies between them. The leader's job follows each range to the entry
+before its end, and continues while that entry's fork count is above the ledger's. Not covered: a survivor that has committed a part of the
+first range and lacks the entry after it, which needs a catch-up that was cut inside the range.
 
 ## Evidence of loss
 

@@ -3,7 +3,7 @@
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
-use lotus_journal::{Archive, Entry, GroupId};
+use lotus_journal::{Archive, Entry, ForcedRange, GroupId};
 use lotus_runtime::{Address, Time, Waker};
 
 use super::GroupStatus;
@@ -124,10 +124,10 @@ impl Group {
         self.get_consensus().get_log().hard_state.commit
     }
 
-    /// Returns the first entry that the last override has committed. The lost replicas
-    /// may have committed other entries from this index on.
-    pub fn get_first_forced_commit(&self) -> Option<u64> {
-        self.get_consensus().get_log().get_committed_configuration().forced_range.get_first_index()
+    /// Returns the entries that the last override has committed. The lost replicas may have
+    /// committed other entries at their indexes.
+    pub fn get_forced_range(&self) -> ForcedRange {
+        self.get_consensus().get_log().get_committed_configuration().forced_range
     }
 
     /// Returns the last index of the log, committed or not.

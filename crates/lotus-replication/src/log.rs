@@ -33,6 +33,8 @@ pub(super) struct Log {
     has_group: bool,
     /// The highest position that another node has reported as committed.
     reported_commit: LogPosition,
+    /// The highest position that a replica has found to be held by a majority, committed or not.
+    majority_position: LogPosition,
     /// The position before the first entry in memory.
     base: LogPosition,
     base_configuration: Configuration,
@@ -133,12 +135,24 @@ impl Log {
         self.reported_commit = self.reported_commit.max(position);
     }
 
-    /// Returns the entries before `end_index` that are not known to be committed.
+    /// Records that no leader can replace the entries up to `position`.
+    pub fn record_majority_position(&mut self, position: LogPosition) {
+        self.majority_position = self.majority_position.max(position);
+    }
+
+    pub fn get_majority_position(&self) -> LogPosition {
+        self.majority_position.max(self.get_commit_position())
+    }
+
+    /// Returns the entries before `end_index` at whose indexes others may have been committed.
     pub fn compute_forced_range(&self, end_index: u64) -> ForcedRange {
-        let reported =
-            Some(self.reported_commit).filter(|&position| self.contains_position(position));
-        let commit_index = self.hard_state.commit.max(reported.unwrap_or_default().index);
-        ForcedRange::new(commit_index + 1, end_index)
+        // A commit in a later term can mean that the majority position is from an outdated disk.
+        let majority_position =
+            Some(self.majority_position).filter(|own| own.term >= self.reported_commit.term);
+        let final_index = (majority_position.into_iter().chain([self.reported_commit]))
+            .filter(|&position| self.contains_position(position))
+            .fold(self.hard_state.commit, |index, position| index.max(position.index));
+        ForcedRange::new(final_index + 1, end_index)
     }
 
     /// Returns whether no log can contain both `position` and the committed entries.

@@ -1,9 +1,20 @@
 //! Starts a generation after a restore or a forced recovery, before the leader serves anyone.
 
 use super::Applier;
+use crate::history::{HistoryError, LogView, RETRY_DELAY};
 use lotus_journal::get_fork_count;
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Command, EntryHeader, GenerationStart};
+use lotus_runtime::{Context, Job, JobQueue, Outcome, Time};
+
+/// How far the leader of one term is with logging a generation.
+pub(super) enum Proposal {
+    /// The search starts at this time.
+    Due(Time),
+    /// The job finds the first entry that gets the generation's numbers.
+    Searching(Job<Result<Option<u64>, HistoryError>>),
+    Proposed,
+}
 
 impl Applier {
     /// Returns whether the log has forked since the start of the state's generation.
@@ -14,18 +25,41 @@ impl Applier {
 
     /// Proposes the generation once in the serving `term`, in an entry of its own.
     #[cold]
-    pub(super) fn propose_generation(&mut self, term: u64) {
-        if self.generation_term == Some(term) {
-            return;
-        }
-        let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
-        let start = GenerationStart {
-            fork_count: get_fork_count(term),
-            wall_time_us: timestamp.0 / 1000,
-            first_index: self.partition.group.get_first_forced_commit(),
+    pub(super) fn propose_generation(&mut self, term: u64, context: &mut Context<Self>) -> Outcome {
+        let now = context.get_time();
+        let proposal = self.generation_proposal.take().filter(|&(own_term, _)| own_term == term);
+        let proposal = match proposal.map_or(Proposal::Due(now), |(_, proposal)| proposal) {
+            Proposal::Due(time) if time <= now => self.start_search(),
+            Proposal::Searching(job) => match job.try_take() {
+                None => Proposal::Searching(job),
+                Some(result) => (self.partition.unwrap_history_result(result)?)
+                    .and_then(|first_index| self.append_generation(term, first_index))
+                    .unwrap_or(Proposal::Due(now + RETRY_DELAY)),
+            },
+            proposal => proposal,
         };
+        if let Proposal::Due(time) = proposal {
+            context.set_timer(time);
+        }
+        self.generation_proposal = Some((term, proposal));
+        Ok(())
+    }
+
+    fn start_search(&self) -> Proposal {
+        let crate::Partition { id, group, system, applier, .. } = &*self.partition;
+        let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
+        let (log, range) =
+            (LogView::capture(group, group.get_commit_index()), group.get_forced_range());
+        let search = move || log.find_first_forced_index(range, fork_count);
+        Proposal::Searching(system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), search))
+    }
+
+    fn append_generation(&self, term: u64, first_index: Option<u64>) -> Option<Proposal> {
+        let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
+        let (fork_count, wall_time_us) = (get_fork_count(term), timestamp.0 / 1000);
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
-        Command::StartGeneration(start).append_to(&mut entry);
-        self.generation_term = self.partition.group.propose(&entry).ok().map(|_| term);
+        Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
+            .append_to(&mut entry);
+        self.partition.group.propose(&entry).ok().map(|_| Proposal::Proposed)
     }
 }

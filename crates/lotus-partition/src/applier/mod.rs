@@ -42,8 +42,8 @@ pub struct Applier {
     has_caught_up: bool,
     /// The term in which this replica serves the gateways.
     serving_term: Option<u64>,
-    /// The term in which this replica last proposed a generation.
-    generation_term: Option<u64>,
+    /// The last proposal of a generation, with its term.
+    generation_proposal: Option<(u64, generation::Proposal)>,
     streams: Streams,
     replays: Replays,
     skip_votes: SkipVotes,
@@ -56,7 +56,7 @@ impl Applier {
             phase: Phase::Stopped,
             has_caught_up: false,
             serving_term: None,
-            generation_term: None,
+            generation_proposal: None,
             streams: Streams::new(partition.id, partition.peers.clone()),
             replays: Replays::default(),
             skip_votes: SkipVotes::default(),
@@ -183,8 +183,8 @@ impl Applier {
     }
 
     /// Follows the replica's leadership. Serving starts only with everything committed applied.
-    fn update_serving(&mut self, progress: Progress, now: Time) {
-        let term = self.partition.group.get_serving_term();
+    fn update_serving(&mut self, progress: Progress, context: &mut Context<Self>) -> Outcome {
+        let (term, now) = (self.partition.group.get_serving_term(), context.get_time());
         let applied_index = self.get_state().map_or(0, |state| state.ledger.applied_index);
         if self.serving_term.is_some() {
             let sequencer_term = self.call_sequencer(|sequencer| {
@@ -198,7 +198,7 @@ impl Applier {
         if let (None, Some(term), Progress::CaughtUp) = (self.serving_term, term, progress)
             && self.is_generation_due()
         {
-            return self.propose_generation(term);
+            return self.propose_generation(term, context);
         }
         if let (None, Some(_), Progress::CaughtUp) = (self.serving_term, term, progress)
             && let Some(PartitionState { ledger, .. }) = self.get_state()
@@ -215,6 +215,7 @@ impl Applier {
             self.market = MarketController::default();
             self.poll_market(now);
         }
+        Ok(())
     }
 
     #[inline]
@@ -342,7 +343,7 @@ impl Applier {
                 } else if !std::mem::replace(&mut self.has_caught_up, true) {
                     partition.group.set_eligible(true);
                 }
-                self.update_serving(progress, context.get_time());
+                self.update_serving(progress, context)?;
                 if let Some(deadline) = self.poll_market(context.get_time()) {
                     context.set_timer(deadline);
                 }

@@ -1,7 +1,7 @@
 //! A committed log prefix that a background job can read.
 
 use super::HistoryError;
-use lotus_journal::{Archive, Entry};
+use lotus_journal::{Archive, Entry, ForcedRange, get_fork_count};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{Amendments, Command, CommandPosition, EntryHeader};
 use lotus_replication::Group;
@@ -92,6 +92,31 @@ impl LogView {
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(amendments)
+    }
+
+    /// Returns the first entry that an override after `fork_count` has committed. `range` is that of
+    /// the last override. An earlier one counts if the next followed before its generation was logged.
+    pub fn find_first_forced_index(
+        &self,
+        mut range: ForcedRange,
+        fork_count: u64,
+    ) -> Result<Option<u64>, HistoryError> {
+        let mut first_indexes = Vec::from_iter(range.get_first_index());
+        // A snapshot replaces only entries whose generation has started.
+        let has_entry = |index| index > self.archived_index || self.archive.contains_entry(index);
+        while let Some(index) = range.get_end_index().checked_sub(1)
+            && has_entry(index)
+        {
+            range = ForcedRange::default();
+            self.visit_entries(index, |entry| {
+                if get_fork_count(entry.term) > fork_count {
+                    range = entry.configuration.forced_range;
+                }
+                Ok(ControlFlow::Break(()))
+            })?;
+            first_indexes.extend(range.get_first_index());
+        }
+        Ok(first_indexes.into_iter().min())
     }
 }
 

@@ -6,13 +6,33 @@ use lotus_runtime::Time;
 
 use super::Consensus;
 use crate::configuration::{ConfigurationExt, create_configuration};
-use crate::message::Message;
+use crate::message::{Message, get_raft_id};
 use lotus_types::NodeId;
 
 /// Makes a forced log more up to date than any that the lost voters can have written meanwhile.
 const FORCED_TERM_INCREMENT: u64 = 256 * get_next_fork_term(0);
 
 impl Consensus {
+    /// Records which entries keep their numbers after an override although their commit is unknown.
+    ///
+    /// Among three voters, a standby and its leader are a majority. Neither has voted in a later term
+    /// without the standby's entries of the current one, so no leader can replace those.
+    pub(super) fn update_majority_position(&mut self) {
+        let (log, position) = (self.get_log(), self.get_durable_position());
+        let configuration = log.get_configuration();
+        let voters = configuration.get_voters();
+        let other_ids = (voters - self.node.into()).iter().map(get_raft_id);
+        let is_standby = other_ids.chain([raft::INVALID_ID]).any(|id| id == self.raft.vote);
+        if is_standby
+            && position.term == self.raft.term
+            && voters.contains(self.node)
+            && configuration.get_members().len() <= 3
+            && configuration == log.get_committed_configuration()
+        {
+            self.raft.mut_store().record_majority_position(position);
+        }
+    }
+
     /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
     /// and have all answered. Only then is an override useful, and it discards no answer in flight.
     pub(super) fn can_force_recovery(&self) -> bool {
@@ -62,6 +82,7 @@ impl Consensus {
         if !self.can_force_sole_voter() {
             return false;
         }
+        self.update_majority_position();
         (self.recovery, self.transfer, self.has_lost_data) = (None, None, false);
         (self.is_initial, self.loss) = Default::default();
         self.become_follower(self.raft.term + FORCED_TERM_INCREMENT);

@@ -63,6 +63,7 @@ impl Consensus {
             term: self.raft.term,
             // The unsynced tail counts: the prober may have acknowledged it.
             last: self.get_log().get_last_position(),
+            majority_position: self.get_log().get_majority_position(),
             has_lost_data: self.has_lost_data,
             is_initial: self.is_initial,
             is_loss_proven: self.loss.is_proven,
@@ -73,6 +74,7 @@ impl Consensus {
     }
 
     pub(super) fn answer_probe(&mut self, from: NodeId, nonce: u64) {
+        self.update_majority_position();
         self.send(from, Message::ProbeAnswer(self.create_probe_answer(nonce)));
     }
 
@@ -129,6 +131,7 @@ impl Consensus {
         {
             round.answers.retain(|(answerer, _)| *answerer != from);
             round.answers.push((from, answer));
+            self.raft.mut_store().record_majority_position(answer.majority_position);
             self.check_round();
         }
     }

@@ -24,7 +24,7 @@ use crate::planted_bug::is_planted;
 use lotus_types::NodeId;
 
 /// Written in place of the vote from the detection of data loss until the log reaches a floor,
-/// so that a further restart does not hide the loss. A stored vote has no other use, because
+/// so that a further restart does not hide the loss. No election needs a stored vote, because
 /// every start spends the vote of its term.
 const DATA_LOSS_VOTE: u64 = u64::MAX;
 /// Likewise, from the proof that committed entries are lost until an operator's override.
@@ -142,6 +142,7 @@ impl Consensus {
         let round = self.recovery.as_mut().and_then(|recovery| recovery.round.take());
         let round = round.expect("a round is open");
         let is_first_round = self.is_probing();
+        self.update_majority_position();
         let term = round.answers.iter().map(|(_, answer)| answer.term).max().unwrap_or(0);
         let is_term_adopted = term > self.raft.term && !is_planted!(self, SkipTermAdoption);
         if is_term_adopted {
@@ -209,6 +210,9 @@ impl Consensus {
             self.backfill.is_restoring =
                 recovery.floor.is_some_and(|floor| floor.is_voter) && !self.backfill.is_complete();
             self.recovery = None;
+            // The vote stays spent, and tells the next start that this replica was a standby.
+            self.raft.vote = self.raft.leader_id;
+            self.store_raft_state();
         }
     }
 

@@ -10,6 +10,7 @@ use crate::random::{Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_partition::MarketRequest;
+use lotus_runtime::JobQueue;
 use lotus_types::{JournalRecord, OrderId, ReportKind, Side, TradingPhase};
 
 pub(super) fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
@@ -57,13 +58,18 @@ fn force_recovery(
     fault: &Fault,
 ) -> Result<Vec<String>, Vec<String>> {
     start_recovery(simulation, nodes, fault)?;
+    Ok(wait_for_generation(simulation))
+}
+
+/// Returns the clients' events.
+fn wait_for_generation(simulation: &mut Simulation) -> Vec<String> {
     let (end_time, mut events) = (simulation.now + 3 * SECOND, Vec::new());
     while simulation.now < end_time {
         events.extend(simulation.run_for(end_time - simulation.now).err().unwrap_or_default());
     }
     let leader = simulation.find_leader(PARTITION).expect("the partition has recovered");
     assert_eq!(simulation.nodes[leader].get_market_status()[0].phase, TradingPhase::Closed);
-    Ok(events)
+    events
 }
 
 #[test]
@@ -117,8 +123,6 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
                 set_phase(simulation, TradingPhase::ClosingAuction)?;
                 send_action(simulation, create_order(1, Side::Buy, 10))?;
                 send_action(simulation, create_order(2, Side::Sell, 10))?;
-                // The gateway learns that order 2 is committed, which the survivor's disk does not say.
-                simulation.run_for(2 * SECOND)?;
 
                 let events = lose_history(simulation, roles, |_| Ok(()))?;
 
@@ -137,31 +141,83 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
 }
 
 #[test]
+fn continues_a_member_whose_last_order_only_a_standby_holds_without_its_commit() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                let Roles { leader, successor, third } = roles;
+                // The survivor spends its vote of the leader's term.
+                run_fault(simulation, &create_kill(&[successor]), ROUND_TRIP)?;
+                simulation.wait_until_healthy()?;
+                send_action(simulation, create_order(1, Side::Buy, 10))?;
+
+                // No running node remembers the commit.
+                let kill = create_kill(&[successor, GATEWAY]);
+                simulation.start_fault(&kill);
+                let events = force_recovery(simulation, [leader, third], &kill)?;
+
+                assert_eq!(events, Vec::<String>::new());
+                set_phase(simulation, TradingPhase::Continuous)?;
+                send_action(simulation, create_order(2, Side::Sell, 10))?;
+                assert_eq!(count_fills(simulation), 2);
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+/// Leaves order 1 uncommitted on the leader while the others commit order 2. Returns the fault that
+/// still isolates the leader.
+fn depose_leader(simulation: &mut Simulation, roles: Roles) -> Result<Fault, Vec<String>> {
+    let Roles { leader, successor, third } = roles;
+    simulation.run_for(2 * SECOND)?;
+    let cut = Fault::Cut { links: list_two_way_links(&[leader], &[successor, third]) };
+    simulation.start_fault(&cut);
+    send_action(simulation, create_order(1, Side::Buy, 10))?;
+    // Otherwise the gateway's node would relay between the replicas.
+    let isolation =
+        Fault::Cut { links: list_two_way_links(&[leader], &[successor, third, GATEWAY]) };
+    simulation.start_fault(&isolation);
+    simulation.end_fault(&cut);
+    simulation.run_for(2 * SECOND)?;
+    // The majority gives this order the numbers that order 1 has in the deposed leader's log.
+    send_action(simulation, create_order(2, Side::Sell, 10))?;
+    simulation.run_for(SECOND)?;
+    let reports = list_reports(simulation);
+    assert!(matches!(reports[..], [ReportKind::Accepted { order_id: OrderId(2), .. }]));
+
+    // Their unsent appends must expire before the cut ends.
+    run_fault(simulation, &create_kill(&[successor, third]), SECOND)?;
+    Ok(isolation)
+}
+
+/// Asserts that the journal has only order 1 of [`depose_leader`], with a number of a later generation.
+fn assert_order_is_renumbered(simulation: &mut Simulation) {
+    let mut order_ids = Vec::new();
+    for record in simulation.read_journals().unwrap().remove(0) {
+        if let JournalRecord::Report(_, report) = record
+            && let ReportKind::Accepted { order_id, .. } = report.kind
+            && !report.symbol.is_reserved()
+        {
+            assert!(report.number > crate::clock::WALL_TIME_ORIGIN / 1000, "{report:?}");
+            order_ids.push(order_id.0);
+        }
+    }
+    assert_eq!(order_ids, [1]);
+}
+
+#[test]
 fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
     for seed in 0..4 {
         let add_receivers = |plan: &mut Plan| {
             plan.market_data = Some(MarketDataPlan::generate(&mut Random::new(seed)))
         };
         let violations = run_script(seed, add_receivers, |simulation, roles| {
-            let Roles { leader, successor, third } = roles;
-            simulation.run_for(2 * SECOND)?;
-            let cut = Fault::Cut { links: list_two_way_links(&[leader], &[successor, third]) };
-            simulation.start_fault(&cut);
-            send_action(simulation, create_order(1, Side::Buy, 10))?;
-            // Otherwise the gateway's node would relay between the replicas.
-            let isolation =
-                Fault::Cut { links: list_two_way_links(&[leader], &[successor, third, GATEWAY]) };
-            simulation.start_fault(&isolation);
-            simulation.end_fault(&cut);
-            simulation.run_for(2 * SECOND)?;
-            // The majority gives this order the numbers that order 1 has in the deposed leader's log.
-            send_action(simulation, create_order(2, Side::Sell, 10))?;
-            simulation.run_for(SECOND)?;
-            let reports = list_reports(simulation);
-            assert!(matches!(reports[..], [ReportKind::Accepted { order_id: OrderId(2), .. }]));
-
-            // Their unsent appends must expire before the cut ends.
-            run_fault(simulation, &create_kill(&[successor, third]), SECOND)?;
+            let Roles { successor, third, .. } = roles;
+            let isolation = depose_leader(simulation, roles)?;
             let events = force_recovery(simulation, [successor, third], &isolation)?;
 
             for text in ["InvalidReportNumber", "HistoryLost"] {
@@ -171,21 +227,73 @@ fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
                 let event = record.events.last();
                 assert!(matches!(event, Some(StreamEvent::HistoryChanged(_))), "{event:?}");
             }
-            let mut order_ids = Vec::new();
-            for record in simulation.read_journals().unwrap().remove(0) {
-                if let JournalRecord::Report(_, report) = record
-                    && let ReportKind::Accepted { order_id, .. } = report.kind
-                    && !report.symbol.is_reserved()
-                {
-                    assert!(report.number > crate::clock::WALL_TIME_ORIGIN / 1000, "{report:?}");
-                    order_ids.push(order_id.0);
-                }
-            }
-            assert_eq!(order_ids, [1]);
+            assert_order_is_renumbered(simulation);
             Ok(())
         });
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
+}
+
+/// Forces a recovery from a deposed leader, and calls `interrupt` with the new leader once that has
+/// committed order 1 and has not logged the generation.
+fn interrupt_recovery(interrupt: impl Fn(&mut Simulation, usize) -> Verdict) {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                let isolation = depose_leader(simulation, roles)?;
+                start_recovery(simulation, [roles.successor, roles.third], &isolation)?;
+                // A leader needs a job of this queue before it logs a generation.
+                for node in REPLICAS {
+                    let queue = JobQueue::Rebuild(PARTITION.0);
+                    simulation.nodes[node].occupy_job_queue(queue, simulation.now, 60 * SECOND);
+                }
+                simulation.run_for(2 * SECOND)?;
+                let leader = simulation.find_leader(PARTITION).expect("the override has committed");
+
+                interrupt(simulation, leader)?;
+
+                let events = wait_for_generation(simulation);
+                for text in ["InvalidReportNumber", "HistoryLost"] {
+                    assert!(
+                        events.iter().any(|event| event.contains(text)),
+                        "no {text} in {events:?}"
+                    );
+                }
+                assert_order_is_renumbered(simulation);
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn renumbers_the_forced_entries_if_the_leader_fails_before_it_logs_the_generation() {
+    interrupt_recovery(|simulation, leader| {
+        // The standbys then know of the override only from their disks, and have no queued jobs.
+        let standbys = [1, 2].map(|offset| (leader + offset) % REPLICAS.len());
+        for node in standbys {
+            run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
+            simulation.run_for(ROUND_TRIP)?;
+            let queue = JobQueue::Rebuild(PARTITION.0);
+            simulation.nodes[node].occupy_job_queue(queue, simulation.now, 2 * SECOND);
+            simulation.run_for(SECOND * 3 / 4)?;
+        }
+        let leader = simulation.find_leader(PARTITION).expect("the standbys have recovered");
+        simulation.start_fault(&create_kill(&[leader]));
+        Ok(())
+    });
+}
+
+#[test]
+fn renumbers_the_forced_entries_if_a_second_override_precedes_the_generation() {
+    interrupt_recovery(|simulation, leader| {
+        let [survivor, other] = [1, 2].map(|offset| (leader + offset) % REPLICAS.len());
+        simulation.start_fault(&create_kill(&[survivor]));
+        start_recovery(simulation, [leader, other], &create_kill(&[survivor]))
+    });
 }
 
 #[test]
