@@ -74,6 +74,12 @@ impl ActivationHistory {
         &mut self.0.back_mut().expect("an interval is open").1
     }
 
+    /// Returns the process name and the highest reduction count of the newest interval.
+    pub fn get_latest_maximum(&self) -> (&str, u64) {
+        let activation = self.0.back().map(|(_, interval)| &interval.by_reductions);
+        activation.map_or(("", 0), |activation| (&activation.process, activation.reduction_count))
+    }
+
     /// Merges the intervals that started at most `window` before `now`.
     pub fn find_longest(&self, now: Time, window: Duration) -> LongestActivations {
         let mut longest = LongestActivations::default();

@@ -1,6 +1,5 @@
 //! The scheduler's turn, as a driver or simulator runs it.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use lotus_types::get_reduction_count;
@@ -27,8 +26,6 @@ pub struct RuntimeOptions {
 pub struct Runtime {
     system: System,
     root_supervisor: Supervisor,
-    /// The process and the reductions of the activation that has used the most.
-    longest_activation: (Rc<str>, u64),
     activation_history: ActivationHistory,
 }
 
@@ -37,12 +34,7 @@ impl Runtime {
     pub fn new(clock: impl Clock + 'static, options: RuntimeOptions) -> Runtime {
         let system = System::new(Box::new(clock), options.seed);
         let root_supervisor = Supervisor::start_root(&system, options.root_supervisor);
-        Runtime {
-            system,
-            root_supervisor,
-            longest_activation: Default::default(),
-            activation_history: ActivationHistory::default(),
-        }
+        Runtime { system, root_supervisor, activation_history: ActivationHistory::default() }
     }
 
     /// Returns the services of the node.
@@ -73,9 +65,6 @@ impl Runtime {
             state.slice_end.set(start_count + SLICE_REDUCTIONS);
             task.clone().activate(class);
             let reduction_count = get_reduction_count() - start_count;
-            if reduction_count > self.longest_activation.1 {
-                self.longest_activation = (task.get_header().name.clone(), reduction_count);
-            }
             let duration = self.system.refresh_time() - start_time;
             let get_name = || task.get_header().name.clone();
             interval.record(get_name, reduction_count, duration.as_micros() as u64);
@@ -86,9 +75,10 @@ impl Runtime {
         self.has_work()
     }
 
-    /// Returns the process name and the reductions of the activation that has used the most.
+    /// Returns the process name and the reductions of the activation that has used the most, in a
+    /// short interval that includes the last turn.
     pub fn get_longest_activation(&self) -> (&str, u64) {
-        (&self.longest_activation.0, self.longest_activation.1)
+        self.activation_history.get_latest_maximum()
     }
 
     /// Returns the longest activations of the last `window`, up to
