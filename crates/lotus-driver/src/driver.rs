@@ -216,6 +216,7 @@ impl Driver {
         let mut was_woken = false;
         // The clock is read first: a pause before the poll then makes input older, never newer.
         let poll_time = self.runtime.get_system().get_time();
+        self.network.date_peer_datagrams(self.last_poll_time);
         loop {
             match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -250,6 +251,7 @@ impl Driver {
             let is_quiet = !self.spin_policy.is_busy(now);
             self.last_poll_time = self.sleeper.sleep(
                 self.poll.registry(),
+                self.network.get_peer_socket(),
                 self.last_poll_time,
                 deadline,
                 is_quiet,

@@ -13,7 +13,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -49,12 +49,13 @@ impl Sleeper {
         Sleeper { system, statistics_file: File::open("/proc/thread-self/schedstat").ok() }
     }
 
-    /// Sleeps until `descriptor` is readable, until `deadline`, or for a bounded time, which is
-    /// longer if `is_quiet`. `descriptor` had no event at `poll_time`; returns the latest time for
+    /// Sleeps until `descriptor` or `socket` is readable, until `deadline`, or for a bounded time,
+    /// which is longer if `is_quiet`. They had no event at `poll_time`; returns the latest time for
     /// which that is known now.
     pub fn sleep(
         &self,
         descriptor: impl AsFd,
+        socket: Option<BorrowedFd<'_>>,
         poll_time: Time,
         deadline: Time,
         is_quiet: bool,
@@ -64,7 +65,7 @@ impl Sleeper {
         let before = if is_long { self.read_statistics() } else { None };
         let timeout =
             (deadline - start).min(if before.is_some() { LONG_SLEEP } else { SHORT_SLEEP });
-        match wait_until_readable(descriptor, timeout) {
+        match wait_until_readable(descriptor, socket, timeout) {
             Ok(0) => return Ok(start + timeout),
             Ok(_) => {}
             Err(Errno::INTR) => return Ok(poll_time),
@@ -84,6 +85,7 @@ impl Sleeper {
     pub fn sleep_undated(&self, descriptor: impl AsFd, deadline: Time) -> io::Result<()> {
         match wait_until_readable(
             descriptor,
+            None,
             (deadline - self.system.get_time()).min(UNDATED_SLEEP),
         ) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
@@ -108,9 +110,15 @@ impl Sleeper {
 }
 
 /// `epoll_wait` rounds its timeout up to milliseconds; `ppoll` on its descriptor does not.
-fn wait_until_readable(descriptor: impl AsFd, timeout: Duration) -> Result<usize, Errno> {
+fn wait_until_readable(
+    descriptor: impl AsFd,
+    socket: Option<BorrowedFd<'_>>,
+    timeout: Duration,
+) -> Result<usize, Errno> {
     let timespec = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
-    rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&timespec))
+    let descriptors = [descriptor.as_fd(), socket.unwrap_or(descriptor.as_fd())];
+    let mut entries = descriptors.map(|entry| PollFd::from_borrowed_fd(entry, PollFlags::IN));
+    rustix::event::poll(&mut entries[..=usize::from(socket.is_some())], Some(&timespec))
 }
 
 /// Returns a time before the event that ended a sleep at `end`, unless the thread was also stopped

@@ -17,6 +17,7 @@ mod warning_limiter;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 
 pub use faults::PeerFaults;
 pub(crate) use handshakes::Handshakes;
@@ -31,7 +32,7 @@ use slab::Slab;
 
 use connection::{Connection, ReadResult, WriteResult};
 use datagram::{DATAGRAM_TOKEN, DatagramSockets};
-use dual_path::{DualPath, PEER_DATAGRAM_TOKEN, PeerSocket};
+use dual_path::{DualPath, PeerSocket};
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
 pub(crate) use limits::ConnectionBudget;
@@ -139,12 +140,22 @@ impl OsNetwork {
         accept_times.chain(self.write_timers.peek().map(|&Reverse((time, _))| time)).min()
     }
 
+    /// Returns the socket for peers' datagrams. It is read in every iteration, because registering
+    /// it with the poller would make each sender take the poller's locks.
+    pub fn get_peer_socket(&self) -> Option<BorrowedFd<'_>> {
+        self.peer_socket.as_ref().map(|socket| socket.socket.as_fd())
+    }
+
+    /// Records that no datagram that is new to the peer socket had arrived by `earliest_time`.
+    pub fn date_peer_datagrams(&mut self, earliest_time: Time) {
+        if let Some(socket) = &mut self.peer_socket {
+            socket.input_time.get_or_insert(earliest_time);
+        }
+    }
+
     /// Records `event`, which reports nothing that had arrived by `earliest_time`.
     pub fn handle_event(&mut self, event: &Event, earliest_time: Time) {
         self.datagrams.is_readable |= event.token() == DATAGRAM_TOKEN;
-        if let (PEER_DATAGRAM_TOKEN, Some(socket)) = (event.token(), &mut self.peer_socket) {
-            socket.input_time.get_or_insert(earliest_time);
-        }
         let key = event.token().0;
         if let Some(listener_key) = key.checked_sub(LISTENER_TOKEN_OFFSET) {
             if let Some(listener) = self.listeners.get_mut(listener_key) {

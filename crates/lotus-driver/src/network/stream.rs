@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use lotus_runtime::Time;
 use lotus_tls::TlsSession;
 use mio::net::TcpStream;
+use rustix::net::{RecvFlags, recv};
 
 use super::dual_path::DualPath;
 
@@ -30,7 +31,7 @@ impl Stream {
     #[inline]
     pub fn read(&mut self, buffer: &mut [u8], mut deliver: impl FnMut(&[u8])) -> io::Result<usize> {
         let count = loop {
-            match self.socket.read(buffer) {
+            match recv(&self.socket, &mut *buffer, RecvFlags::empty()).map(|(count, _)| count) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

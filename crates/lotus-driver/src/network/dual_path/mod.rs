@@ -17,7 +17,7 @@ mod tests;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub(super) use socket::{DualPath, PEER_DATAGRAM_TOKEN, PeerSocket};
+pub(super) use socket::{DualPath, PeerSocket};
 
 const MAGIC: [u8; 8] = *b"LOTUSDP1";
 /// The receiver has got a probe, which is a datagram without a payload.

@@ -23,7 +23,7 @@ const MAX_DATAGRAM_LENGTH: usize = 8960;
 
 /// The UDP socket at the node's peer address.
 pub(crate) struct PeerSocket {
-    socket: Arc<UdpSocket>,
+    pub socket: Arc<UdpSocket>,
     port: u16,
     /// `Some` if the kernel may hold datagrams, none of which is older than this time.
     pub input_time: Option<Time>,
@@ -33,19 +33,21 @@ impl PeerSocket {
     pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
         let mut socket = UdpSocket::bind(address)?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
-        registry.register(&mut socket, PEER_DATAGRAM_TOKEN, Interest::READABLE)?;
+        if lotus_types::get_experiment_value(8, 0) == 1 {
+            registry.register(&mut socket, PEER_DATAGRAM_TOKEN, Interest::READABLE)?;
+        }
         Ok(Self { port: socket.local_addr()?.port(), socket: Arc::new(socket), input_time: None })
     }
 
     /// Returns the next datagram and its earliest arrival time.
     pub fn read_datagram<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Time)> {
         let input_time = self.input_time?;
-        match self.socket.recv(buffer) {
+        match rustix::net::recv(&*self.socket, &mut *buffer, rustix::net::RecvFlags::empty()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.input_time = None;
                 None
             }
-            result => Some((&buffer[..result.unwrap_or(0)], input_time)),
+            result => Some((&buffer[..result.map_or(0, |(length, _)| length)], input_time)),
         }
     }
 }
@@ -53,6 +55,7 @@ impl PeerSocket {
 /// Where the datagrams of one connection go.
 struct Destination {
     socket: Arc<UdpSocket>,
+    connected_socket: Option<UdpSocket>,
     address: SocketAddr,
     max_length: usize,
     /// Starts with the remote [`ConnectionId`].
@@ -65,12 +68,25 @@ impl DatagramPath for Option<Destination> {
     }
 
     fn send_segment(&mut self, header: &SegmentHeader, payload: &[u8]) {
-        let Some(Destination { socket, address, buffer, .. }) = self else { return };
+        let Some(Destination { socket, connected_socket, address, buffer, .. }) = self else {
+            return;
+        };
         buffer.truncate(size_of::<ConnectionId>());
         buffer.extend_from_slice(header.as_bytes());
         buffer.extend_from_slice(payload);
         // A failure is a lost datagram.
-        let _ = socket.send_to(buffer, *address);
+        if lotus_types::get_experiment_value(7, 0) == 1 {
+            return drop(socket.send_to(buffer, *address));
+        }
+        if connected_socket.is_none() {
+            *connected_socket = (socket.local_addr())
+                .and_then(|local| UdpSocket::bind(SocketAddr::new(local.ip(), 0)))
+                .and_then(|socket| socket.connect(*address).map(|()| socket))
+                .ok();
+        }
+        if let Some(socket) = connected_socket {
+            let _ = rustix::net::send(socket, buffer, rustix::net::SendFlags::empty());
+        }
     }
 }
 
@@ -130,6 +146,7 @@ impl DualPath {
             let datagram_length = MAX_DATAGRAM_LENGTH.min(segment_size as usize);
             self.destination = Some(Destination {
                 socket: datagram_socket.clone(),
+                connected_socket: None,
                 address: SocketAddr::new(address.ip(), remote.port.get()),
                 max_length: datagram_length.saturating_sub(header_length),
                 buffer: remote.id.as_bytes().to_vec(),
