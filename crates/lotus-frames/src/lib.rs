@@ -103,6 +103,8 @@ pub enum Upstream {
     Checkpoint(CheckpointRequest),
     /// Asks whether a report exists, and changes nothing.
     CheckClaim(ReportClaim),
+    /// Returns a report whose session is not connected, so that its replay needs no scan of the log.
+    Undelivered(SessionId, Box<LabeledReport>),
 }
 
 /// A member request, with what the leader needs to sequence it.
@@ -137,7 +139,7 @@ pub enum Downstream {
         /// The report, with any FIX identifiers.
         report: LabeledReport,
     },
-    /// A request that did not enter the log.
+    /// A request that has had no effect, and never will.
     Declined {
         /// The request's sender.
         session: SessionId,

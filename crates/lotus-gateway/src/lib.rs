@@ -31,6 +31,7 @@ mod route;
 mod router;
 mod session;
 mod throttle;
+mod undelivered;
 mod watchdog;
 mod window;
 

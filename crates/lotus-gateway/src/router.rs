@@ -7,6 +7,7 @@
 
 use super::Gateway;
 use super::route::{Route, RouteState, Stream};
+use super::undelivered::UndeliveredRuns;
 use lotus_frames::{Downstream, PackedReport, StreamId, StreamPosition, Upstream, send_upstream};
 use lotus_ledger::encoding::Items;
 use lotus_ledger::{AttachReply, RegisterKind};
@@ -24,11 +25,12 @@ const MAX_FENCE_DOUBLINGS: u32 = 4;
 /// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
 pub struct Router {
     gateway: Rc<Gateway>,
+    undelivered: UndeliveredRuns,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway }
+        Self { gateway, undelivered: UndeliveredRuns::new() }
     }
 
     /// Closes the streams to `node`, whose link went up or down.
@@ -95,9 +97,17 @@ impl Router {
                     return self.gateway.close_route(partition);
                 }
                 cell.set(Route { received: Some(stream_number), ..route });
-                self.gateway.visit_member(session, |member| {
-                    member.handle_reports(partition, [report], false)
-                });
+                if self.gateway.find_session(session).is_some() {
+                    self.gateway.visit_member(session, |member| {
+                        member.handle_reports(partition, [report], false)
+                    });
+                } else {
+                    charge_reductions(1);
+                    if self.undelivered.record_report(session, partition, report.report.number) {
+                        let item = Upstream::Undelivered(session, Box::new(report));
+                        self.gateway.send_upstream(partition, stream, &item);
+                    }
+                }
             }
             Downstream::Replayed { session, reports } => {
                 self.gateway.visit_member(session, |member| {

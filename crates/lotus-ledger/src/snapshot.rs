@@ -42,8 +42,13 @@ impl Replay {
         Ok(Self::decode_snapshot(&bytes, 0)?.encode_snapshot())
     }
 
-    /// Decodes what [`encode_snapshot`](Self::encode_snapshot) wrote in this or an earlier version.
-    pub fn decode_snapshot(bytes: &[u8], hash_seed: u64) -> Result<Self, String> {
+    /// Decodes only the ledger, without its lookup indexes, which takes no time for the orders.
+    pub fn decode_ledger(bytes: &[u8]) -> Result<Ledger, String> {
+        Ok(Self::split_snapshot(bytes)?.1)
+    }
+
+    /// Returns the version, the ledger and the encoded books.
+    fn split_snapshot(bytes: &[u8]) -> Result<(u16, Ledger, &[u8]), String> {
         let describe = |error: postcard::Error| error.to_string();
         let (version, remaining) = postcard::take_from_bytes::<u16>(bytes).map_err(describe)?;
         let decoded = match version {
@@ -56,12 +61,18 @@ impl Replay {
                 ));
             }
         };
-        let (mut ledger, mut remaining) = decoded.map_err(describe)?;
+        decoded.map(|(ledger, remaining)| (version, ledger, remaining)).map_err(describe)
+    }
+
+    /// Decodes what [`encode_snapshot`](Self::encode_snapshot) wrote in this or an earlier version.
+    pub fn decode_snapshot(bytes: &[u8], hash_seed: u64) -> Result<Self, String> {
+        let (version, mut ledger, mut remaining) = Self::split_snapshot(bytes)?;
         ledger.rebuild_indexes();
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
-            (book_bytes, remaining) = postcard::take_from_bytes(remaining).map_err(describe)?;
+            (book_bytes, remaining) =
+                postcard::take_from_bytes(remaining).map_err(|error| error.to_string())?;
             let head = BookHead::decode(book_bytes, version, &mut books.pool);
             books.heads.push(head.map_err(|error| error.to_string())?);
         }

@@ -48,6 +48,9 @@ impl Applier {
                 let command = Command::Checkpoint(gateway, request);
                 self.call_sequencer(|sequencer| sequencer.append_command(&command));
             }
+            (Upstream::Undelivered(session, report), Some(_)) => {
+                self.replays.keep_report(session, *report, &self.partition);
+            }
             (Upstream::Replay { session, after_number }, Some(_)) => {
                 self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
             }

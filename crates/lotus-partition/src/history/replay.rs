@@ -17,33 +17,59 @@ pub(crate) fn load_latest_state(
     let earliest_index = log.archive.find_consecutive_start(log.archived_index) - 1;
     let mut candidates = log.archive.list_snapshots();
     candidates.retain(|index| (earliest_index..=log.get_last_index()).contains(index));
-    let (mut best, mut earliest) = ((earliest_index == 0).then(|| Replay::new(hash_seed)), None);
+    while let Some((index, bytes)) =
+        select_snapshot(&log.archive, candidates.clone(), earliest_index == 0, &is_early_enough)
+    {
+        match check_snapshot(index, Replay::decode_snapshot(&bytes, hash_seed)) {
+            Some(replay) => return Ok(replay),
+            None => candidates.retain(|&candidate| candidate != index),
+        }
+    }
+    let initial_state = (earliest_index == 0).then(|| Replay::new(hash_seed));
+    initial_state.ok_or(HistoryError::MissingEntry(earliest_index))
+}
+
+/// Returns the index and bytes of the latest snapshot that `is_early_enough` or else, unless the log
+/// `has_first_entry`, of the earliest. It decodes no book.
+fn select_snapshot(
+    archive: &Archive,
+    mut candidates: Vec<u64>,
+    has_first_entry: bool,
+    is_early_enough: impl Fn(&Ledger) -> bool,
+) -> Option<(u64, Vec<u8>)> {
+    let (mut selected, mut has_early_state) = (None, has_first_entry);
     // A binary search that tries the newest snapshot first, because that usually is the answer.
     let mut probe = candidates.len().saturating_sub(1);
     while let Some(&index) = candidates.get(probe) {
-        match load_snapshot(&log.archive, index, hash_seed) {
-            Some(replay) if is_early_enough(&replay.ledger) => {
-                best = Some(replay);
+        if let Some(bytes) = check_snapshot(index, archive.read_snapshot(index))
+            && let Some(ledger) = check_snapshot(index, Replay::decode_ledger(&bytes))
+        {
+            if is_early_enough(&ledger) {
+                (selected, has_early_state) = (Some((index, bytes)), true);
                 candidates.drain(..=probe);
-            }
-            Some(replay) => {
-                earliest = best.is_none().then_some(replay);
+            } else {
+                selected = if has_early_state { selected } else { Some((index, bytes)) };
                 candidates.truncate(probe);
             }
-            None => _ = candidates.remove(probe),
+        } else {
+            candidates.remove(probe);
         }
         probe = candidates.len() / 2;
     }
-    best.or(earliest).ok_or(HistoryError::MissingEntry(earliest_index))
+    selected
 }
 
 /// Returns `None`, and logs why, if the snapshot cannot be read.
 pub(crate) fn load_snapshot(archive: &Archive, index: u64, hash_seed: u64) -> Option<Replay> {
-    let bytes = archive.read_snapshot(index).map_err(|error| error.to_string());
-    (bytes.and_then(|bytes| Replay::decode_snapshot(&bytes, hash_seed)))
-        .inspect_err(|error| {
-            tracing::error!(index, error, "ignoring a snapshot that cannot be read")
-        })
+    let bytes = check_snapshot(index, archive.read_snapshot(index))?;
+    check_snapshot(index, Replay::decode_snapshot(&bytes, hash_seed))
+}
+
+fn check_snapshot<T>(index: u64, result: Result<T, impl std::fmt::Display>) -> Option<T> {
+    result
+        .inspect_err(
+            |error| tracing::error!(index, %error, "ignoring a snapshot that cannot be read"),
+        )
         .ok()
 }
 

@@ -1,6 +1,7 @@
-//! Recomputed reports that wait for their session's next query.
+//! Recomputed or undelivered reports that wait for their session's next query.
 
 use crate::history::{MAX_STEP_REPORT_COUNT, ReportChunks};
+use lotus_frames::REPLAY_CHUNK_LENGTH;
 use lotus_types::{LabeledReport, SessionId, charge_reductions};
 use std::collections::BTreeMap;
 
@@ -24,6 +25,23 @@ impl Buffers {
         self.discard_reports(session);
         self.report_count += count_reports(&chunks);
         self.insert_buffer(session, chunks);
+    }
+
+    /// Extends the session's only chunk up to its limit, or replaces it if `report` does not
+    /// follow it. The longer result of a scan stays.
+    pub fn append_report(&mut self, session: SessionId, report: LabeledReport) {
+        charge_reductions(2);
+        if let Some((_, chunks)) = self.buffers.get_mut(&session) {
+            let (first_number, length) = (chunks[0][0].report.number, chunks[0].len());
+            if chunks.len() > 1 || report.report.number == first_number + length as u64 {
+                if chunks.len() == 1 && length < REPLAY_CHUNK_LENGTH {
+                    chunks[0].push(report);
+                    self.report_count += 1;
+                }
+                return;
+            }
+        }
+        self.replace_reports(session, [vec![report]].into());
     }
 
     /// Returns the session's next chunk, if that starts after `after_number`.

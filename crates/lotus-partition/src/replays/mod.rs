@@ -1,4 +1,4 @@
-//! Sends the reports that a session has missed: from the ring, or else from a background scan.
+//! Sends the reports that a session has missed: from memory, or else from a background scan.
 //!
 //! Short gaps and long replays have separate lanes, each with its own rate and job queue, so that a
 //! missed fill never waits behind a day's history. Within a lane the firms take turns.
@@ -17,7 +17,7 @@ use fair_queue::FairQueue;
 use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{Ledger, NumberedStream};
 use lotus_runtime::{ExitReason, JobQueue, Time, Waker};
-use lotus_types::{FirmId, Fork, NodeId, SessionId, charge_reductions};
+use lotus_types::{FirmId, Fork, LabeledReport, NodeId, SessionId, charge_reductions};
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
 use std::collections::BTreeMap;
@@ -126,6 +126,19 @@ impl Replays {
             };
             self.lanes[lane_index].queue.push(firm, key);
         }
+    }
+
+    /// Keeps a report that its gateway could not deliver.
+    #[inline(never)]
+    pub fn keep_report(
+        &mut self,
+        session: SessionId,
+        report: LabeledReport,
+        partition: &Partition,
+    ) {
+        self.buffers.append_report(session, report);
+        self.is_active = true;
+        partition.applier.wake();
     }
 
     /// Forgets everything, because the partition's state is rebuilt.

@@ -171,19 +171,47 @@ fn refuses_an_order_behind_a_long_command_instead_of_accepting_it_late() {
     });
 }
 
+fn has_fill(simulation: &Simulation) -> bool {
+    matches!(simulation.members[0].reports.last().unwrap().kind, ReportKind::Executed { .. })
+}
+
+#[test]
+fn replays_a_fill_of_an_absent_session_without_a_job_after_the_ring_has_lost_it() {
+    run_with_default_limits(|simulation, Roles { leader, .. }| {
+        assert!(is_order_accepted(simulation, 0));
+        simulation.access_member(0, |member, context| member.disconnect(context));
+        start_sweep(simulation, 400)?;
+        simulation.run_for(SECOND)?;
+        simulation.nodes[leader].occupy_job_queue(JobQueue::Query, simulation.now, SECOND);
+        assert!(!has_fill(simulation));
+
+        simulation.access_member(0, |member, context| member.reconnect(false, context));
+        simulation.run_for(200 * MILLISECOND)?;
+
+        assert!(has_fill(simulation));
+        Ok(())
+    });
+}
+
 #[test]
 fn replays_a_missed_fill_while_a_long_replay_waits_for_its_job() {
     run_with_default_limits(|simulation, Roles { leader, .. }| {
         let members = [simulation.plan.member_count, 0];
         assert!(is_order_accepted(simulation, 0));
-        simulation.access_member(0, |member, context| member.disconnect(context));
+        // The fill reaches its socket, so only a scan of the log finds it again.
+        simulation.access_member(0, |member, context| {
+            member.pause_until(context.now + 2 * SECOND, context)
+        });
         start_sweep(simulation, 400)?;
         simulation.access_member(members[0], |member, context| {
             member.run(context);
             member.pause_until(context.now + SECOND, context);
         });
         simulation.nodes[leader].occupy_job_queue(JobQueue::Scan, simulation.now, 3 * SECOND);
-        simulation.run_for(2 * SECOND)?;
+        simulation.run_for(SECOND)?;
+        simulation.access_member(0, |member, context| member.disconnect(context));
+        simulation.run_for(SECOND)?;
+        assert!(!has_fill(simulation));
 
         simulation.access_member(0, |member, context| member.reconnect(false, context));
         simulation.run_for(200 * MILLISECOND)?;
