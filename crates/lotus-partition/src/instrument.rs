@@ -107,6 +107,26 @@ impl Owners {
     }
 }
 
+/// An owner's child specification. Removing it releases the address, so a replica that leaves the
+/// node frees its owners in the supervisor's slices.
+struct OwnerSlot {
+    partition: Rc<Partition>,
+    index: InstrumentIndex,
+}
+
+impl OwnerSlot {
+    fn create_owner(&self) -> InstrumentOwner {
+        let (partition, sequencer_id) = (self.partition.clone(), self.partition.sequencer.get_id());
+        InstrumentOwner { partition, book: None, sequencer_id }
+    }
+}
+
+impl Drop for OwnerSlot {
+    fn drop(&mut self) {
+        self.partition.owners.addresses.borrow_mut().truncate(self.index as usize);
+    }
+}
+
 impl Partition {
     /// Gives `book` to its owner, and starts that owner if it is the next new one.
     pub(super) fn install_book(self: &Rc<Self>, book: BookHead) {
@@ -122,12 +142,10 @@ impl Partition {
                     ..ProcessOptions::default()
                 },
             );
-            let partition = self.clone();
-            owners.supervisor.start_child(&address, Restart::Permanent, move || InstrumentOwner {
-                partition: partition.clone(),
-                book: None,
-                sequencer_id: partition.sequencer.get_id(),
-            });
+            let slot = OwnerSlot { partition: self.clone(), index };
+            owners
+                .supervisor
+                .start_child(&address, Restart::Permanent, move || slot.create_owner());
             owners.addresses.borrow_mut().push(address);
         }
         // If the owner is down, the applier is about to restart.

@@ -1,16 +1,17 @@
 //! Supervisors, with OTP's strategies, restart types and restart intensity.
 //!
-//! A supervisor is itself a process in [`Class::Control`], so a restart happens in the turn of the
+//! A supervisor is itself a process in [`Class::Control`], so a restart begins in the turn of the
 //! exit, but never inside another callback. Its child specifications live in the [`Supervisor`]
 //! handle and survive the supervisor's own restart. `children` is never borrowed while process
 //! code runs, so callbacks and factories may add and remove children.
 
 mod inspection;
+mod passes;
 mod policy;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeBounds;
+use std::ops::Range;
 use std::rc::Rc;
 
 pub use inspection::{ChildPage, ChildQuery, ChildStatus, ProcessTree};
@@ -54,6 +55,13 @@ struct SupervisorState {
     /// The exits that await a restart, at most one per child and incarnation.
     failures: RefCell<VecDeque<Failure>>,
     temporary_child_count: Cell<usize>,
+    /// The keys of the children that have yet to stop, and of those that then have yet to start.
+    stopping_keys: RefCell<Range<u64>>,
+    starting_keys: RefCell<Range<u64>>,
+    /// Whether it has left the tree, so that it removes the children that it stops.
+    is_removed: Cell<bool>,
+    /// Former children whose descendants have yet to stop.
+    removed_supervisors: RefCell<Vec<Supervisor>>,
     /// For each supervisor from the root to this one, the restarts of all its descendants.
     restart_counts: Vec<Rc<Cell<u64>>>,
 }
@@ -75,6 +83,10 @@ impl Supervisor {
             children: RefCell::default(),
             failures: RefCell::default(),
             temporary_child_count: Cell::new(0),
+            stopping_keys: RefCell::default(),
+            starting_keys: RefCell::default(),
+            is_removed: Cell::new(false),
+            removed_supervisors: RefCell::default(),
             restart_counts: [ancestor_restart_counts, &[Rc::default()]].concat(),
         }))
     }
@@ -154,21 +166,22 @@ impl Supervisor {
 
     /// Stops the child `process` with [`ExitReason::Shutdown`] and removes it, together with its
     /// descendants. No sibling restarts. Returns `false` if it is not a child of this supervisor.
+    ///
+    /// If a descendant has many children, those and the processes before them can stop in later turns.
     pub fn stop_child(&self, process: &ProcessHandle) -> bool {
         let key = process.0.get_header().child_key.get();
         let Some(child) = key.and_then(|key| self.remove_child(key)) else { return false };
-        if let Some(supervisor) = &child.supervisor {
-            for grandchild in supervisor.list_children().iter().rev() {
-                supervisor.stop_child(&grandchild.process);
-            }
+        if !child.stop_subtree(true) {
+            self.0.removed_supervisors.borrow_mut().extend(child.supervisor);
+            self.0.address.wake();
         }
-        stop_process(&child.process);
         true
     }
 
     /// Drops the whole subtree without running a callback.
     pub(crate) fn discard(&self) {
         self.get_handle().0.discard();
+        self.0.removed_supervisors.take().iter().for_each(Supervisor::discard);
         for child in self.0.children.take().into_values().rev() {
             match &child.supervisor {
                 Some(supervisor) => supervisor.discard(),
@@ -206,14 +219,6 @@ impl Supervisor {
         self.0.children.borrow().get(&key).cloned()
     }
 
-    fn list_children(&self) -> Vec<Child> {
-        self.0.children.borrow().values().cloned().collect()
-    }
-
-    fn list_keys(&self, range: impl RangeBounds<u64>) -> Vec<u64> {
-        self.0.children.borrow().range(range).map(|(&key, _)| key).collect()
-    }
-
     fn start_stopped_child(&self, key: u64) {
         let Some(child) = self.get_child(key) else { return };
         if self.0.address.is_running() && !child.process.is_running() {
@@ -224,20 +229,6 @@ impl Supervisor {
                 self.0.restart_counts.iter().for_each(|total| total.update(|count| count + 1));
             }
             (child.start.borrow_mut())();
-        }
-    }
-
-    fn start_children(&self, keys: &[u64]) {
-        keys.iter().for_each(|&key| self.start_stopped_child(key));
-    }
-
-    fn stop_children(&self, keys: &[u64]) {
-        for &key in keys.iter().rev() {
-            let Some(child) = self.get_child(key) else { continue };
-            if child.restart == Restart::Temporary {
-                self.remove_child(key);
-            }
-            stop_process(&child.process);
         }
     }
 
@@ -271,12 +262,6 @@ impl Supervisor {
     }
 }
 
-/// Stops a child without reporting the exit to its supervisor.
-fn stop_process(process: &ProcessHandle) {
-    process.0.get_header().exit_hook.take();
-    process.exit(ExitReason::Shutdown);
-}
-
 struct SupervisorProcess {
     supervisor: Supervisor,
     /// The restarts within the last `period`, oldest first.
@@ -284,6 +269,15 @@ struct SupervisorProcess {
 }
 
 impl SupervisorProcess {
+    /// Returns whether every child has stopped and started. Otherwise it continues in the next turn.
+    fn continue_passes(&self, context: &mut Context<Self>) -> bool {
+        let is_complete = self.supervisor.continue_stop() && self.supervisor.continue_start();
+        if !is_complete {
+            context.set_timer(context.get_time());
+        }
+        is_complete
+    }
+
     /// Records a restart at `now` and returns whether the intensity permits it.
     fn record_restart(&mut self, now: Time) -> bool {
         let options = self.supervisor.0.options;
@@ -298,13 +292,17 @@ impl SupervisorProcess {
 impl Process for SupervisorProcess {
     type Message = std::convert::Infallible;
 
-    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
-        self.supervisor.start_children(&self.supervisor.list_keys(..));
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.supervisor.0.starting_keys.replace(self.supervisor.get_keys_from(0));
+        self.continue_passes(context);
         Ok(())
     }
 
     /// Handles one failure per activation, so a crash loop cannot monopolize a turn.
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        if !self.continue_passes(context) {
+            return Ok(());
+        }
         let Some((failure, child)) = self.supervisor.pop_failure() else { return Ok(()) };
         if !self.record_restart(context.get_time()) {
             let child = child.process.get_name().to_owned();
@@ -320,18 +318,27 @@ impl Process for SupervisorProcess {
         register_restart_counter(system, matches!(failure.reason, ExitReason::Panic(_)))
             .increment();
         let keys = match self.supervisor.0.options.strategy {
-            Strategy::OneForOne => vec![failure.key],
-            Strategy::OneForAll => self.supervisor.list_keys(..),
-            Strategy::RestForOne => self.supervisor.list_keys(failure.key..),
+            Strategy::OneForOne => failure.key..failure.key + 1,
+            Strategy::OneForAll => self.supervisor.get_keys_from(0),
+            Strategy::RestForOne => self.supervisor.get_keys_from(failure.key),
         };
-        self.supervisor.stop_children(&keys);
-        self.supervisor.start_children(&keys);
-        context.wake();
+        self.supervisor.0.stopping_keys.replace(keys.clone());
+        self.supervisor.0.starting_keys.replace(keys);
+        if self.continue_passes(context) {
+            context.wake();
+        }
         Ok(())
     }
 
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_wakeup(context)
+    }
+
+    /// The parent stops the children that remain after this slice.
     fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
-        self.supervisor.stop_children(&self.supervisor.list_keys(..));
+        self.supervisor.0.stopping_keys.replace(self.supervisor.get_keys_from(0));
+        let is_root = self.supervisor.0.restart_counts.len() == 1;
+        while !self.supervisor.continue_stop() && is_root {}
         self.supervisor.0.failures.borrow_mut().clear();
     }
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use lotus_runtime::{
-    Context, ExitReason, Lane, Outcome, Process, ProcessOptions, Restart, Strategy,
+    Context, ExitReason, Lane, Outcome, Process, ProcessOptions, Restart, Strategy, Supervisor,
     SupervisorOptions,
 };
 
@@ -213,6 +213,78 @@ fn failing_temporary_children_are_freed_and_do_not_count_as_restarts() {
     assert_eq!(fixture.root.get_tree().temporary_child_count, 0);
     assert!(fixture.system.find_process("session").is_none());
     assert_eq!(fixture.runtime.get_exit_reason(), None);
+}
+
+/// Starts a `rest_for_one` group of `a` and a supervisor with `count` children.
+fn start_large_group(fixture: &Fixture, count: usize, restart: Restart) -> Supervisor {
+    let options = SupervisorOptions::with_strategy(Strategy::RestForOne);
+    let group = fixture.root.start_supervisor("group", options);
+    fixture.start_permanent(&group, "a");
+    let many = group.start_supervisor("many", SupervisorOptions::default());
+    for index in 0..count {
+        fixture.start_under(&many, &index.to_string(), restart, ProcessOptions::default());
+    }
+    group
+}
+
+/// Runs until no work or timer is left, and checks that no turn logs more than a few slices.
+fn run_in_slices(fixture: &mut Fixture) -> Vec<String> {
+    let mut log = Vec::new();
+    while fixture.runtime.has_work() || fixture.runtime.get_next_deadline().is_some() {
+        fixture.runtime.run_turn();
+        let lines = fixture.log.take();
+        assert!(lines.len() < 300, "one turn has {} stops and starts", lines.len());
+        log.extend(lines);
+    }
+    log
+}
+
+fn list_stops(count: usize) -> Vec<String> {
+    (0..count).rev().map(|index| format!("{index} stop: shutdown")).collect()
+}
+
+#[test]
+fn restarts_many_children_in_order_and_over_several_turns() {
+    let cases: [(&str, &[&str]); 3] =
+        [("a", &["a start"]), ("many", &[]), ("group", &["a stop: shutdown", "a start"])];
+    for (name, lines) in cases {
+        for (restart, start_count) in [(Restart::Permanent, 1000), (Restart::Temporary, 0)] {
+            let mut fixture = Fixture::new();
+            start_large_group(&fixture, 1000, restart);
+            send_action(&fixture.start_temporary("actor"), move |context| {
+                assert!(context.get_system().crash_process(name));
+                Ok(())
+            });
+
+            let mut actual = run_in_slices(&mut fixture);
+
+            actual.retain(|line| !line.contains("fault injection"));
+            let mut expected = list_stops(1000);
+            expected.extend(lines.iter().map(ToString::to_string));
+            expected.extend((0..start_count).map(|index| format!("{index} start")));
+            assert!(actual == expected, "{name} {restart:?}");
+        }
+    }
+}
+
+#[test]
+fn removes_and_frees_a_large_subtree_over_several_turns() {
+    let mut fixture = Fixture::new();
+    let (root, group) =
+        (fixture.root.clone(), start_large_group(&fixture, 1000, Restart::Permanent));
+    send_action(&fixture.start_temporary("actor"), move |_| {
+        assert!(root.stop_child(&group.get_handle()));
+        Ok(())
+    });
+
+    let actual = run_in_slices(&mut fixture);
+
+    assert!(actual[..1000] == list_stops(1000) && actual[1000..] == ["a stop: shutdown"]);
+    assert!(
+        ["0", "999", "a", "many", "group"]
+            .iter()
+            .all(|name| fixture.system.find_process(name).is_none())
+    );
 }
 
 #[test]
