@@ -11,7 +11,9 @@ use super::submission::Submitter;
 use super::{Change, Layout, Record, Submission};
 use lotus_journal::StoreContents;
 use lotus_replication::{Group, GroupStatus, Replicas};
-use lotus_runtime::{Address, Class, ExitReason, ProcessOptions, Restart, Supervisor, System};
+use lotus_runtime::{
+    Address, Class, ExitReason, Job, JobQueue, ProcessOptions, Restart, Supervisor, System,
+};
 use lotus_transport::handshake::{SUPPORTED_VERSIONS, VersionRange};
 use lotus_transport::{CONTROL_GROUP, NodeState, Peers, Placement, Service};
 use lotus_types::NodeId;
@@ -21,6 +23,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
+
+/// More records than this are merged into a copy of the state by a background job.
+const MAX_DIRECT_RECORD_COUNT: usize = 300;
 
 /// The settings of the control group and its placement process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +84,9 @@ pub(super) struct ControlState {
     pub system: System,
     pub peers: Peers,
     pub options: ControlOptions,
-    pub records: RefCell<Records>,
+    pub records: RefCell<Arc<Records>>,
+    /// Yields the records after a long transfer, and the new ones. No others are applied meanwhile.
+    merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
     pub storage: RefCell<Storage>,
     pub submitter: RefCell<Submitter>,
     pub placement_address: Address<PlacementProcess>,
@@ -112,6 +119,7 @@ impl Control {
             peers: peers.clone(),
             options,
             records: RefCell::default(),
+            merge_job: RefCell::default(),
             storage: RefCell::new(storage),
             submitter: RefCell::default(),
             placement_address: system.create_address("placement", process_options),
@@ -121,7 +129,7 @@ impl Control {
             subscribers: RefCell::default(),
         }));
         peers.set_versions(options.versions);
-        control.insert_records(records);
+        control.insert_records(&records);
         peers.register(Service::Control, Rc::new(Handler(address.clone())));
         peers.subscribe_leaders(address.get_waker());
         let shared = control.clone();
@@ -209,20 +217,69 @@ impl Control {
         }
     }
 
+    pub(super) fn is_merging(&self) -> bool {
+        self.0.merge_job.borrow().is_some()
+    }
+
+    /// Like [`apply_records`](Self::apply_records), for any number. During a merge it does nothing.
+    pub(super) fn merge_records(&self, mut list: RecordList) {
+        if self.is_merging() {
+            return;
+        } else if list.len() <= MAX_DIRECT_RECORD_COUNT {
+            return self.apply_records(list);
+        }
+        let current = self.0.records.borrow().clone();
+        let merge = move || {
+            let mut records = Records::clone(&current);
+            list.retain(|(_, record)| record.version > current.get_version());
+            records.insert_records(&list);
+            (records, list)
+        };
+        let (queue, waker) = (JobQueue::Rebuild(CONTROL_GROUP.0), self.0.address.get_waker());
+        self.0.merge_job.replace(Some(self.0.system.spawn_job(queue, waker, merge)));
+    }
+
+    /// Installs the result of the merge, if that has ended.
+    pub(super) fn poll_merge(&self) -> Result<(), ExitReason> {
+        let Some(result) = self.0.merge_job.borrow().as_ref().and_then(Job::try_take) else {
+            return Ok(());
+        };
+        self.0.merge_job.take();
+        let (records, list) = result.map_err(ExitReason::from_error)?;
+        let previous = self.0.records.replace(Arc::new(records));
+        drop(
+            self.0
+                .system
+                .spawn_job(JobQueue::Bulk, lotus_runtime::Waker::noop(), || drop(previous)),
+        );
+        self.follow_layout_record();
+        self.publish_records(list);
+        Ok(())
+    }
+
     /// Applies `records`, which hold every change from some version that this node has reached.
     pub(super) fn apply_records(&self, mut records: RecordList) {
         let version = self.get_version();
         records.retain(|(_, record)| record.version > version);
         if !records.is_empty() {
-            self.0.storage.borrow_mut().add_records(&records);
-            self.insert_records(records);
-            self.0.subscribers.take().into_iter().for_each(Waker::wake);
+            self.insert_records(&records);
+            self.publish_records(records);
         }
     }
 
-    fn insert_records(&self, list: RecordList) {
-        let mut records = self.0.records.borrow_mut();
-        list.into_iter().for_each(|(key, record)| records.insert_record(key, record));
+    fn publish_records(&self, list: RecordList) {
+        self.0.storage.borrow_mut().add_records(Arc::new(list));
+        self.0.subscribers.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn insert_records(&self, list: &RecordList) {
+        lotus_types::charge_reductions(8 * list.len());
+        Arc::make_mut(&mut self.0.records.borrow_mut()).insert_records(list);
+        self.follow_layout_record();
+    }
+
+    fn follow_layout_record(&self) {
+        let records = self.0.records.borrow();
         let record = records.get_record(LAYOUT_KEY);
         if let Some(record) = record.filter(|record| record.version > self.get_layout().version) {
             let layout = decode_value(&record.value).ok_or("the layout is malformed".to_owned());

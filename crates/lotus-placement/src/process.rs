@@ -74,7 +74,7 @@ impl ControlProcess {
             Message::Page { after_version, records, is_last } => {
                 let request = (from, after_version);
                 let records = self.gossip.handle_page(&state.peers, request, records, is_last);
-                self.control.apply_records(records.unwrap_or_default());
+                self.control.merge_records(records.unwrap_or_default());
             }
             Message::Submit(request) => self.voter.add_request(from, request),
             // A lost report is replaced in the next round.
@@ -96,6 +96,10 @@ impl Process for ControlProcess {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (control, state) = (&self.control, &self.control.0);
+        control.poll_merge()?;
+        if control.is_merging() {
+            return Ok(());
+        }
         if let Some(group) = &control.get_group() {
             self.voter.apply_entries(control, group, context.get_waker());
             self.voter.propose_request(control, group);

@@ -19,7 +19,7 @@ pub struct Record {
 /// Keys with their records, in order of version.
 pub(super) type RecordList = Vec<(String, Record)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Records {
     by_key: BTreeMap<String, Record>,
     by_version: BTreeSet<(u64, String)>,
@@ -44,6 +44,10 @@ impl Records {
     /// Returns 0 if `key` is absent.
     pub fn get_key_version(&self, key: &str) -> u64 {
         self.get_record(key).map_or(0, |record| record.version)
+    }
+
+    pub fn insert_records(&mut self, list: &RecordList) {
+        list.iter().for_each(|(key, record)| self.insert_record(key.clone(), record.clone()));
     }
 
     pub fn insert_record(&mut self, key: String, record: Record) {

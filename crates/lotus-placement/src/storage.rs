@@ -15,7 +15,7 @@ pub(super) struct Storage {
     file: StateFile,
     /// The jobs' own copy of the records, so that the scheduler thread never encodes them all.
     saved_records: Arc<Mutex<BTreeMap<String, Record>>>,
-    unsaved_records: BTreeMap<String, Record>,
+    unsaved_records: Vec<Arc<RecordList>>,
     job: Option<Job<lotus_journal::Result<()>>>,
     /// When to repeat a write that found the disk full.
     retry_time: Time,
@@ -34,7 +34,7 @@ impl Storage {
             Self {
                 file,
                 saved_records,
-                unsaved_records: BTreeMap::new(),
+                unsaved_records: Vec::new(),
                 job: None,
                 retry_time: Time::MAX,
             },
@@ -42,8 +42,8 @@ impl Storage {
         )
     }
 
-    pub fn add_records(&mut self, records: &RecordList) {
-        self.unsaved_records.extend(records.iter().cloned());
+    pub fn add_records(&mut self, records: Arc<RecordList>) {
+        self.unsaved_records.push(records);
     }
 
     pub fn is_saved(&self) -> bool {
@@ -89,13 +89,13 @@ impl Storage {
         &self,
         system: &System,
         waker: Waker,
-        new_records: BTreeMap<String, Record>,
+        new_records: Vec<Arc<RecordList>>,
         write: impl FnOnce(&[u8]) -> lotus_journal::Result<()> + Send + 'static,
     ) -> Job<lotus_journal::Result<()>> {
         let saved_records = self.saved_records.clone();
         system.spawn_job(JobQueue::Write, waker, move || {
             let mut records = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
-            records.extend(new_records);
+            records.extend(new_records.iter().flat_map(|list| list.iter().cloned()));
             write(&encode_value(&Vec::from_iter(records.iter())))
         })
     }

@@ -51,7 +51,10 @@ impl Voter {
             match result {
                 Ok(Ok(ArchiveContent::Snapshot(index, records))) => {
                     self.applied_index = index;
-                    control.apply_records(records);
+                    control.merge_records(records);
+                    if control.is_merging() {
+                        return;
+                    }
                 }
                 Ok(Ok(ArchiveContent::Entries(entries))) => {
                     entries.iter().for_each(|entry| self.apply_entry(control, entry))
@@ -81,8 +84,7 @@ impl Voter {
     }
 
     fn apply_entry(&mut self, control: &Control, entry: &Entry) {
-        // A record has about 40 bytes, and is inserted into three trees.
-        charge_reductions(1 + entry.data.len() / 24);
+        charge_reductions(1 + entry.data.len() / 64);
         self.applied_index = entry.index;
         let records: RecordList = decode_value(&entry.data).unwrap_or_default();
         if records.first().is_some_and(|(_, record)| record.version == control.get_version() + 1) {
@@ -97,6 +99,7 @@ impl Voter {
             self.requests.clear();
         }
         while self.can_propose(group)
+            && !control.is_merging()
             && let Some((sender, request)) = self.requests.pop_front()
         {
             let (records, layout) = (control.0.records.borrow(), control.get_layout());

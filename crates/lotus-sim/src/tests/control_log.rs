@@ -6,6 +6,7 @@ use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_placement::{Change, RecordWrite};
 use lotus_runtime::JobQueue;
 use lotus_transport::CONTROL_GROUP;
 
@@ -81,6 +82,32 @@ fn restores_the_records_from_installed_snapshots_when_every_state_file_is_damage
             assert!(control.get_version() >= expected + 50);
         }
         write_record(simulation, 1, ("test/first", 2), Some(expected)).unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn merges_thousands_of_missed_records_within_the_activation_budget() {
+    run_cluster((3, 1), set_small_limits, |simulation| {
+        simulation.set_trading(false);
+        for batch in 0..20 {
+            let create_write = |index| RecordWrite {
+                key: format!("test/{batch}/{index}"),
+                value: vec![1].into(),
+                expected_version: None,
+            };
+            let change = Change::WriteRecords((0..100).map(create_write).collect());
+            let _submission = simulation.submit_change(0, change);
+            simulation.run_for(50 * MILLISECOND)?;
+        }
+
+        restart_nodes(simulation, &[1], Some(Damage::Wipe));
+        simulation.wait_until_healthy()?;
+
+        let [expected, actual] =
+            [0, 1].map(|node| get_control(simulation, node).list_changes(0, usize::MAX));
+        assert!(actual.len() > 2000 && actual == expected);
+        write_record(simulation, 1, ("test/last", 1), None).unwrap();
         Ok(())
     });
 }
