@@ -10,6 +10,7 @@ mod fix;
 mod gateway_moves;
 mod generations;
 mod handover;
+mod live_market;
 mod logins;
 mod market_data;
 mod planted_bugs;
