@@ -161,20 +161,37 @@ pub fn fetch_traces(
     Ok(traces)
 }
 
-/// Cancels one order, which `order_id` names by its number or its `ClOrdID`. Fails unless it is open.
+/// Cancels one order, which `id` names by its current number, its `ClOrdID` or FIX's `OrderID`.
+/// Fails unless it is open.
 pub fn cancel_order(
     config: &ClusterConfig,
     symbol: Symbol,
     session: SessionId,
-    order_id: &str,
+    id: &str,
     timeout: Duration,
 ) -> Result<()> {
-    let action = OperatorAction::CancelOrder {
-        symbol,
-        session,
-        order_id: OrderId::from_operator_text(order_id),
+    let try_cancel = |text: &str| {
+        let order_id = OrderId::from_operator_text(text);
+        let action = OperatorAction::CancelOrder { symbol, session, order_id };
+        execute_operator_action(config, action, timeout).map(|canceled_count| canceled_count > 0)
     };
-    let canceled_count = execute_operator_action(config, action, timeout)?;
-    ensure!(canceled_count > 0, "session {session} has no open order {order_id:?} in {symbol}");
+    let mut is_canceled = try_cancel(id)?;
+    if !is_canceled && id.starts_with(&format!("{symbol}-")) {
+        let query = OrderQuery {
+            firm: None,
+            session: Some(session),
+            symbol: Some(symbol),
+            max_count: MAX_ORDER_COUNT,
+        };
+        let orders = fetch_open_orders(config, query, timeout)?.orders;
+        if let Some(order) = orders.iter().find(|order| order.venue_order_id.as_deref() == Some(id))
+        {
+            is_canceled = try_cancel(&order.order_id)?;
+        }
+    }
+    ensure!(
+        is_canceled,
+        "session {session} has no open order {id:?} in {symbol}; use an id that `lotus admin orders` lists"
+    );
     Ok(())
 }

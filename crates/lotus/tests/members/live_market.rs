@@ -127,6 +127,20 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
 }
 
 #[test]
+fn cancels_a_replaced_fix_order_by_the_venues_order_id() {
+    let venue = Venue::start();
+    let mut member = RawSession::log_on(&venue, 1, [2, 2], 1);
+    member.send("D", "11=first|55=AAPL|54=1|38=9|40=2|44=100|59=1");
+    member.send("G", "11=second|41=first|55=AAPL|54=1|38=8|40=2|44=101");
+    member.expect_messages(&["35=A", "150=0|37=AAPL-1", "150=5"]);
+
+    venue.run_operator_command("admin cancel-order AAPL AAPL-2 --session 2", 1);
+    venue.run_operator_command("admin cancel-order AAPL AAPL-1 --session 2", 0);
+
+    member.expect_messages(&["150=4|11=second|58=Operator"]);
+}
+
+#[test]
 fn lists_only_the_members_own_orders_also_after_earlier_listings() {
     let symbols = ["AAPL", "MSFT", "NVDA"].map(|text| text.parse().unwrap());
     let venue = Venue::start_with(&symbols, |_| {});
