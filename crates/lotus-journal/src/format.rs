@@ -2,7 +2,33 @@
 //!
 //! A file is a [file header](encode_file_header) followed by either frames (log segments and
 //! archive files) or one checksummed body (the manifest and snapshots). Integers are
-//! little-endian; payloads use `postcard`.
+//! little-endian; checksums are CRC-32C; payloads use `postcard`. A segment's body is the file's
+//! length in 8 bytes, and its frames start at the second block.
+//!
+//! | Offset | Size | File header field |
+//! |---|---|---|
+//! | 0 | 8 | `LOTUSMAN`, `LOTUSWAL`, `LOTUSARC`, `LOTUSSNP` or `LOTUSSTA` |
+//! | 8 | 2 | format version |
+//! | 10 | 16 | cluster id |
+//! | 26 | 2 | node id |
+//! | 28 | 2 | group, or 0 |
+//! | 30 | 8 | first index or snapshot index, or 0 |
+//! | 38 | 8 | body length |
+//! | 46 | 4 | body checksum |
+//! | 50 | 10 | zero |
+//! | 60 | 4 | checksum of the first 60 bytes |
+//!
+//! | Offset | Size | Frame field |
+//! |---|---|---|
+//! | 0 | 4 | checksum of the rest, XOR the checksum that the file header has with version 1, XOR the frame's offset / 64 |
+//! | 4 | 4 | payload length |
+//! | 8 | 8 | segment number, or the first index of an entries file |
+//! | 16 | 8 | position of the payload |
+//! | 24 | 8 | synced position: everything before it was synced before this frame was written |
+//! | 32 | 8 | replay position: recovery needs nothing before it (0 in an archive) |
+//!
+//! The log's payloads form one stream of records, each with a group, a kind, an optional hard state
+//! and entries. An archive's payloads are whole entries.
 
 use std::borrow::Cow;
 use std::path::Path;
