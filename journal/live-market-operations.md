@@ -50,6 +50,20 @@ Restoring the quantity to the orders was rejected: their owners have acted on th
 new report, and omitting it would leave a gap in the numbers, so it gets one that changes nothing. The history checker
 models the break's events and prices, but takes the command's contents as given.
 
+That placeholder left a version 1 member with a wrong position, and nobody knew. The options:
+
+| Option | Result |
+|---|---|
+| An offsetting `Executed` | The position becomes right, but the trade never happened. Its order is unknown to the client, and a member who is also called reverses twice. |
+| A `Logout` whose text names the trade | True, but programs do not read it, and a client that replays from 0 at each login could never stay connected. |
+| Tell the operator who was not told | Chosen. |
+
+The protocol version belongs to a connection, and a replay can deliver the report on any later day, so the command alone cannot know. It
+names each party without a present FIX or version 2 connection, and a node logs every placeholder that it sends.
+
+The export of trades listed a broken trade with a warning, although it replaces the trade file once a day is cut. It now omits
+the trade, at the cost of a second replay.
+
 ## Certificate expiry
 
 The node has no X.509 parser, only a verifier. It bisects the time at which verification starts to fail, with 33

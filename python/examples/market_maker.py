@@ -35,6 +35,7 @@ from lotus_exchange.messages import (
     Rejected,
     Replaced,
     SnapshotInstrument,
+    TradeBroken,
 )
 
 QUOTE_INTERVAL = 0.05
@@ -83,6 +84,8 @@ class MarketMaker:
                         self.quotes.pop(event.side, None)
                     fill = f"{event.side.name} {event.quantity} at {format_price(event.price)}"
                     print(f"{fill}, inventory {self.inventory}", flush=True)
+                case TradeBroken(symbol=self.instrument.symbol):
+                    self.inventory -= event.quantity if event.side is Side.BUY else -event.quantity
 
     async def quote_until(self, stop: asyncio.Event) -> None:
         """Quotes until `stop` is set, starting and ending without orders."""

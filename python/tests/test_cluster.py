@@ -266,8 +266,11 @@ async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_ex
             FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
         ):
             await follow_book(feed, has_quotes(PRICE - 5 * TICK, PRICE + 5 * TICK))
-            await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
+            accepted = await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
             await follow_book(feed, has_quotes(PRICE + TICK, PRICE + 11 * TICK))
+            arguments = ("admin", "break-trade", "AAPL", str(accepted.sequence + 1))
+            await asyncio.to_thread(venue.run_command, *arguments)
+            await follow_book(feed, has_quotes(PRICE, PRICE + 10 * TICK))
             maker.terminate()
             assert await maker.communicate() == (b"SELL 100 at 100.05, inventory -100\n", None)
             assert maker.returncode == 0

@@ -54,4 +54,4 @@ pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
 };
 pub use threads::map_concurrently;
-pub use trades::{BreakRequest, BreakResponse, break_trade, visit_trades};
+pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};

@@ -2,12 +2,14 @@
 
 use crate::broadcast::{NODE_TIMEOUT, retry_until};
 use crate::replicas::Replicas;
-use crate::{AdminClient, ClusterStatus};
+use crate::{AdminClient, ClusterStatus, fetch_connections};
 use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;
+use lotus_node::ConnectionView;
 use lotus_partition::{TradePage, TradeQuery, TradeSide};
-use lotus_types::{BrokenSide, PartitionId, Sequence, Symbol};
+use lotus_types::{BrokenSide, PartitionId, Sequence, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const TRADE_PAGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -53,12 +55,21 @@ pub enum BreakResponse {
     Busy,
 }
 
+/// What the operator must know after a break.
+#[derive(Debug)]
+pub struct BreakSummary {
+    /// The trade, and then one line for each of `unnotified_sessions`.
+    pub text: String,
+    /// The parties that have no connection whose protocol can report the break.
+    pub unnotified_sessions: Vec<SessionId>,
+}
+
 /// Breaks a trade of the current day, at most once however often it is called, and describes it.
 pub fn break_trade(
     config: &ClusterConfig,
     request: BreakRequest,
     timeout: Duration,
-) -> Result<String> {
+) -> Result<BreakSummary> {
     let BreakRequest { symbol, trade_sequence } = request;
     let partition = symbol.get_partition(config.partition_count);
     let response = retry_until(timeout, || {
@@ -72,15 +83,7 @@ pub fn break_trade(
             .post_json(&format!("/partitions/{partition}/broken-trades"), &request)
     });
     match response.context("the trade may have been broken; repeat the command")? {
-        BreakResponse::Broken(sides) => {
-            let [first, second] = sides[..] else { bail!("the node sent the sides {sides:?}") };
-            let (quantity, price) =
-                (first.execution.quantity, first.execution.price.format_decimal());
-            Ok(format!(
-                "Trade {symbol}#{trade_sequence} is broken: {quantity} at {price} between sessions {} and {}.",
-                first.session, second.session
-            ))
-        }
+        BreakResponse::Broken(sides) => summarize_break(config, request, &sides),
         BreakResponse::Missing => bail!(
             "the current trading day has no trade {symbol}#{trade_sequence} in the retained journal"
         ),
@@ -88,4 +91,35 @@ pub fn break_trade(
             "the break is not confirmed, probably because {symbol} is too busy; halt it and repeat the command"
         ),
     }
+}
+
+fn summarize_break(
+    config: &ClusterConfig,
+    BreakRequest { symbol, trade_sequence }: BreakRequest,
+    sides: &[BrokenSide],
+) -> Result<BreakSummary> {
+    let [first, second] = sides else { bail!("the node sent the sides {sides:?}") };
+    let (quantity, price) = (first.execution.quantity, first.execution.price.format_decimal());
+    let mut text = format!(
+        "Trade {symbol}#{trade_sequence} is broken: {quantity} at {price} between sessions {} and {}.",
+        first.session, second.session
+    );
+    // The break has committed, so a failure here must not fail the command.
+    let connections =
+        fetch_connections(config, None, None).map_or(Vec::new(), |list| list.connections);
+    let mut unnotified_sessions = Vec::new();
+    for session in BTreeSet::from([first.session, second.session]) {
+        let mut own_connections =
+            connections.iter().filter(|view| view.session == session).peekable();
+        let cause = if own_connections.peek().is_none() {
+            "is not connected, and its next login reports the break unless it uses native protocol version 1"
+        } else if own_connections.all(ConnectionView::can_report_breaks) {
+            continue;
+        } else {
+            "was not told, because it uses native protocol version 1"
+        };
+        text += &format!("\nSession {session} {cause}. Contact the member.");
+        unnotified_sessions.push(session);
+    }
+    Ok(BreakSummary { text, unnotified_sessions })
 }

@@ -79,6 +79,8 @@ async function checkMembers(page) {
   await clickButton(page, "Break trade");
   await clickButton(page, "Confirm");
   await waitForText(page, "#notice", "Trade AAPL#3 is broken: 40 at 187.50");
+  await page.locator("#notice").click();
+  await page.locator("#notice").waitFor({ state: "hidden" });
 }
 
 /** @param {Page} page */

@@ -95,6 +95,7 @@ impl Console {
                 let request =
                     lotus_admin::BreakRequest { symbol: symbol.parse()?, trade_sequence: sequence };
                 lotus_admin::break_trade(&self.config, request, crate::members::SEARCH_TIMEOUT)?
+                    .text
             }
             Action::CrashProcess { node, name } => {
                 let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);

@@ -16,11 +16,13 @@ export function showNotice(text, tone) {
   noticeTimer = window.setTimeout(() => (notice.hidden = true), tone === "good" ? 4000 : 15_000);
 }
 
-/** @param {object} action */
+/** @param {Record<string, unknown>} action */
 export async function executeAction(action) {
   showNotice("Waiting for the cluster…", "muted");
   try {
     showNotice(await callApi("action", action), "good");
+    // This notice may name members that the operator must contact, so it stays until a click.
+    if (action.type === "break_trade") clearTimeout(noticeTimer);
   } catch (error) {
     const isUnanswered = error instanceof ConnectionError;
     const suffix = isUnanswered
@@ -49,6 +51,7 @@ handleClicks("data-action", async (action, button, isRepeated) => {
   const question = button.getAttribute("data-question");
   if (!question || (await requestConfirmation(question))) await executeAction(JSON.parse(action));
 });
+getElement("notice").onclick = () => (getElement("notice").hidden = true);
 // A held Enter key must not activate a button again, or confirm the dialog that it has opened.
 addEventListener("keydown", (event) => {
   if (event.repeat && event.key === "Enter") event.preventDefault();

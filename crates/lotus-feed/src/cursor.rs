@@ -47,7 +47,9 @@ impl Session {
     /// Native frames have version 1, because no receiver of a session can name a later one.
     pub fn append_message(&self, message: &[u8], output: &mut Vec<u8>) {
         match self.name.content {
-            Content::Native => lotus_protocol::ServerMessage::append_as_version_1(message, output),
+            Content::Native => {
+                lotus_protocol::ServerMessage::append_as_version_1(message, output);
+            }
             _ => output.extend_from_slice(message),
         }
     }

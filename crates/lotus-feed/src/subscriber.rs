@@ -208,7 +208,7 @@ impl Subscriber {
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
         self.subscriptions.retain(|_, subscription| {
-            let wait = subscription.send_messages(&self.connection);
+            let wait = subscription.send_messages(&self.connection, self.firm);
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));

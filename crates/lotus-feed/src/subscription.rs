@@ -3,6 +3,7 @@
 use super::cursor::{Cursor, Wait};
 use lotus_access::Connection;
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
+use lotus_types::FirmId;
 
 pub(super) struct Subscription {
     pub cursor: Cursor,
@@ -15,13 +16,17 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    /// Sends the next messages.
-    pub fn send_messages(&mut self, connection: &Connection) -> Wait {
+    /// Sends the next messages to a subscriber of `firm`.
+    pub fn send_messages(&mut self, connection: &Connection, firm: FirmId) -> Wait {
         let wait = self.cursor.read_messages(self.end_number, |message| {
             self.has_sent = true;
             let append = |output: &mut Vec<u8>| match self.knows_generations {
                 true => output.extend_from_slice(message),
-                false => ServerMessage::append_as_version_1(message, output),
+                false => {
+                    for report in ServerMessage::append_as_version_1(message, output) {
+                        connection.log_unreported_break(firm, None, &report);
+                    }
+                }
             };
             connection.socket.write_with(append).is_ok()
         });

@@ -85,6 +85,7 @@ impl Member {
             None if !self.knows_generations
                 && matches!(report.kind, lotus_types::ReportKind::TradeBroken(_)) =>
             {
+                self.connection.log_unreported_break(self.firm, Some(self.session), &report);
                 self.send(&ServerMessage::Report(report).into_version_1())
             }
             None => self.send(&ServerMessage::Report(report)),

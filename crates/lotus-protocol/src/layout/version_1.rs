@@ -23,7 +23,9 @@ impl ServerMessage {
     }
 
     /// Appends the encoded reports or feed messages in `frames` to `output`, for a client of version 1.
-    pub fn append_as_version_1(mut frames: &[u8], output: &mut Vec<u8>) {
+    /// Returns the reports that it has replaced.
+    pub fn append_as_version_1(mut frames: &[u8], output: &mut Vec<u8>) -> Vec<Report> {
+        let mut replaced_reports = Vec::new();
         while let Ok(Some(Frame { template_id, body, .. })) = Frame::parse(frames) {
             let frame;
             (frame, frames) = frames.split_at(HEADER_LENGTH + body.len());
@@ -31,9 +33,15 @@ impl ServerMessage {
                 .contains(&template_id)
                 .then(|| ServerMessage::decode(frame))
             {
-                Some(Ok(Some((message, _)))) => message.into_version_1().encode(output),
+                Some(Ok(Some((message, _)))) => {
+                    if let Self::Report(report) = message {
+                        replaced_reports.push(report);
+                    }
+                    message.into_version_1().encode(output);
+                }
                 _ => output.extend_from_slice(frame),
             }
         }
+        replaced_reports
     }
 }

@@ -5,8 +5,8 @@ use super::protection::check_action;
 use crate::output::{print_result, print_trace, run_with_progress};
 use anyhow::Result;
 use lotus_admin::{
-    BreakRequest, ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, break_trade, cancel_order,
-    fetch_connections, fetch_open_orders, fetch_traces,
+    BreakRequest, BreakSummary, ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, break_trade,
+    cancel_order, fetch_connections, fetch_open_orders, fetch_traces,
 };
 use lotus_partition::{OrderQuery, TraceFilter};
 use lotus_types::{FirmId, OperatorAction, Sequence, SessionId, Symbol};
@@ -38,7 +38,7 @@ pub enum Command {
     CancelOrder {
         /// The instrument
         symbol: Symbol,
-        /// The order's current id or ClOrdID
+        /// The order's current id, ClOrdID or FIX OrderID
         order_id: String,
         /// The session that owns it
         #[arg(long, value_name = "ID")]
@@ -114,10 +114,15 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::BreakTrade { symbol, sequence, target } => {
             let request = BreakRequest { symbol, trade_sequence: Sequence(sequence) };
-            let text = run_with_progress("Replaying the day", || {
-                break_trade(&target.load_config()?, request, target.timeout)
-            })?;
-            print_result(text, json!({ "symbol": symbol.to_string(), "sequence": sequence }))
+            let BreakSummary { text, unnotified_sessions } =
+                run_with_progress("Replaying the day", || {
+                    break_trade(&target.load_config()?, request, target.timeout)
+                })?;
+            let value = json!({
+                "symbol": symbol.to_string(), "sequence": sequence,
+                "unnotified_sessions": unnotified_sessions,
+            });
+            print_result(text, value)
         }
         Command::Trace { id, symbol, session, first_day_number, target } => {
             let filter = TraceFilter { id, symbol, session: session.map(SessionId) };

@@ -4,10 +4,10 @@ use anyhow::Result;
 use lotus_partition::audit::ClusterJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
-    PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, SessionId, Side,
-    TimeInForce,
+    PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, Sequence, SessionId, Side,
+    Symbol, TimeInForce,
 };
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, Write};
 
@@ -15,7 +15,7 @@ use std::io::{self, BufWriter, Write};
 pub enum Kind {
     /// Every applied member request, in script format, with its sequence number.
     Commands,
-    /// Every trade, with both orders.
+    /// Every trade that has not been broken, with both orders.
     Trades,
     /// Every applied member request, with its order options and the reason for a rejection.
     Requests,
@@ -46,6 +46,10 @@ pub fn write_rows(
     for partition in partitions {
         let (mut written, mut maker) = (Ok(()), None);
         let mut firms = journals.load_initial_firms(partition)?;
+        let broken_trades = match kind {
+            Kind::Trades => find_broken_trades(journals, partition)?,
+            _ => HashSet::new(),
+        };
         journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
             (Kind::Commands, JournalRecord::Request(applied))
@@ -61,16 +65,6 @@ pub fn write_rows(
             (Kind::Phases, JournalRecord::Feed(message)) if !message.symbol.is_reserved() => {
                 written = write_phase(&mut output, &message);
             }
-            (
-                Kind::Trades,
-                JournalRecord::Feed(FeedMessage {
-                    symbol,
-                    event: FeedEvent::TradeBroken { trade_sequence },
-                    ..
-                }),
-            ) => {
-                eprintln!("warning: the listed trade {symbol}#{trade_sequence} was broken");
-            }
             (_, JournalRecord::Protection(_, ProtectionEvent::Attached { session, firm, .. })) => {
                 firms.insert(session, firm);
             }
@@ -82,13 +76,33 @@ pub fn write_rows(
             (Kind::Trades, JournalRecord::Report(session, report))
                 if !report.symbol.is_reserved() =>
             {
-                written = write_trade(&mut output, session, &report, &mut maker);
+                written = write_trade(&mut output, session, &report, &broken_trades, &mut maker);
             }
             _ => {}
         })?;
         written?;
     }
     Ok(output.flush()?)
+}
+
+/// A break follows its trade in the log, so it takes a replay of its own to know it in time.
+fn find_broken_trades(
+    journals: &ClusterJournals,
+    partition: PartitionId,
+) -> Result<HashSet<(Symbol, Sequence)>> {
+    let mut trades = HashSet::new();
+    journals.replay_partition(partition, |record| {
+        if let JournalRecord::Feed(message) = record
+            && let FeedEvent::TradeBroken { trade_sequence } = message.event
+        {
+            trades.insert((message.symbol, trade_sequence));
+        }
+    })?;
+    // The trade can be in an earlier part of a day whose journal was cut.
+    for (symbol, sequence) in &trades {
+        eprintln!("warning: trade {symbol}#{sequence} was broken; remove it from earlier exports");
+    }
+    Ok(trades)
 }
 
 /// Displays `None` as an empty field.
@@ -209,11 +223,15 @@ fn write_trade(
     output: &mut impl Write,
     session: SessionId,
     report: &Report,
+    broken_trades: &HashSet<(Symbol, Sequence)>,
     maker: &mut Option<(SessionId, OrderId)>,
 ) -> io::Result<()> {
     let ReportKind::Executed { sequence, order_id, price, quantity, .. } = report.kind else {
         return Ok(());
     };
+    if broken_trades.contains(&(report.symbol, sequence)) {
+        return Ok(());
+    }
     let Some((maker_session, maker_order_id)) = maker.take() else {
         *maker = Some((session, order_id));
         return Ok(());

@@ -6,16 +6,20 @@ use crate::venue::*;
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_types::*;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 
 /// Sends `requests`, and returns the name of the report or feed message with `number`.
-fn read_message_name(address: SocketAddr, requests: &[ClientMessage], number: u64) -> &'static str {
-    let (mut stream, mut input) = (TcpStream::connect(address).unwrap(), Vec::new());
+fn read_message_name(
+    mut stream: &TcpStream,
+    requests: &[ClientMessage],
+    number: u64,
+) -> &'static str {
+    let mut input = Vec::new();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
     loop {
         let Some((message, _)) = ServerMessage::decode(&input).unwrap() else {
-            assert_eq!((&mut stream).take(1).read_to_end(&mut input).unwrap(), 1);
+            assert_eq!(stream.take(1).read_to_end(&mut input).unwrap(), 1);
             continue;
         };
         input.clear();
@@ -26,6 +30,15 @@ fn read_message_name(address: SocketAddr, requests: &[ClientMessage], number: u6
             return message.get_name();
         }
     }
+}
+
+/// Repeats the break until the gateways have noticed which connections have ended.
+fn wait_for_unnotified_sessions(venue: &Venue, expected: &[u32]) {
+    lotus_testing::retry_until_ok(|| {
+        let actual =
+            run_json(venue, "admin break-trade AAPL 6", 0)[0]["unnotified_sessions"].take();
+        (actual == serde_json::json!(expected)).then_some(()).ok_or(actual.to_string())
+    });
 }
 
 #[test]
@@ -76,11 +89,12 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
     for (protocol_version, report, event) in
         [(1, "MassCanceled", "FeedUnchanged"), (2, "TradeBroken", "FeedTradeBroken")]
     {
+        let connect_feed = || TcpStream::connect(node.feed_address).unwrap();
         let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
         let login = ClientMessage::FeedLogin { protocol_version, session, secret };
-        assert_eq!(read_message_name(node.feed_address, &[login, subscribe()], 8), event);
+        assert_eq!(read_message_name(&connect_feed(), &[login, subscribe()], 8), event);
         let login = ClientMessage::DropCopyLogin { protocol_version, session, secret };
-        assert_eq!(read_message_name(node.feed_address, &[login, subscribe()], 5), report);
+        assert_eq!(read_message_name(&connect_feed(), &[login, subscribe()], 5), report);
         let login = ClientMessage::Login {
             protocol_version,
             session,
@@ -91,7 +105,14 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
             disconnect_grace_period_ms: 0,
             partitions: Vec::new(),
         };
-        assert_eq!(read_message_name(node.order_address, &[login], 5), report);
+        let stream = TcpStream::connect(node.order_address).unwrap();
+        assert_eq!(read_message_name(&stream, &[login], 5), report);
+        wait_for_unnotified_sessions(&venue, if protocol_version == 1 { &[1] } else { &[] });
+    }
+    wait_for_unnotified_sessions(&venue, &[1]);
+    let log = std::fs::read_to_string(venue.cluster.get_log_file(0)).unwrap();
+    for recipient in ["session=1 is_drop_copy=false", "is_drop_copy=true"] {
+        assert_eq!(log.matches(&format!("trade=AAPL#6 firm=1 {recipient}")).count(), 1, "{log}");
     }
     lotus_testing::retry_until_ok(|| {
         let messages = run_json(&venue, "feed AAPL --itch --from 1 --seconds 1", 0);
@@ -112,6 +133,8 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
     venue.wait_until_replicated();
     venue.cluster.stop().unwrap();
     venue.run_operator_command("journal verify", 0);
+    let text = venue.run_operator_command("journal export --kind trades", 0);
+    assert!(text.contains("\nAAPL,3,") && !text.contains("\nAAPL,6,"), "{text}");
     let text = venue.run_operator_command("journal export --kind phases", 0);
     assert_eq!(text.matches("AAPL,6,broken-trade").count(), 1, "{text}");
     assert!(
