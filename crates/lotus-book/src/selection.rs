@@ -7,6 +7,9 @@ use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+/// How many orders of a group are prefetched before their turn.
+const PREFETCH_DISTANCE: u8 = 6;
+
 /// Which of an owner's orders to select.
 #[derive(Clone, Debug)]
 pub struct OrderFilter {
@@ -35,20 +38,42 @@ struct Run {
     slot: u32,
     /// Whether the rest of the order's group is selected too.
     is_group: bool,
+    /// The link to the group's first order that is not prefetched, and its distance from `slot`.
+    prefetch_link: u32,
+    prefetch_distance: u8,
 }
 
 impl Run {
     #[inline]
     fn new(pool: &OrderPool, slot: u32, is_group: bool) -> Self {
         let order = &pool.orders[slot];
-        Self { book: order.book, reference: order.reference, slot, is_group }
+        let (book, reference, prefetch_link) = (order.book, order.reference, order.owner_next);
+        Self { book, reference, slot, is_group, prefetch_link, prefetch_distance: 1 }
+    }
+
+    /// Returns the run that continues at `slot`, the next order of the group.
+    #[inline]
+    fn advance_to(mut self, pool: &OrderPool, slot: u32) -> Self {
+        let step_count = 1 + u8::from(self.prefetch_distance < PREFETCH_DISTANCE);
+        self.prefetch_distance += step_count - 1;
+        for _ in 0..step_count {
+            if self.prefetch_link < LIST_TAG {
+                pool.prefetch_removal(self.prefetch_link);
+                self.prefetch_link = pool.orders[self.prefetch_link].owner_next;
+                pool.orders.prefetch_slot(self.prefetch_link);
+            }
+        }
+        Self { reference: pool.orders[slot].reference, slot, ..self }
     }
 }
 
-/// A set of orders. While it is in use, only orders that it has yielded may change.
+/// A set of orders. While it is in use, only orders that it has yielded may change. Orders may be
+/// added only before the first is taken, or when it is empty.
 #[derive(Default)]
 pub struct Selection {
     runs: BTreeSet<Run>,
+    /// The run of the last order that was taken, while it precedes all `runs`.
+    current_run: Option<Run>,
     /// The groups that the unfinished [`add_owner`](Self::add_owner) has yet to add.
     key_ranges: Vec<Range<GroupKey>>,
     /// Where the unfinished [`add_book`](Self::add_book) continues.
@@ -99,18 +124,22 @@ impl Selection {
     /// Returns the book of the next order.
     #[inline]
     pub fn get_next_book(&self) -> Option<BookIndex> {
-        self.runs.first().map(|run| run.book)
+        self.current_run.as_ref().or_else(|| self.runs.first()).map(|run| run.book)
     }
 
     /// Removes the next order from the selection.
     #[inline]
     pub fn take_order(&mut self, pool: &OrderPool) -> Option<SelectedOrder> {
         charge_reductions(1);
-        let Run { slot, is_group, .. } = self.runs.pop_first()?;
+        let run @ Run { slot, is_group, .. } =
+            self.current_run.take().or_else(|| self.runs.pop_first())?;
         let order = &pool.orders[slot];
         if is_group && order.owner_next < LIST_TAG {
-            self.runs.insert(Run::new(pool, order.owner_next, true));
-            pool.prefetch_removal(order.owner_next);
+            let run = run.advance_to(pool, order.owner_next);
+            match self.runs.first().is_none_or(|first| run < *first) {
+                true => self.current_run = Some(run),
+                false => _ = self.runs.insert(run),
+            }
         }
         Some(SelectedOrder { session: order.session, order_id: order.order_id, slot })
     }

@@ -20,6 +20,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
+/// A long command takes this many slices in each turn (`journal/long-commands.md`).
+const SLICES_PER_TURN: u8 = 4;
 
 enum Phase {
     /// Before the start, and between a book's failure and the restart that follows it.
@@ -40,6 +42,8 @@ pub struct Applier {
     phase: Phase,
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
+    /// Counts the slices that ended inside a command, modulo [`SLICES_PER_TURN`].
+    slice_count: u8,
     /// The term in which this replica serves the gateways.
     serving_term: Option<u64>,
     /// The last proposal of a generation, with its term.
@@ -55,6 +59,7 @@ impl Applier {
         Self {
             phase: Phase::Stopped,
             has_caught_up: false,
+            slice_count: 0,
             serving_term: None,
             generation_proposal: None,
             streams: Streams::new(partition.id, partition.peers.clone()),
@@ -338,8 +343,12 @@ impl Applier {
                 if progress == Progress::Behind {
                     context.wake();
                 } else if progress == Progress::InsideCommand {
-                    // A timer in the past fires in the next turn, after the sockets were served.
-                    context.set_timer(context.get_time());
+                    self.slice_count = (self.slice_count + 1) % SLICES_PER_TURN;
+                    match self.slice_count {
+                        // A timer in the past fires in the next turn, after the sockets were served.
+                        0 => context.set_timer(context.get_time()),
+                        _ => context.wake(),
+                    }
                 } else if !std::mem::replace(&mut self.has_caught_up, true) {
                     partition.group.set_eligible(true);
                 }
