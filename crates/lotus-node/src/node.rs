@@ -230,9 +230,14 @@ impl Node {
             .try_for_each(|partition| partition.submit_market_request(request))
     }
 
-    /// Captures the committed history of this node's replica of `partition`, if it has one.
-    pub fn capture_backup(&self, partition: PartitionId) -> Option<Backup> {
-        self.find_partition(partition).map(|hosted| Backup::capture(&hosted))
+    /// Captures the committed history of this node's replica of `partition`, if it has one, in the
+    /// steps of [`Backup::capture`].
+    pub fn capture_backup(
+        &self,
+        partition: PartitionId,
+        previous: Option<Backup>,
+    ) -> Option<Backup> {
+        self.find_partition(partition).map(|hosted| Backup::capture(&hosted, previous))
     }
 
     /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// The pause between two steps of 512 KiB that limits a node's copying to about 50 MB/s.
 pub const COPY_STEP_INTERVAL: Duration = Duration::from_millis(10);
+/// The entries that one step of a backup captures on the scheduler thread.
+const CAPTURE_STEP_LENGTH: u64 = 8192;
 
 /// The name of a copy's directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,13 +49,27 @@ impl fmt::Display for CopyName {
 pub struct Backup {
     name: CopyName,
     log: LogView,
+    commit_index: u64,
 }
 
 impl Backup {
-    /// Captures the committed log of `partition`.
-    pub fn capture(partition: &Partition) -> Self {
-        let log = LogView::capture(&partition.group, partition.group.get_commit_index());
-        Self { name: partition.get_copy_name(), log }
+    /// Takes one step in capturing the committed log of `partition`, from `previous` if there is one.
+    /// It must be repeated until the result [is complete](Self::is_complete).
+    pub fn capture(partition: &Partition, previous: Option<Self>) -> Self {
+        let (group, commit_index) = (&partition.group, partition.group.get_commit_index());
+        // The replica may have been replaced since the previous step.
+        let previous = previous.filter(|backup| backup.commit_index <= commit_index);
+        let mut backup = previous.unwrap_or_else(|| {
+            let log = LogView::start_capture(group, commit_index);
+            Self { name: partition.get_copy_name(), log, commit_index }
+        });
+        backup.log.continue_capture(group, backup.commit_index, CAPTURE_STEP_LENGTH);
+        backup
+    }
+
+    /// Returns whether it has every entry that was committed at its first step.
+    pub fn is_complete(&self) -> bool {
+        self.log.get_last_index() == self.commit_index
     }
 
     /// Returns the index at which the copy ends.

@@ -24,7 +24,11 @@ impl SkipWait {
     pub fn poll(&mut self, partition: &Partition) -> bool {
         let Partition { group, peers, id, .. } = partition;
         while self.scanned_index < group.get_commit_index() {
+            if partition.system.should_yield() {
+                return false;
+            }
             self.scanned_index += 1;
+            lotus_types::charge_reductions(self.scanned_index.is_multiple_of(4).into());
             let entry = group.get_committed_entry(self.scanned_index);
             if entry.is_none_or(|entry| get_skipped_position(&entry) == Some(self.position)) {
                 return true;

@@ -29,7 +29,7 @@ impl Snapshotter {
                 if partition.group.get_archived_index().min(ledger.applied_index) >= *index
                     && partition.system.get_time() >= *time =>
             {
-                let log = LogView::capture(&partition.group, *index);
+                let log = LogView::start_capture(&partition.group, *index);
                 let amendments = ledger.get_amendments();
                 let (options, hash_seed) = (partition.options, partition.hash_seed);
                 let write = move || write_due_snapshots(&log, &amendments, &options, hash_seed);

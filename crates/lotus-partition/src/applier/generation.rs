@@ -11,6 +11,8 @@ use lotus_runtime::{Context, Job, JobQueue, Outcome, Time};
 pub(super) enum Proposal {
     /// The search starts at this time.
     Due(Time),
+    /// The log is being captured up to this index.
+    Capturing(LogView, u64),
     /// The job finds the first entry that gets the generation's numbers.
     Searching(Job<Result<Option<u64>, HistoryError>>),
     Proposed,
@@ -29,7 +31,12 @@ impl Applier {
         let now = context.get_time();
         let proposal = self.generation_proposal.take().filter(|&(own_term, _)| own_term == term);
         let proposal = match proposal.map_or(Proposal::Due(now), |(_, proposal)| proposal) {
-            Proposal::Due(time) if time <= now => self.start_search(),
+            Proposal::Due(time) if time <= now => {
+                let (group, last_index) =
+                    (&self.partition.group, self.partition.group.get_commit_index());
+                self.start_search(LogView::start_capture(group, last_index), last_index)
+            }
+            Proposal::Capturing(log, last_index) => self.start_search(log, last_index),
             Proposal::Searching(job) => match job.try_take() {
                 None => Proposal::Searching(job),
                 Some(result) => (self.partition.unwrap_history_result(result)?)
@@ -45,11 +52,13 @@ impl Applier {
         Ok(())
     }
 
-    fn start_search(&self) -> Proposal {
+    fn start_search(&self, mut log: LogView, last_index: u64) -> Proposal {
+        if !self.partition.continue_capture(&mut log, last_index) {
+            return Proposal::Capturing(log, last_index);
+        }
         let crate::Partition { id, group, system, applier, .. } = &*self.partition;
         let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
-        let (log, range) =
-            (LogView::capture(group, group.get_commit_index()), group.get_forced_range());
+        let range = group.get_forced_range();
         let search = move || log.find_first_forced_index(range, fork_count);
         Proposal::Searching(system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), search))
     }

@@ -26,6 +26,8 @@ const SLICES_PER_TURN: u8 = 4;
 enum Phase {
     /// Before the start, and between a book's failure and the restart that follows it.
     Stopped,
+    /// The log is being captured up to this index.
+    Capturing(LogView, u64),
     /// The index is the end of the log that the job replays.
     Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
     /// The rebuild found a gap in the history, and is repeated at this time.
@@ -52,6 +54,19 @@ pub struct Applier {
     replays: Replays,
     skip_votes: SkipVotes,
     market: MarketController,
+}
+
+impl Partition {
+    /// Adds `commit_window` entries to `log`, by default a slice. Returns whether it has reached
+    /// `last_index`, and otherwise wakes the applier.
+    fn continue_capture(&self, log: &mut LogView, last_index: u64) -> bool {
+        let is_complete =
+            log.continue_capture(&self.group, last_index, self.options.commit_window.into());
+        if !is_complete {
+            self.applier.wake();
+        }
+        is_complete
+    }
 }
 
 impl Applier {
@@ -254,10 +269,21 @@ impl Applier {
         self.discard_state();
         self.has_caught_up = false;
         self.replays.reset(&self.partition);
-        let Partition { group, system, applier, options, hash_seed, .. } = &*self.partition;
+        let (group, last_index) = (&self.partition.group, self.partition.group.get_commit_index());
         group.set_eligible(false);
-        let log = LogView::capture(group, group.get_commit_index());
-        let (last_index, options, hash_seed) = (log.get_last_index(), *options, *hash_seed);
+        self.phase = Phase::Capturing(LogView::start_capture(group, last_index), last_index);
+        self.continue_capture();
+    }
+
+    /// Captures more of the log, and starts the rebuild once that is complete.
+    fn continue_capture(&mut self) {
+        let Partition { system, applier, options, hash_seed, .. } = &*self.partition;
+        let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
+        let Phase::Capturing(mut log, last_index) = phase else { return self.phase = phase };
+        if !self.partition.continue_capture(&mut log, last_index) {
+            return self.phase = Phase::Capturing(log, last_index);
+        }
+        let (options, hash_seed) = (*options, *hash_seed);
         let job = system.spawn_job(
             JobQueue::Rebuild(self.partition.id.0),
             applier.get_waker(),
@@ -378,6 +404,9 @@ impl Process for Applier {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        if matches!(self.phase, Phase::Capturing(..)) {
+            self.continue_capture();
+        }
         self.poll_rebuild(context)?;
         self.apply_committed(context)
     }

@@ -27,22 +27,33 @@ impl LogView {
         Self { archive, other_archives: Vec::new(), archived_index, tail }
     }
 
-    /// Captures the committed entries of `group` up to `last_index`.
-    pub fn capture(group: &Group, last_index: u64) -> Self {
+    /// Starts a capture of the committed entries of `group` up to `last_index`, with the archived ones.
+    pub fn start_capture(group: &Group, last_index: u64) -> Self {
         let archived_index = group.get_archived_index().min(last_index);
-        let tail = (archived_index + 1..=last_index)
-            .map_while(|index| group.get_committed_entry(index))
-            .collect();
+        let tail = Vec::with_capacity((last_index - archived_index) as usize);
         Self::new(group.get_archive(), archived_index, tail)
     }
 
-    /// Like [`capture`](Self::capture), unless that would hold up the scheduler.
+    /// Adds up to `max_count` entries, and returns whether it has reached `last_index`.
+    pub fn continue_capture(&mut self, group: &Group, last_index: u64, max_count: u64) -> bool {
+        if self.get_last_index() < last_index.min(group.get_first_index() - 1) {
+            // The next entry has left memory, so the archive has all of `tail`.
+            *self = Self::start_capture(group, last_index);
+        }
+        let first_index = self.get_last_index() + 1;
+        let count = (last_index + 1 - first_index).min(max_count);
+        lotus_types::charge_reductions((count / ENTRIES_PER_REDUCTION) as usize);
+        let indexes = first_index..first_index + count;
+        self.tail.extend(indexes.map_while(|index| group.get_committed_entry(index)));
+        self.get_last_index() == last_index
+    }
+
+    /// Captures the entries up to `last_index` if one step suffices.
     pub fn try_capture(group: &Group, last_index: u64) -> Option<Self> {
         let tail_length = last_index.saturating_sub(group.get_archived_index());
-        (tail_length <= MAX_TAIL_LENGTH).then(|| {
-            lotus_types::charge_reductions((tail_length / ENTRIES_PER_REDUCTION) as usize);
-            Self::capture(group, last_index)
-        })
+        let mut log =
+            (tail_length <= MAX_TAIL_LENGTH).then(|| Self::start_capture(group, last_index))?;
+        log.continue_capture(group, last_index, tail_length).then_some(log)
     }
 
     pub fn get_last_index(&self) -> u64 {

@@ -159,7 +159,8 @@ fn restores_every_acknowledged_request_from_a_backup_after_all_disks_are_lost() 
         send_traffic(simulation, 1000)?;
         simulation.run_for(2 * SECOND)?;
         let (node, directory) = (&mut simulation.nodes[leader], Path::new("/backup"));
-        let backup = node.access_venue(simulation.now, |venue| venue.capture_backup(PARTITION));
+        let backup =
+            node.access_venue(simulation.now, |venue| venue.capture_backup(PARTITION, None));
         backup.flatten().unwrap().write(directory, || {}).unwrap();
         let nodes = Vec::from_iter(0..simulation.nodes.len());
         let power_loss = Fault::Stop { nodes, is_power_loss: true, damage: None };

@@ -28,11 +28,18 @@ async fn write_backup(
     }
     let permit = (COPY_PERMITS.try_acquire())
         .map_err(|_| (StatusCode::CONFLICT, "this node is writing another backup".to_owned()))?;
-    let backup = api.execute(move |running| running.node.capture_backup(PartitionId(partition)));
-    let backup = (backup.await?).ok_or((
-        StatusCode::NOT_FOUND,
-        format!("this node has no replica of partition {partition}"),
-    ))?;
+    let (id, mut previous) = (PartitionId(partition), None);
+    let backup = loop {
+        let backup = api.execute(move |running| running.node.capture_backup(id, previous));
+        let backup = (backup.await?).ok_or((
+            StatusCode::NOT_FOUND,
+            format!("this node has no replica of partition {partition}"),
+        ))?;
+        if backup.is_complete() {
+            break backup;
+        }
+        previous = Some(backup);
+    };
     let index = backup.get_last_index();
     if index < min_index {
         let message = format!(
