@@ -20,7 +20,7 @@ mod status;
 
 pub use lotus_feed::{FeedLink, FeedServer};
 pub use lotus_gateway::ConnectionView;
-pub use node::Node;
+pub use node::{MarketPass, Node};
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};
 pub use status::{GatewayStatus, NodeStatus};

@@ -16,9 +16,9 @@ use lotus_partition::{
 };
 use lotus_placement::Control;
 use lotus_replication::Replicas;
-use lotus_runtime::{Address, ExitReason, Supervisor, SupervisorOptions};
+use lotus_runtime::{Address, ExitReason, SLICE_REDUCTIONS, Supervisor, SupervisorOptions};
 use lotus_transport::{Cluster, Peers, Service};
-use lotus_types::{PartitionId, Symbol};
+use lotus_types::{PartitionId, Symbol, get_reduction_count};
 use std::rc::Rc;
 
 /// A running node. The real driver and the simulator both run it.
@@ -32,6 +32,16 @@ pub struct Node {
     dispatcher: Rc<Dispatcher>,
     pub(crate) reference: Rc<Reference>,
     pub(crate) follower: Address<Follower>,
+}
+
+/// The progress of [`Node::continue_market_pass`].
+#[derive(Default)]
+pub struct MarketPass {
+    /// The trading days so far.
+    pub statuses: Vec<MarketStatus>,
+    /// Why the request can never take effect.
+    pub rejection: Option<MarketError>,
+    next_id: u16,
 }
 
 impl Node {
@@ -214,20 +224,34 @@ impl Node {
         }
     }
 
-    /// Returns the trading day of each partition that this node leads.
-    pub fn get_market_status(&self) -> Vec<MarketStatus> {
-        let partitions = self.list_partitions().into_iter();
-        partitions.filter_map(|partition| partition.get_market_status()).collect()
-    }
-
-    /// Sequences `request` in each partition that it applies to and that this node leads. A change
-    /// of leader can drop it, so repeat it until [`MarketRequest::is_complete`].
-    pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
+    /// Sequences `request`, if any, in the partitions that it applies to, and adds the trading day of
+    /// each partition to `pass`. It covers those that this node leads, a slice at a time, and returns
+    /// whether `pass` is complete. A change of leader can drop a request, so repeat it until
+    /// [`MarketRequest::is_complete`].
+    pub fn continue_market_pass(
+        &self,
+        pass: &mut MarketPass,
+        request: Option<MarketRequest>,
+    ) -> bool {
         let partition_count = self.peers.get_placement().get_group_count() as u16;
-        let target = request.get_symbol().map(|symbol| symbol.get_partition(partition_count));
-        (self.list_partitions().into_iter())
-            .filter(|partition| target.is_none_or(|id| id == partition.id))
-            .try_for_each(|partition| partition.submit_market_request(request))
+        let (first_id, slice_end) = (pass.next_id, get_reduction_count() + SLICE_REDUCTIONS);
+        for partition in
+            self.list_partitions().iter().filter(|partition| partition.id.0 >= first_id)
+        {
+            if get_reduction_count() >= slice_end {
+                pass.next_id = partition.id.0;
+                return false;
+            }
+            if let Some(request) = request
+                && (request.get_symbol())
+                    .is_none_or(|symbol| symbol.get_partition(partition_count) == partition.id)
+                && let Err(error) = partition.submit_market_request(request)
+            {
+                pass.rejection = Some(error);
+            }
+            pass.statuses.extend(partition.get_market_status());
+        }
+        true
     }
 
     /// Captures the committed history of this node's replica of `partition`, if it has one, in the

@@ -80,7 +80,9 @@ impl Partition {
         let mut result = Ok(());
         self.propose_commands(|_, ledger| {
             let commands = convert_request(request, ledger).map_err(|error| result = Err(error));
-            commands.unwrap_or_default().into_iter().map(Command::Market)
+            let commands = commands.unwrap_or_default();
+            charge_reductions(commands.len() / 2);
+            commands.into_iter().map(Command::Market)
         });
         result
     }

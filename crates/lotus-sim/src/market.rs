@@ -4,6 +4,7 @@ use crate::clock::WALL_TIME_ORIGIN;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::Simulation;
 use lotus_node::OperatorCommand;
+use lotus_node::{MarketPass, Node};
 use lotus_options::MarketOptions;
 use lotus_partition::{Interruption, MarketRequest, MarketStatus};
 use lotus_types::{
@@ -95,6 +96,13 @@ pub(crate) fn get_reopening_request(request: MarketRequest) -> MarketRequest {
         Some(symbol) => MarketRequest::Resume { symbol, auction_ms: None },
         None => MarketRequest::SetPhase { phase: TradingPhase::Continuous },
     }
+}
+
+/// Runs [`Node::continue_market_pass`] to its end.
+pub(crate) fn run_market_pass(node: &Node, request: Option<MarketRequest>) -> Vec<MarketStatus> {
+    let mut pass = MarketPass::default();
+    while !node.continue_market_pass(&mut pass, request) {}
+    pass.statuses
 }
 
 impl Simulation {

@@ -11,6 +11,7 @@ mod sockets;
 pub(crate) use disk::Damage;
 
 use crate::clock::MachineClock;
+use crate::market::run_market_pass;
 use crate::network::{HostIndex, Network};
 use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
@@ -470,14 +471,14 @@ impl SimulatedNode {
     pub fn submit_market_request(&mut self, request: MarketRequest, now: u64) {
         if let Some(incarnation) = self.get_responsive_incarnation(now) {
             // A new leader does not know a symbol until its listing has committed.
-            let _ = incarnation.node.submit_market_request(request);
+            run_market_pass(&incarnation.node, Some(request));
         }
     }
 
     pub fn get_market_status(&self) -> Vec<MarketStatus> {
         self.incarnation
             .iter()
-            .flat_map(|incarnation| incarnation.node.get_market_status())
+            .flat_map(|incarnation| run_market_pass(&incarnation.node, None))
             .collect()
     }
 

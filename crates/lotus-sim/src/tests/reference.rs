@@ -89,10 +89,9 @@ fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover(
         let kill = create_stop([roles.leader], None);
         simulation.start_fault(&kill);
         simulation.run_for(CLOSE_TIME)?;
-        let statuses = simulation
-            .nodes
-            .iter_mut()
-            .filter_map(|node| node.access_venue(simulation.now, |node| node.get_market_status()));
+        let statuses = simulation.nodes.iter_mut().filter_map(|node| {
+            node.access_venue(simulation.now, |node| crate::market::run_market_pass(node, None))
+        });
         assert_eq!(
             Vec::from_iter(statuses.flatten().map(|status| status.phase)),
             [TradingPhase::Closed]

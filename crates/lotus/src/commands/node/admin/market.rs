@@ -1,10 +1,11 @@
 //! `GET /market` and `POST /market`.
 
-use super::{Answer, Api, RunningNode};
+use super::{Answer, Api, ApiError};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use lotus_admin::MarketResponse;
+use lotus_node::MarketPass;
 use lotus_partition::MarketRequest;
 
 pub(super) fn create_routes() -> Router<Api> {
@@ -12,8 +13,7 @@ pub(super) fn create_routes() -> Router<Api> {
 }
 
 async fn get_market(State(api): State<Api>) -> Answer<MarketResponse> {
-    let partitions = api.execute(|running| running.node.get_market_status()).await?;
-    Ok(Json(MarketResponse { partitions, rejection: None }))
+    run_market_pass(&api, None).await.map(Json)
 }
 
 async fn submit_request(
@@ -21,9 +21,20 @@ async fn submit_request(
     Json(request): Json<MarketRequest>,
 ) -> Answer<MarketResponse> {
     tracing::info!(?request, "an operator sent a market request");
-    let submit = move |running: &mut RunningNode| MarketResponse {
-        rejection: running.node.submit_market_request(request).err().map(|error| error.to_string()),
-        partitions: running.node.get_market_status(),
-    };
-    api.execute(submit).await.map(Json)
+    run_market_pass(&api, Some(request)).await.map(Json)
+}
+
+/// Submits `request`, if any, and returns the trading day of each partition that the node leads.
+pub(super) async fn run_market_pass(
+    api: &Api,
+    request: Option<MarketRequest>,
+) -> Result<MarketResponse, ApiError> {
+    let (mut is_complete, mut pass) = (false, MarketPass::default());
+    while !is_complete {
+        let step = api
+            .execute(move |running| (running.node.continue_market_pass(&mut pass, request), pass));
+        (is_complete, pass) = step.await?;
+    }
+    let rejection = pass.rejection.map(|error| error.to_string());
+    Ok(MarketResponse { partitions: pass.statuses, rejection })
 }

@@ -113,10 +113,11 @@ async fn get_metrics(
     certificate_expiry: Option<u64>,
 ) -> Result<impl IntoResponse, ApiError> {
     let file_difference_count = api.file_report.borrow().difference_count as u64;
+    let markets = super::market::run_market_pass(&api, None).await?.partitions;
     let copy_values = move |running: &mut RunningNode| Scrape {
         file_difference_count,
         certificate_expiry,
-        markets: running.node.get_market_status(),
+        markets,
         metrics: running.get_system().get_metrics().take_snapshot(),
         activations: running.driver.get_runtime().find_longest_activations(ACTIVATION_HISTORY),
         status: running.node.get_status(),
