@@ -173,8 +173,9 @@ impl Driver {
     /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
     /// within about 3 ms when idle, so the caller can poll its own flags and queues in the loop.
     pub fn run_iteration(&mut self) -> io::Result<()> {
-        let was_woken = self.poll_events()?;
-        let now = self.last_poll_time;
+        // The clock is read first: a pause before the poll then makes input older, never newer.
+        let now = self.runtime.get_system().get_time();
+        let was_woken = self.poll_events(now)?;
         let mut activity_count = self.network.read_input(now);
         self.jobs.complete_jobs();
         if let Some(backend) = &mut self.log_backend {
@@ -211,11 +212,9 @@ impl Driver {
         while self.network.write_output() {}
     }
 
-    /// Collects all readiness events without blocking, and returns whether the waker has fired.
-    fn poll_events(&mut self) -> io::Result<bool> {
+    /// Collects up to [`EVENT_CAPACITY`] events without blocking, and returns whether the waker has fired.
+    fn poll_events(&mut self, poll_time: Time) -> io::Result<bool> {
         let mut was_woken = false;
-        // The clock is read first: a pause before the poll then makes input older, never newer.
-        let poll_time = self.runtime.get_system().get_time();
         self.network.date_peer_datagrams(self.last_poll_time);
         loop {
             match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
@@ -230,8 +229,10 @@ impl Driver {
             }
             if self.events.iter().count() < EVENT_CAPACITY {
                 self.last_poll_time = poll_time;
-                return Ok(was_woken);
+            } else {
+                self.network.schedule_peer_reads(self.last_poll_time);
             }
+            return Ok(was_woken);
         }
     }
 

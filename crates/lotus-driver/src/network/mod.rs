@@ -15,7 +15,7 @@ mod stream;
 mod warning_limiter;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -51,6 +51,8 @@ const MAX_ACCEPTS_PER_LISTENER: usize = 16;
 /// While client output is backlogged, clients are read only in one of this many iterations. The
 /// write budget then exceeds the read budget, so responses cannot fall ever further behind.
 const BACKLOG_READ_INTERVAL: usize = 4;
+const MAX_RESERVED_CONNECTIONS: usize = 1 << 18;
+
 /// A connection's token is its key; a listener's is its key plus this offset.
 const LISTENER_TOKEN_OFFSET: usize = 1 << 30;
 
@@ -73,6 +75,8 @@ pub(crate) struct OsNetwork {
     datagrams: DatagramSockets,
     accepted: AcceptedConnections,
     handshakes: Handshakes,
+    /// Includes every peer that has been read.
+    peer_keys: BTreeSet<usize>,
     peer_reads: VecDeque<usize>,
     client_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
@@ -102,6 +106,8 @@ impl OsNetwork {
         handshakes: Handshakes,
     ) -> OsNetwork {
         OsNetwork {
+            // Untouched capacity takes no memory, and growing would copy every connection.
+            connections: Slab::with_capacity(budget.get_limit().min(MAX_RESERVED_CONNECTIONS)),
             tcp_read_count: system.get_metrics().register_counter(&PEER_READS, "tcp"),
             udp_read_count: system.get_metrics().register_counter(&PEER_READS, "udp"),
             system,
@@ -110,10 +116,10 @@ impl OsNetwork {
             peer_address,
             peer_socket: None,
             listeners: Slab::new(),
-            connections: Slab::new(),
             accepted: AcceptedConnections::new(),
             datagrams: DatagramSockets::default(),
             handshakes,
+            peer_keys: BTreeSet::new(),
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
             client_writes: VecDeque::new(),
@@ -179,12 +185,24 @@ impl OsNetwork {
         }
     }
 
+    /// Reads every peer without an event, because theirs may be queued behind those of many clients.
+    #[cold]
+    pub fn schedule_peer_reads(&mut self, earliest_time: Time) {
+        for key in std::mem::take(&mut self.peer_keys) {
+            if let Some(peer) = self.connections.get_mut(key).filter(|entry| entry.is_peer()) {
+                peer.input_time.get_or_insert(earliest_time);
+                self.schedule_read(key);
+            }
+        }
+    }
+
     /// Accepts and reads within the budgets. Returns the number of client reads.
     pub fn read_input(&mut self, now: Time) -> u32 {
         self.complete_handshake_steps(now);
         for _ in 0..self.peer_reads.len() {
             let Some(key) = self.peer_reads.pop_front() else { break };
             self.tcp_read_count.increment();
+            self.peer_keys.insert(key);
             self.read_connection(key, PEER_READ_SIZE);
             self.schedule_retransmission(key);
         }

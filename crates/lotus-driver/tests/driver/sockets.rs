@@ -183,3 +183,24 @@ fn one_iteration_serves_a_peer_but_only_part_of_a_client_flood() {
     assert!(count_input() < 100_000 && count_output() > 600);
     fixture.run_until(|| (count_input(), count_output()) == (200_000, 0));
 }
+
+#[test]
+fn reads_a_peer_at_once_and_keeps_input_old_when_one_poll_cannot_report_every_socket() {
+    let mut fixture = Fixture::new();
+    let clients: Vec<_> = (0..1100).map(|_| fixture.connect_client()).collect();
+    let (mut remote_peer, peer) = fixture.connect_client();
+    peer.set_peer_tag(1);
+    remote_peer.write_all(b"x").unwrap();
+    fixture.run_until(|| peer.get_input_length() == 1);
+    fixture.run_briefly();
+    let send_time = fixture.system.get_time();
+    clients.iter().for_each(|(remote, _)| (&*remote).write_all(b"x").unwrap());
+    remote_peer.write_all(b"x").unwrap();
+    thread::sleep(STALL);
+
+    fixture.driver.run_iteration().unwrap();
+
+    assert_eq!(peer.get_input_length(), 2);
+    fixture.run_until(|| clients.iter().all(|(_, socket)| socket.get_input_length() == 1));
+    assert!(clients.iter().all(|(_, socket)| socket.get_arrival_time() <= send_time));
+}
