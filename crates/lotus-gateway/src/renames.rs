@@ -1,7 +1,7 @@
 //! Remembers replaces that may not have taken effect, so that a cancel never misses its order.
 
 use foldhash::fast::FixedState;
-use lotus_types::{Action, OrderId, Request, RequestId, Symbol};
+use lotus_types::{Action, OrderId, Request, RequestId, Symbol, charge_reductions};
 use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -45,6 +45,7 @@ impl Renames {
             // The id names a different order from now on, so no chain may lead to it.
             self.remove(symbol, created);
             for new_id in self.by_previous_id.remove(&(symbol, created)).into_iter().flatten() {
+                charge_reductions(1);
                 self.by_new_id.remove(&(symbol, new_id));
             }
         }
@@ -94,6 +95,7 @@ impl Renames {
         };
         std::iter::successors(get_previous(&request.action.get_order_id()), get_previous)
             .take(MAX_CHAIN_LENGTH)
+            .inspect(|_| charge_reductions(1))
             .collect()
     }
 
@@ -102,6 +104,7 @@ impl Renames {
             && let Entry::Occupied(mut new_ids) =
                 self.by_previous_id.entry((symbol, rename.previous))
         {
+            charge_reductions(new_ids.get().len() / 64);
             new_ids.get_mut().retain(|id| *id != new_id);
             if new_ids.get().is_empty() {
                 new_ids.remove();

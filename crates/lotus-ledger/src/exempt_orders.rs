@@ -8,22 +8,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Holds only live orders.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct ExemptOrders(BTreeMap<SessionId, BTreeSet<(Symbol, OrderId)>>);
+pub(crate) struct ExemptOrders {
+    sessions: BTreeMap<SessionId, BTreeSet<(Symbol, OrderId)>>,
+    /// Removed sets. Each later report frees more of them than it can add, so no attach frees many.
+    #[serde(skip)]
+    discarded: Vec<std::collections::btree_set::IntoIter<(Symbol, OrderId)>>,
+}
 
 impl ExemptOrders {
     pub fn contains_order(&self, symbol: Symbol, order: &SelectedOrder) -> bool {
-        self.0.get(&order.session).is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
+        self.sessions
+            .get(&order.session)
+            .is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
     }
 
     /// Makes the policy of an ordinary login cover all of the session's orders.
     pub fn remove_session(&mut self, session: SessionId) {
-        self.0.remove(&session);
+        let orders = self.sessions.remove(&session).filter(|orders| !orders.is_empty());
+        self.discarded.extend(orders.map(BTreeSet::into_iter));
     }
 
     /// Follows a report of a session whose last login is auxiliary.
     #[cold]
     pub fn handle_report(&mut self, record: &SessionRecord, symbol: Symbol, kind: &ReportKind) {
-        let orders = self.0.entry(record.session).or_default();
+        self.discarded.pop_if(|orders| orders.nth(1).is_none());
+        let orders = self.sessions.entry(record.session).or_default();
         match *kind {
             ReportKind::Accepted { order_id, .. } if record.cancel_on_disconnect => {
                 orders.insert((symbol, order_id));

@@ -29,6 +29,7 @@ pub(crate) struct Submission {
 
 /// Iterates over the ids that a cancel names, in the order in which the ledger tries them.
 pub(crate) fn iterate_order_ids(cancel: &RequestCommand) -> impl Iterator<Item = OrderId> {
+    lotus_types::charge_reductions(cancel.previous_order_ids.len() / 8);
     std::iter::once(cancel.action.get_order_id()).chain(cancel.previous_order_ids.iter().copied())
 }
 

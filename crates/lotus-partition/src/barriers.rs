@@ -16,7 +16,7 @@ type Scope = (SessionId, Option<InstrumentIndex>, Option<Side>);
 pub(super) struct Barriers {
     /// The latest mass cancel of each scope, and its expiry.
     barriers: FxHashMap<Scope, (RequestId, Time)>,
-    /// In ascending order.
+    /// Has each key of `barriers` once, with the time from which it may have expired.
     expiries: VecDeque<(Time, Scope)>,
 }
 
@@ -36,9 +36,11 @@ impl Barriers {
             }
             _ => return,
         };
-        let barrier = self.barriers.entry(scope).or_default();
+        let barrier = self.barriers.entry(scope).or_insert_with(|| {
+            self.expiries.push_back((expiry, scope));
+            Default::default()
+        });
         *barrier = (command.request_id.max(barrier.0), expiry);
-        self.expiries.push_back((expiry, scope));
     }
 
     /// Returns whether `command` is an order or replace that a mass cancel has overtaken.
@@ -65,11 +67,33 @@ impl Barriers {
     /// Removes a few barriers, which is more than one call of `insert` adds.
     fn remove_expired(&mut self, now: Time) {
         const MAX_REMOVAL_COUNT: usize = 4;
-        let pop_expired = || self.expiries.pop_front_if(|(expiry, _)| *expiry <= now);
-        for (_, scope) in std::iter::from_fn(pop_expired).take(MAX_REMOVAL_COUNT) {
-            if self.barriers.get(&scope).is_some_and(|&(_, expiry)| expiry <= now) {
-                self.barriers.remove(&scope);
+        for _ in 0..MAX_REMOVAL_COUNT {
+            let Some((_, scope)) = self.expiries.pop_front_if(|(time, _)| *time <= now) else {
+                return;
+            };
+            match self.barriers[&scope] {
+                (_, expiry) if expiry > now => self.expiries.push_back((expiry, scope)),
+                _ => _ = self.barriers.remove(&scope),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{create_iceberg, create_request};
+
+    #[test]
+    fn stores_a_repeated_barrier_once_and_until_its_last_expiry() {
+        let (mut barriers, order) = (Barriers::default(), create_request(1, create_iceberg(1)));
+        let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+        let kill_switch = RequestCommand { request_id: RequestId(2), ..create_request(1, action) };
+
+        (0..1000).for_each(|time| barriers.insert(&kill_switch, Time(time), Time(time + 500)));
+
+        assert_eq!(barriers.expiries.len(), 1);
+        let actual = [1498, 1499].map(|time| barriers.is_overtaken(&order, Time(time)));
+        assert_eq!((actual, barriers.barriers.len()), ([true, false], 0));
     }
 }

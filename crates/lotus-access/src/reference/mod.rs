@@ -28,6 +28,9 @@ const BATCH_LENGTH: usize = 256;
 /// One read also ends after this many bytes.
 const READ_LENGTH: usize = 512 << 10;
 
+/// A batch for the partitions ends with the version at which it has this many revoked sessions.
+const REVOCATION_BATCH_LENGTH: usize = 2048;
+
 /// The logins whose connections must be checked again after a change.
 #[derive(Default)]
 pub struct AffectedLogins {
@@ -144,10 +147,15 @@ impl Reference {
         after_version: u64,
     ) -> (Vec<ReferenceRecord>, Vec<SessionId>, u64) {
         let batch = self.read_records(after_version, true);
-        let (mut records, mut revoked_sessions, version) = (Vec::new(), Vec::new(), batch.version);
+        let (mut records, mut revoked_sessions, mut version) =
+            (Vec::new(), Vec::new(), batch.version);
         batch.into_values().for_each(|value| match value {
-            StoredValue::LoginPage(index, _) => {
+            StoredValue::LoginPage(_, page) if page.version > version => {}
+            StoredValue::LoginPage(index, page) => {
                 revoked_sessions.extend(self.logins.list_revoked_sessions(index));
+                if revoked_sessions.len() >= REVOCATION_BATCH_LENGTH {
+                    version = page.version;
+                }
             }
             // A later page may have replaced this record.
             StoredValue::Record(ReferenceRecord::Login(session, login)) => {
