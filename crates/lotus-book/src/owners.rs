@@ -200,7 +200,7 @@ impl OwnerIndex {
     fn drain_list(&mut self, orders: &mut Arena<QueuedOrder>, source: u32) -> bool {
         for _ in 0..VISITS_PER_STEP {
             let slot @ ..LIST_TAG = self.lists[source].head else { return true };
-            charge_reductions(1);
+            charge_reductions(2);
             let QueuedOrder { session, firm, book, side, time_in_force, owner_next, .. } =
                 orders[slot];
             orders.prefetch_slot(owner_next);

@@ -20,8 +20,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
-/// A long command takes this many slices in each turn (`journal/long-commands.md`).
-const SLICES_PER_TURN: u8 = 4;
+/// A command takes one slice in each turn until it has had this many, and then [`SLICES_PER_TURN`]
+/// (`journal/long-commands.md`).
+const SINGLE_SLICE_COUNT: u64 = 64;
+const SLICES_PER_TURN: u64 = 4;
 
 enum Phase {
     /// Before the start, and between a book's failure and the restart that follows it.
@@ -44,8 +46,8 @@ pub struct Applier {
     phase: Phase,
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
-    /// Counts the slices that ended inside a command, modulo [`SLICES_PER_TURN`].
-    slice_count: u8,
+    /// The consecutive slices that have ended inside a command.
+    slice_count: u64,
     /// The term in which this replica serves the gateways.
     serving_term: Option<u64>,
     /// The last proposal of a generation, with its term.
@@ -366,15 +368,16 @@ impl Applier {
                 {
                     context.set_timer(time);
                 }
-                if progress == Progress::Behind {
+                let is_inside_command = progress == Progress::InsideCommand;
+                self.slice_count = if is_inside_command { self.slice_count + 1 } else { 0 };
+                if progress == Progress::Behind
+                    || (self.slice_count > SINGLE_SLICE_COUNT
+                        && !self.slice_count.is_multiple_of(SLICES_PER_TURN))
+                {
                     context.wake();
-                } else if progress == Progress::InsideCommand {
-                    self.slice_count = (self.slice_count + 1) % SLICES_PER_TURN;
-                    match self.slice_count {
-                        // A timer in the past fires in the next turn, after the sockets were served.
-                        0 => context.set_timer(context.get_time()),
-                        _ => context.wake(),
-                    }
+                } else if is_inside_command {
+                    // A timer in the past fires in the next turn, after the sockets were served.
+                    context.set_timer(context.get_time());
                 } else if !std::mem::replace(&mut self.has_caught_up, true) {
                     partition.group.set_eligible(true);
                 }
