@@ -32,3 +32,21 @@ the mean of 7,500. A relative threshold alone would therefore move leaders in ev
 | The gain is measured on the busier of both nodes | moving one hot partition back and forth |
 | 1.5 times the mean, and an eighth of the node's load | noise at high, even load |
 | A move for counts adds at most half the threshold | count balancing undoing load balancing |
+
+## When load moves a standby
+
+Every replica applies all of its partition's load, and the founding placement gives neighbouring partitions the same three
+nodes. Two hot partitions with different leaders therefore saturated those nodes while others were idle, and nothing moved.
+
+One weighted sum of led and applied load was the first idea. On three nodes, where everybody applies everything, it stays
+below 1.5 times the mean and no longer separates hot leaders. So applied load has a second rule with the same thresholds. It
+moves only standbys, which changes no led load, so the two rules cannot alternate.
+
+| Rule | What it excludes |
+|---|---|
+| The minimum over 10 s counts | copying a day's journal for a short peak |
+| A new replica stays for five minutes | following a load that moves between partitions |
+| A move for counts obeys the applied load too | returning the hot replica; a light one goes back instead |
+
+In the simulator, two busy partitions on three of six nodes end on all six, and stay there when the load ends. A single hot
+partition still shares its nodes with light ones, because moving one of those gains less than an eighth. No throughput was measured.

@@ -12,6 +12,10 @@ use std::time::Duration;
 
 /// Load counts once it has lasted this long, so a shorter burst moves nothing.
 const LOAD_WINDOW: Duration = Duration::from_secs(3);
+/// Likewise for the move of a standby, which always copies its journal.
+const APPLIED_LOAD_WINDOW: Duration = Duration::from_secs(10);
+/// A new replica is not moved for load for this long.
+const REPLICA_COOLDOWN: Duration = Duration::from_secs(300);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// After its preferred leader has changed, a group is not moved for load for this long.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
@@ -53,14 +57,31 @@ pub(super) enum Health {
     Stable,
 }
 
+/// The extremes of a load during a window, or the sums of such extremes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LoadRange {
+    /// 0 until the window is full.
+    pub min: u64,
+    pub max: u64,
+}
+
+impl std::ops::AddAssign for LoadRange {
+    fn add_assign(&mut self, other: Self) {
+        (self.min, self.max) = (self.min + other.min, self.max + other.max);
+    }
+}
+
 pub(super) struct GroupView {
     pub leader: NodeId,
     /// The leader reports so, and every host that is up knows the target.
     pub is_settled: bool,
     pub ready_nodes: NodeSet,
-    /// The extremes of the load during [`LOAD_WINDOW`].
-    pub min_load: u64,
-    pub max_load: u64,
+    /// During [`LOAD_WINDOW`].
+    pub load: LoadRange,
+    /// During [`APPLIED_LOAD_WINDOW`].
+    pub applied_load: LoadRange,
+    /// The voters that were added during [`REPLICA_COOLDOWN`].
+    pub new_nodes: NodeSet,
     pub has_moved_recently: bool,
 }
 
@@ -84,10 +105,33 @@ struct NodeHistory {
 
 #[derive(Default)]
 struct GroupHistory {
-    /// The first sample precedes the window, once there have been samples for that long.
+    /// The first sample precedes the longer window, once there have been samples for that long.
     loads: VecDeque<(Time, u32)>,
     preferred_leader: Option<NodeId>,
     cooldown_end: Time,
+    /// Has every voter.
+    replica_cooldown_ends: BTreeMap<NodeId, Time>,
+}
+
+impl GroupHistory {
+    fn compute_load(&self, now: Time, window: Duration) -> LoadRange {
+        let first_index = self.loads.iter().rposition(|&(time, _)| now - time >= window);
+        let loads = self.loads.range(first_index.unwrap_or(0)..).map(|&(_, load)| u64::from(load));
+        let min = first_index.and(loads.clone().min());
+        LoadRange { min: min.unwrap_or(0), max: loads.max().unwrap_or(0) }
+    }
+
+    /// Starts the cooldowns for what has changed, and returns the `voters` that are in one.
+    fn record_voters(&mut self, now: Time, voters: &[NodeId]) -> NodeSet {
+        let previous_leader = self.preferred_leader.replace(voters[0]);
+        if previous_leader.is_some_and(|previous| previous != voters[0]) {
+            self.cooldown_end = now + MOVE_COOLDOWN;
+        }
+        let new_end = previous_leader.map_or(now, |_| now + REPLICA_COOLDOWN);
+        let ends = &mut self.replica_cooldown_ends;
+        ends.retain(|node, _| voters.contains(node));
+        voters.iter().copied().filter(|&node| now < *ends.entry(node).or_insert(new_end)).collect()
+    }
 }
 
 pub(crate) struct Observer {
@@ -127,7 +171,7 @@ impl Observer {
         for &GroupReport { group, load, .. } in &report.groups {
             let loads = &mut self.groups.entry(group).or_default().loads;
             loads.push_back((now, load));
-            while loads.get(1).is_some_and(|&(time, _)| now - time >= LOAD_WINDOW) {
+            while loads.get(1).is_some_and(|&(time, _)| now - time >= APPLIED_LOAD_WINDOW) {
                 loads.pop_front();
             }
         }
@@ -167,22 +211,14 @@ impl Observer {
         let groups = placement.iterate_all_groups().filter_map(|group| {
             let (&(leader, report), history) =
                 (leaders.get(&group.0)?, self.groups.get_mut(&group.0)?);
-            let preferred_leader = placement.get_voters(group)[0];
-            if history
-                .preferred_leader
-                .replace(preferred_leader)
-                .is_some_and(|old| old != preferred_leader)
-            {
-                history.cooldown_end = now + MOVE_COOLDOWN;
-            }
-            let loads = history.loads.iter().map(|&(_, load)| u64::from(load));
-            let is_window_full = now - history.loads.front()?.0 >= LOAD_WINDOW;
+            let new_nodes = history.record_voters(now, placement.get_voters(group));
             let view = GroupView {
                 leader,
                 is_settled: report.is_settled && layout.iterate_hosts(group).all(is_informed),
                 ready_nodes: report.ready_nodes,
-                min_load: if is_window_full { loads.clone().min()? } else { 0 },
-                max_load: loads.max()?,
+                load: history.compute_load(now, LOAD_WINDOW),
+                applied_load: history.compute_load(now, APPLIED_LOAD_WINDOW),
+                new_nodes,
                 has_moved_recently: now < history.cooldown_end,
             };
             Some((group, view))

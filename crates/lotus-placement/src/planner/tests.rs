@@ -257,6 +257,56 @@ fn spreads_hot_groups_of_one_node_within_seconds_and_then_rests() {
 }
 
 #[test]
+fn separates_the_standbys_of_hot_groups_after_a_lasting_load_and_then_rests() {
+    for (node_count, hot_count) in [(6, 2), (9, 2), (16, 2), (16, 3)] {
+        let mut model = Model::new(node_count, 3);
+        // These share node 1, and have different leaders.
+        let groups = model.list_groups(1).into_iter().map(|id| (model.get_leader(id.0), id));
+        let groups = Vec::from_iter(BTreeMap::from_iter(groups).into_values().take(hot_count));
+        let run_load = |model: &mut Model, seconds| {
+            model.loads.extend(groups.iter().map(|group| (group.0, 100_000)));
+            model.run_for(seconds);
+            model.loads.clear();
+            model.run_for(20);
+        };
+        run_load(&mut model, 9);
+        assert_eq!(model.layout.version, 0, "{node_count} nodes");
+
+        run_load(&mut model, 30);
+        let hosts = groups.iter().flat_map(|&group| model.layout.iterate_hosts(group));
+        assert_eq!(BTreeSet::from_iter(hosts).len(), 3 * hot_count, "{node_count} nodes");
+        assert!(model.build_count <= 4 * hot_count, "{} builds", model.build_count);
+
+        let version = model.layout.version;
+        run_load(&mut model, 400);
+        assert_eq!(model.layout.version, version, "{node_count} nodes");
+    }
+}
+
+#[test]
+fn leaves_a_new_standby_on_its_node_during_the_cooldown() {
+    let mut model = Model::new(9, 3);
+    let list_standby_groups = |model: &Model, node| {
+        let groups = model.list_groups(node).into_iter().map(|id| (model.get_leader(id.0), id.0));
+        Vec::from_iter(
+            BTreeMap::from_iter(groups.filter(|&(leader, _)| leader != node)).into_values(),
+        )
+    };
+    model.run_for(1);
+    model.add_node(1);
+    model.run_for(30);
+    let groups = list_standby_groups(&model, 9)[..2].to_vec();
+    model.loads.extend(groups.iter().map(|&group| (group, 100_000)));
+    let count_hot_replicas =
+        |model: &Model| model.list_groups(9).iter().filter(|id| groups.contains(&id.0)).count();
+
+    model.run_for(250);
+    assert_eq!(count_hot_replicas(&model), 2);
+    model.run_for(60);
+    assert_eq!(count_hot_replicas(&model), 1);
+}
+
+#[test]
 fn ignores_uneven_load_a_burst_and_a_single_hot_group() {
     let mut model = Model::new(16, 3);
     let mut steady_loads: BTreeMap<_, _> =

@@ -280,6 +280,42 @@ fn separates_two_busy_partitions_of_one_node_but_not_for_a_burst() {
 }
 
 #[test]
+fn separates_the_replicas_of_two_busy_partitions_with_different_leaders() {
+    run_cluster(
+        (6, 6),
+        |plan| plan.control.balance_threshold = 30,
+        |simulation| {
+            simulation.set_trading(false);
+            let groups = [GroupId(0), GroupId(1)];
+            let count_hosts = |simulation: &mut Simulation| {
+                let layout = simulation.refresh_layout();
+                let hosts = groups.iter().flat_map(|&group| layout.iterate_hosts(group));
+                std::collections::BTreeSet::from_iter(hosts).len()
+            };
+            let send_load = |simulation: &mut Simulation, seconds: u64| {
+                (0..seconds * 100).try_for_each(|_| {
+                    groups
+                        .iter()
+                        .for_each(|group| simulation.send_probe(lotus_types::PartitionId(group.0)));
+                    simulation.run_for(10 * MILLISECOND)
+                })
+            };
+            send_load(simulation, 8)?;
+            assert_eq!((simulation.refresh_layout().version, count_hosts(simulation)), (0, 3));
+
+            send_load(simulation, 12)?;
+            assert_eq!(count_hosts(simulation), 6);
+
+            let version = simulation.refresh_layout().version;
+            send_load(simulation, 3)?;
+            simulation.run_for(12 * SECOND)?;
+            assert_eq!(simulation.refresh_layout().version, version);
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn isolates_a_zone_that_is_cut_off_although_it_has_most_nodes() {
     let enlarge_zone = |plan: &mut Plan| plan.nodes[4].zone = 0;
     run_cluster((5, 2), enlarge_zone, |simulation| {
