@@ -166,9 +166,11 @@ pub(crate) fn count_cores() -> usize {
 }
 
 /// Leaves three quarters of the cores to the cluster, unless the sessions need more processes, or
-/// the rate does and the nodes have two cores each.
+/// the rate does and the nodes have two cores each. With feed readers it takes half as many, because
+/// all feed threads share the cores that no scheduler or generator has.
 fn count_generators(options: &BenchOptions, session_count: usize, peak_rate: f64) -> usize {
-    let for_rate = ((peak_rate / RATE_PER_GENERATOR).ceil() as usize).min(count_cores() / 4);
+    let max_count = count_cores() / if options.feed_load.count_logins() > 0 { 8 } else { 4 };
+    let for_rate = ((peak_rate / RATE_PER_GENERATOR).ceil() as usize).min(max_count);
     let spare_count = count_cores().saturating_sub(2 * usize::from(options.nodes));
     let for_rate =
         for_rate.max(((peak_rate / MAX_RATE_PER_GENERATOR).ceil() as usize).min(spare_count));

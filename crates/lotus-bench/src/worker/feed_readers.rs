@@ -24,6 +24,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const RETRANSMISSION_COUNT: u64 = 20_000;
 /// A slow reader takes this much with each heartbeat, which is about enough to stay connected.
 const READ_SIZE: usize = 256 << 10;
+/// A frame starts with its length, its block length and its template id.
+const FRAME_TYPE_LENGTH: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ReaderBehavior {
@@ -45,6 +47,7 @@ pub(crate) struct ReaderPlan {
 struct Connection {
     address: SocketAddr,
     stream: TlsStream,
+    /// The start of an incomplete message.
     input: Vec<u8>,
     /// The node's channels.
     partitions: BTreeSet<PartitionId>,
@@ -177,18 +180,28 @@ impl Reader {
         partition_count: u16,
         summary: &mut WorkerSummary,
     ) -> Result<bool> {
-        let byte_count = match connection.stream.read(buffer) {
+        let (prefix, free_bytes) = buffer.split_at_mut(connection.input.len());
+        let byte_count = match connection.stream.read(free_bytes) {
             Ok(0) => bail!("the node closed the connection"),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-            result => result?,
+            result => prefix.len() + result?,
         };
-        connection.input.extend_from_slice(&buffer[..byte_count]);
+        prefix.copy_from_slice(&connection.input);
+        let input = &buffer[..byte_count];
         let (mut offset, mut message_count) = (0, 0);
-        while let Some((message, length)) = ServerMessage::decode(&connection.input[offset..])
-            .inspect_err(|error| {
+        while let Some((message, length)) =
+            ServerMessage::decode(&input[offset..]).inspect_err(|error| {
                 summary.add_violation(format!("a reader's input is malformed: {error}"))
             })?
         {
+            if matches!(message, ServerMessage::SnapshotOrder { .. }) {
+                // Decoding every order would take more of the host's CPUs than serving it does.
+                let frame_type = input[offset..].first_chunk::<FRAME_TYPE_LENGTH>();
+                let frames = input[offset..].chunks_exact(length);
+                offset +=
+                    length * frames.take_while(|frame| frame.first_chunk() == frame_type).count();
+                continue;
+            }
             offset += length;
             let ServerMessage::Feed(message) = message else {
                 self.handle_message(connection, message, summary)?;
@@ -204,7 +217,7 @@ impl Reader {
             }
             message_count += 1;
         }
-        connection.input.drain(..offset);
+        input[offset..].clone_into(&mut connection.input);
         summary.add_count("reader_messages", message_count);
         Ok(byte_count == buffer.len())
     }
@@ -231,8 +244,6 @@ impl FeedReaders {
             next_heartbeat_time: UNIX_EPOCH,
             request_time: None,
         };
-        // This worker has no CPU of its own.
-        lotus_admin::avoid_pinned_cpus(usize::MAX)?;
         Ok(Self {
             tls: TlsClient::load(&environment.tls)?,
             environment,
