@@ -104,6 +104,7 @@ impl Cursor {
     ) -> Self {
         let (stream, waker) = (channel.get_stream(encoding), Rc::new(waker));
         stream.add_reader(&waker);
+        server.watch_channel(channel.id);
         let topic = match encoding {
             Encoding::Native => None,
             Encoding::Itch => Some(Topic::Itch(channel.id)),

@@ -128,8 +128,11 @@ impl FeedPublisher {
         waker: std::task::Waker,
         (peers, control, logins, partitions): (Peers, Control, Rc<Logins>, Partitions),
     ) -> (Rc<Self>, FeedLink) {
-        let (queue, items) =
-            FeedQueue::new(QUEUE_CAPACITY_FACTOR * options.venue.ring_capacity, waker);
+        let (queue, items) = FeedQueue::new(
+            QUEUE_CAPACITY_FACTOR * options.venue.ring_capacity,
+            options.partition_count,
+            waker,
+        );
         let (reports, interests) =
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
         let (requests, sources) =

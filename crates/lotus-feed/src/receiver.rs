@@ -1,7 +1,8 @@
 //! The process that takes the scheduler's output from the queues, and tells it what has readers.
 //!
-//! While output keeps arriving it polls with a timer, so the scheduler makes no system call and each
-//! subscriber gets one send per interval. After a pause it arms the signal instead.
+//! While output for readers keeps arriving it polls with a timer, so the scheduler makes no system
+//! call and each subscriber gets one send per interval. After a pause it arms the signal instead, and
+//! takes the output of channels without readers in large batches.
 
 use crate::FeedServer;
 use crate::link::{NodeReport, REPORT_INTERVAL};
@@ -15,12 +16,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The polling interval grows with the number of sends that a poll causes.
-const MIN_POLL_INTERVAL: Duration = Duration::from_micros(200);
-const POLL_INTERVAL_PER_READER: Duration = Duration::from_micros(10);
-const MAX_POLL_INTERVAL: Duration = Duration::from_micros(600);
-/// Polling ends this long after the last item.
-const POLL_DURATION: Duration = Duration::from_millis(1);
+/// The polling interval grows with the number of sends that a poll causes. A wakeup costs about
+/// 25 µs and a send 8 µs (`journal/feed-thread.md`).
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(400);
+const POLL_INTERVAL_PER_READER: Duration = Duration::from_micros(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Polling ends this long after the last item that had a reader.
+const POLL_DURATION: Duration = Duration::from_millis(2);
 /// A topic stays published for this long without a reader, so that reconnecting in a loop does not
 /// make the scheduler start it again and again.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,7 +44,7 @@ pub(crate) struct Inbox {
     /// Each with the time at which it was last seen in use.
     leases: BTreeMap<Topic, (Lease, Time)>,
     has_unsent_interests: bool,
-    last_item_time: Time,
+    poll_end_time: Time,
     /// The readers that the last items woke.
     reader_count: usize,
 }
@@ -53,14 +55,14 @@ impl Inbox {
         reports: Consumer<NodeReport>,
         interests: Producer<Arc<Interests>>,
     ) -> Self {
-        let (leases, has_unsent_interests, last_item_time, reader_count) = Default::default();
+        let (leases, has_unsent_interests, poll_end_time, reader_count) = Default::default();
         Self {
             items,
             reports,
             interests,
             leases,
             has_unsent_interests,
-            last_item_time,
+            poll_end_time,
             reader_count,
         }
     }
@@ -92,6 +94,13 @@ impl Inbox {
 }
 
 impl FeedServer {
+    /// Makes the output of `partition` wake this thread, until its channel has no cursor.
+    pub(crate) fn watch_channel(&self, partition: PartitionId) {
+        self.signal.set_watched(partition, true);
+        self.inbox.borrow_mut().poll_end_time = self.system.get_time() + POLL_DURATION;
+        self.receiver.wake();
+    }
+
     pub(crate) fn acquire_lease(&self, topic: Topic) -> Lease {
         let Inbox { leases, has_unsent_interests, .. } = &mut *self.inbox.borrow_mut();
         let (lease, use_time) = leases.entry(topic).or_insert_with(|| {
@@ -124,8 +133,11 @@ impl FeedServer {
             for (PartitionId(index), item) in items {
                 self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
             }
-            inbox.reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
-            inbox.last_item_time = self.system.get_time();
+            let reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
+            if reader_count > 0 {
+                inbox.reader_count = reader_count;
+                inbox.poll_end_time = self.system.get_time() + POLL_DURATION;
+            }
         }
         let Some(report) = report else { return };
         for channel in &self.channels {
@@ -163,9 +175,13 @@ impl Process for Receiver {
         if now >= self.next_expiry_time {
             self.next_expiry_time = now + LEASE_TIMEOUT / 10;
             inbox.expire_leases(now);
+            // Only cursors share a channel with the server.
+            for channel in server.channels.iter().filter(|channel| Rc::strong_count(channel) == 1) {
+                server.signal.set_watched(channel.id, false);
+            }
         }
         inbox.send_interests();
-        let is_idle = now >= inbox.last_item_time + POLL_DURATION;
+        let is_idle = now >= inbox.poll_end_time;
         server.signal.set_armed(is_idle);
         let interval = match is_idle && was_armed {
             true => REPORT_INTERVAL * 4,

@@ -26,7 +26,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (queue, items) = FeedQueue::new(1, std::task::Waker::noop().clone());
+        let (queue, items) = FeedQueue::new(1, 1, std::task::Waker::noop().clone());
         let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
         let link = FeedLink {
             options: FeedOptions {

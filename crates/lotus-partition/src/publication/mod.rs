@@ -14,10 +14,13 @@ use crate::history::Ring;
 use lotus_ledger::ItchSessions;
 use lotus_types::{DropCopy, FeedMessage, FirmId, Fork, PartitionId};
 use rtrb::{Consumer, Producer, RingBuffer};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Items without readers raise the signal once they fill this fraction of the queue.
+const UNWATCHED_DIVISOR: usize = 16;
 
 /// The output that is published only while it has readers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,6 +71,8 @@ pub enum FeedItem {
 pub struct FeedSignal {
     is_armed: AtomicBool,
     is_raised: AtomicBool,
+    /// Whether each partition's channel has readers.
+    watched_partitions: Box<[AtomicBool]>,
     waker: std::task::Waker,
 }
 
@@ -78,6 +83,17 @@ impl FeedSignal {
         if self.is_armed.load(Ordering::Relaxed) != is_armed {
             self.is_armed.store(is_armed, Ordering::SeqCst);
         }
+    }
+
+    /// Sets whether `partition` has readers, without which its items raise the signal only in bulk.
+    /// The caller must then poll once more.
+    pub fn set_watched(&self, PartitionId(index): PartitionId, is_watched: bool) {
+        self.watched_partitions[usize::from(index)].store(is_watched, Ordering::SeqCst);
+    }
+
+    #[inline]
+    fn is_watched(&self, PartitionId(index): PartitionId) -> bool {
+        self.watched_partitions[usize::from(index)].load(Ordering::Relaxed)
     }
 
     /// Returns whether the next item raises the signal.
@@ -103,7 +119,10 @@ impl FeedSignal {
 /// The producing end of the queue, which all replicas of a node share.
 pub struct FeedQueue {
     producer: RefCell<Producer<(PartitionId, FeedItem)>>,
-    /// Raised after each append.
+    /// At least the number of items since the last attempt to raise the signal.
+    unsignaled_count: Cell<usize>,
+    max_unsignaled_count: usize,
+    /// Raised after each append that has readers.
     pub signal: Arc<FeedSignal>,
 }
 
@@ -111,14 +130,27 @@ impl FeedQueue {
     /// Creates a queue of `capacity` items. `waker` interrupts the sleep of the consumer's thread.
     pub fn new(
         capacity: usize,
+        partition_count: u16,
         waker: std::task::Waker,
     ) -> (Self, Consumer<(PartitionId, FeedItem)>) {
         let (mut producer, mut consumer) = RingBuffer::new(capacity);
         // Touches all slots, so that appending causes no page fault.
         while producer.push((PartitionId(0), FeedItem::ItchStopped)).is_ok() {}
         while consumer.pop().is_ok() {}
-        let signal = FeedSignal { is_armed: true.into(), is_raised: false.into(), waker };
-        (Self { producer: producer.into(), signal: Arc::new(signal) }, consumer)
+        let watched_partitions = (0..partition_count).map(|_| false.into()).collect();
+        let signal = FeedSignal {
+            is_armed: true.into(),
+            is_raised: false.into(),
+            watched_partitions,
+            waker,
+        };
+        let queue = Self {
+            producer: producer.into(),
+            unsignaled_count: Cell::new(0),
+            max_unsignaled_count: capacity / UNWATCHED_DIVISOR,
+            signal: Arc::new(signal),
+        };
+        (queue, consumer)
     }
 
     /// Appends `items`, which become visible together, unless `max_count` items would not fit.
@@ -135,7 +167,13 @@ impl FeedQueue {
         let mut producer = self.producer.borrow_mut();
         let Ok(chunk) = producer.write_chunk_uninit(max_count) else { return false };
         chunk.fill_from_iter(items.into_iter().map(|item| (partition, item)));
-        self.signal.raise();
+        self.unsignaled_count.update(|count| count + max_count);
+        if self.signal.is_watched(partition)
+            || self.unsignaled_count.get() > self.max_unsignaled_count
+        {
+            self.unsignaled_count.set(0);
+            self.signal.raise();
+        }
         true
     }
 }

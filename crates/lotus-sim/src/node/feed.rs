@@ -19,13 +19,23 @@ pub(super) struct FeedThread {
     /// The true time until which the thread is stalled.
     resume_time: u64,
     job_count: u64,
+    /// How often the scheduler has woken this thread.
+    signal_count: u64,
 }
 
 impl FeedThread {
     pub fn start(link: FeedLink, clock: MachineClock, options: RuntimeOptions) -> Self {
         let runtime = Runtime::new(clock.clone(), options);
         let server = FeedServer::start(runtime.get_root_supervisor(), link);
-        Self { server, runtime, clock, jobs: Jobs::default(), resume_time: 0, job_count: 0 }
+        Self {
+            server,
+            runtime,
+            clock,
+            jobs: Jobs::default(),
+            resume_time: 0,
+            job_count: 0,
+            signal_count: 0,
+        }
     }
 }
 
@@ -33,7 +43,8 @@ impl super::SimulatedNode {
     /// Runs a turn of the feed thread, and schedules its next one.
     pub(super) fn run_feed_turn(&mut self, plan: &Plan, network: &mut Network, now: u64) {
         let Some(Incarnation { feed, sockets, .. }) = &mut self.incarnation else { return };
-        let FeedThread { server, runtime, clock, jobs, resume_time, job_count } = feed;
+        let FeedThread { server, runtime, clock, jobs, resume_time, job_count, signal_count } =
+            feed;
         if now < *resume_time {
             return network.wake_host(self.host, *resume_time);
         }
@@ -45,7 +56,7 @@ impl super::SimulatedNode {
         if !is_disk_hung {
             jobs.run_due_steps(now);
         }
-        server.poll_signal();
+        *signal_count += u64::from(server.poll_signal());
         runtime.run_turn();
         sockets.flush_output(Thread::Feed, self.host, network, runtime.get_system(), now);
         while let Some(job) = runtime.pop_job() {
@@ -75,6 +86,14 @@ impl super::SimulatedNode {
     /// Stalls only the scheduler of the running node, between two turns.
     pub fn stall_scheduler(&mut self, resume_time: u64) {
         self.incarnation.as_ref().unwrap().clock.advance_to(resume_time);
+    }
+
+    /// Returns how often the scheduler of the running node has woken its feed thread, and the true
+    /// time of that thread's next timer.
+    pub fn get_feed_wakeups(&self) -> (u64, Option<u64>) {
+        let FeedThread { runtime, clock, signal_count, .. } =
+            &self.incarnation.as_ref().unwrap().feed;
+        (*signal_count, runtime.get_next_deadline().map(|time| clock.convert_to_true_time(time)))
     }
 
     /// Returns how many jobs the feed thread of the running node has started.

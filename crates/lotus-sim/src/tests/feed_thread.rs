@@ -234,3 +234,39 @@ fn stays_current_on_every_replica_under_continuous_traffic() {
         Ok(())
     });
 }
+
+#[test]
+fn wakes_the_feed_thread_for_output_only_while_its_channel_has_a_reader() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.venue.session_heartbeat_interval = Duration::from_secs(10);
+        (plan.venue.ring_capacity, plan.market_data) = (1 << 15, None);
+    };
+    let violations = run_script(0, adjust_plan, |simulation, Roles { third: node, .. }| {
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        let count_wakeups = |simulation: &mut Simulation, readers: &mut [Reader]| {
+            let initial_count = simulation.nodes[node].get_feed_wakeups().0;
+            let mut deadlines = std::collections::BTreeSet::new();
+            for _ in 0..200 {
+                simulation.send_probe(PARTITION);
+                receive_input(simulation, readers, MILLISECOND).unwrap();
+                deadlines.extend(simulation.nodes[node].get_feed_wakeups().1);
+            }
+            simulation.nodes[node].get_feed_wakeups().0 - initial_count + deadlines.len() as u64
+        };
+        let mut readers = [Reader::open(simulation, node, false, create_subscription(0))];
+        let watched_count = count_wakeups(simulation, &mut readers);
+
+        let mut bytes = Vec::new();
+        ClientMessage::Logout.encode(&mut bytes);
+        simulation.network.send(readers[0].endpoint, &bytes, simulation.now);
+        simulation.run_for(2 * SECOND)?;
+        let unwatched_count = count_wakeups(simulation, &mut []);
+
+        assert!(
+            watched_count >= 150 && unwatched_count <= 15,
+            "{watched_count}, {unwatched_count}"
+        );
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
+}
