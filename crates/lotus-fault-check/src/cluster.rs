@@ -1,20 +1,26 @@
-//! A local cluster, controlled through the `lotus` command line.
+//! A cluster on this or other machines, controlled through the `lotus` command line.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::client::Credentials;
+use crate::client::stream::load_tls_config;
+use crate::options::Options;
 use crate::population::{FIRM_COUNT, Population, get_firm};
-use crate::run::Options;
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Deserialize)]
 pub struct Node {
@@ -27,18 +33,24 @@ pub struct Node {
 }
 
 impl Node {
-    fn fetch_readiness(&self) -> io::Result<bool> {
+    fn fetch_readiness(&self, tls_config: Option<&Arc<ClientConfig>>) -> Result<bool> {
         let timeout = Duration::from_secs(10);
-        let mut stream = TcpStream::connect_timeout(&self.admin_address, timeout)?;
+        let stream = TcpStream::connect_timeout(&self.admin_address, timeout)?;
         stream.set_read_timeout(Some(timeout))?;
         let host = self.admin_address;
-        stream.write_all(
-            format!("GET /ready HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n").as_bytes(),
-        )?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response)?;
-        Ok(response.starts_with("HTTP/1.1 200"))
+        let Some(config) = tls_config else { return request_readiness(stream, host) };
+        let connection = ClientConnection::new(Arc::clone(config), host.ip().into())?;
+        request_readiness(StreamOwned::new(connection, stream), host)
     }
+}
+
+fn request_readiness(mut stream: impl Read + Write, host: SocketAddr) -> Result<bool> {
+    stream.write_all(
+        format!("GET /ready HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n").as_bytes(),
+    )?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    Ok(response.starts_with("HTTP/1.1 200"))
 }
 
 #[derive(Deserialize)]
@@ -57,6 +69,10 @@ struct LoginRow {
 pub struct Cluster {
     binary: PathBuf,
     directory: PathBuf,
+    /// `None` for a local cluster.
+    stop_command: Option<String>,
+    is_stopped: AtomicBool,
+    pub tls_config: Option<Arc<ClientConfig>>,
     pub nodes: Vec<Node>,
     pub partition_count: usize,
     pub logins: Vec<Credentials>,
@@ -67,12 +83,17 @@ impl Cluster {
         let mut cluster = Self {
             binary: options.lotus.clone(),
             directory: run_directory.join("cluster"),
+            stop_command: options.stop_command.clone(),
+            is_stopped: AtomicBool::new(false),
+            tls_config: None,
             nodes: Vec::new(),
             partition_count: 0,
             logins: Vec::new(),
         };
-        let mut command = cluster
-            .create_command(&format!("up --detach --enable-faults --nodes {}", options.nodes));
+        let mut command = cluster.create_command(&match &options.hosts[..] {
+            [] => format!("up --detach --enable-faults --nodes {}", options.nodes),
+            hosts => format!("init --host {}", hosts.join(",")),
+        });
         let instruments = population.symbols.iter().map(|symbol| format!("{symbol:?},0.01,1\n"));
         let firms = (1..=FIRM_COUNT).map(|firm| format!("{firm},Firm {firm}\n"));
         let logins =
@@ -88,8 +109,13 @@ impl Cluster {
         }
         command.args(options.settings.iter().flat_map(|setting| ["--set", setting]));
         capture_output(command)?;
+        if let Some(script) = &options.start_command {
+            cluster.run_script(script)?;
+        }
+        let ca_path = cluster.directory.join("tls/ca.pem");
+        cluster.tls_config = ca_path.exists().then(|| load_tls_config(&ca_path)).transpose()?;
 
-        let status: Status = serde_json::from_slice(&cluster.run_command("status --json")?)?;
+        let status = cluster.wait_for_status()?;
         (cluster.nodes, cluster.partition_count) = (status.nodes, status.partitions.len());
         for row in csv::Reader::from_path(cluster.directory.join("logins.csv"))?.deserialize() {
             let LoginRow { session, secret } = row?;
@@ -97,6 +123,35 @@ impl Cluster {
             cluster.logins.push(Credentials { session, secret });
         }
         Ok(cluster)
+    }
+
+    fn wait_for_status(&self) -> Result<Status> {
+        let start = Instant::now();
+        loop {
+            match self.run_command("status --json") {
+                Err(_) if start.elapsed() < START_TIMEOUT => {
+                    std::thread::sleep(Duration::from_millis(200))
+                }
+                result => return Ok(serde_json::from_slice(&result?)?),
+            }
+        }
+    }
+
+    fn run_script(&self, script: &str) -> Result<()> {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).env("LOTUS_DIR", &self.directory).stdin(Stdio::null());
+        let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
+        ensure!(status.success(), "{command:?} failed ({status})");
+        Ok(())
+    }
+
+    /// Stops the nodes, unless that has been tried. Their data is then in the local directory.
+    pub fn stop_nodes(&self) -> Result<()> {
+        match &self.stop_command {
+            _ if self.is_stopped.swap(true, SeqCst) => Ok(()),
+            Some(script) => self.run_script(script),
+            None => self.run_command("down").map(drop),
+        }
     }
 
     /// `arguments` are separated by spaces.
@@ -111,7 +166,9 @@ impl Cluster {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.nodes.iter().all(|node| node.fetch_readiness().unwrap_or(false))
+        self.nodes
+            .iter()
+            .all(|node| node.fetch_readiness(self.tls_config.as_ref()).unwrap_or(false))
     }
 
     pub fn list_addresses(&self, get_address: impl Fn(&Node) -> SocketAddr) -> Vec<SocketAddr> {
@@ -122,7 +179,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if self.directory.exists()
-            && let Err(error) = self.run_command("down")
+            && let Err(error) = self.stop_nodes()
         {
             eprintln!("{error:#}");
         }

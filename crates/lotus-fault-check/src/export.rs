@@ -114,9 +114,14 @@ fn parse_request(symbol: Symbol, fields: [&[u8]; 15]) -> Option<JournalRow> {
         ),
         b"cancel" => (0, Action::Cancel { order_id: order_id? }),
         b"mass_cancel" => (0, Action::MassCancel),
+        b"engage_kill_switch" => (0, Action::KillSwitch { is_engaged: true }),
+        b"release_kill_switch" => (0, Action::KillSwitch { is_engaged: false }),
         _ => return None,
     };
-    let side = if action == Action::MassCancel { Side::Buy } else { Side::parse_letter(side)? };
+    let side = match action {
+        Action::MassCancel | Action::KillSwitch { .. } => Side::Buy,
+        _ => Side::parse_letter(side)?,
+    };
     let (sequence, timestamp) = parse_number(sequence).zip(parse_number(time)).unwrap_or_default();
     Some(JournalRow::Request {
         session,

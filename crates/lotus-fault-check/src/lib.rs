@@ -12,6 +12,8 @@ mod client;
 mod cluster;
 mod export;
 mod faults;
+mod halts;
+mod options;
 mod pipeline;
 mod population;
 pub mod record;
@@ -20,5 +22,6 @@ mod summary;
 mod workload;
 
 pub use faults::FaultKind;
-pub use run::{Options, run_check};
+pub use options::Options;
+pub use run::run_check;
 pub use summary::Summary;

@@ -7,11 +7,14 @@ use rand_pcg::Pcg64;
 use crate::record::Symbol;
 
 pub const FIRM_COUNT: u32 = 41;
+/// The firm whose drop copy is read. Its session [`KILL_SWITCH_SESSION`] operates its kill switch.
+pub const MONITORED_FIRM: u32 = get_firm(KILL_SWITCH_SESSION);
+pub const KILL_SWITCH_SESSION: u32 = 1;
 pub const ZONE_COUNT: usize = 3;
 const BUSY_SHARE: f64 = 0.8;
 const QUIET_SESSIONS_PER_BUSY_SESSION: u32 = 10;
 
-pub fn get_firm(session: u32) -> u32 {
+pub const fn get_firm(session: u32) -> u32 {
     session % FIRM_COUNT + 1
 }
 
@@ -67,6 +70,11 @@ impl Population {
                 self.rate * weight / self.symbol_weights.total_weight();
         }
         rates
+    }
+
+    /// Returns the instruments that the operator halts and reopens in turn.
+    pub fn get_auction_symbols(&self) -> &[Symbol] {
+        &self.symbols[1..4]
     }
 
     pub fn choose_symbol(&self, random: &mut Pcg64) -> Symbol {

@@ -35,7 +35,18 @@ impl Symbol {
         Some(Self(bytes))
     }
 
+    pub(crate) fn create_wildcard(partition: usize) -> Self {
+        Self::parse(format!("*{partition}").as_bytes()).expect("partition has at most four digits")
+    }
+
+    pub fn is_wildcard(self) -> bool {
+        self.0[0] == b'*'
+    }
+
     pub(crate) fn get_partition(self, partition_count: usize) -> usize {
+        if self.is_wildcard() {
+            return format!("{self:?}")[1..].parse().unwrap_or(0) % partition_count;
+        }
         let hash = self.0.iter().fold(0xCBF2_9CE4_8422_2325_u64, |hash, &byte| {
             (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3)
         });
@@ -68,11 +79,15 @@ define_enumeration!(TimeInForce { Day = 1, ImmediateOrCancel = 2, FillOrKill = 3
 define_enumeration!(SelfTradePrevention {
     Default = 0, Off = 1, CancelIncoming = 2, CancelResting = 3, CancelBoth = 4
 });
-// The workload gives no cause for the other values of these two, so they are protocol errors.
-define_enumeration!(Liquidity { Maker = 1, Taker = 2 });
+// The workload gives no cause for the other values of these, so they are protocol errors.
+define_enumeration!(Liquidity { Maker = 1, Taker = 2, Auction = 3 });
 define_enumeration!(CancelReason {
-    Requested = 1, Unfilled = 2, SelfTrade = 4, MassCancel = 32, Disconnected = 33
+    Requested = 1, Unfilled = 2, SelfTrade = 4, MassCancel = 32, Disconnected = 33, KillSwitch = 34
 });
+define_enumeration!(RejectReason {
+    UnknownOrder = 3, Halted = 6, AuctionInProgress = 14, KillSwitch = 32
+});
+define_enumeration!(TradingPhase { Continuous = 4, Halted = 6, ReopeningAuction = 7 });
 
 impl Side {
     pub(crate) fn parse_letter(text: &[u8]) -> Option<Self> {
@@ -120,6 +135,10 @@ pub enum Action {
     },
     /// Both sides of the session's orders in one instrument.
     MassCancel,
+    /// The firm's own switch, in the partition of a wildcard symbol.
+    KillSwitch {
+        is_engaged: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -165,8 +184,9 @@ pub enum ReportBody {
         totals: Totals,
         liquidity: Liquidity,
     },
-    /// The reason is `UnknownOrder`; the workload gives no cause for another.
-    Rejected,
+    Rejected {
+        reason: RejectReason,
+    },
     MassCanceled {
         count: u64,
     },
@@ -232,6 +252,10 @@ pub enum FeedBody {
     Replaced { reference: u64, price: u64, quantity: u64 },
     Deleted { reference: u64 },
     Unchanged,
+    PhaseChanged { phase: TradingPhase },
+    Imbalance { price: u64, paired_quantity: u64, buy_surplus: i64 },
+    AuctionExecuted { reference: u64, price: u64, quantity: u64, side: Side },
+    Uncrossed { price: u64, quantity: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -241,6 +265,23 @@ pub struct FeedMessage {
     pub symbol: Symbol,
     pub sequence: u64,
     pub body: FeedBody,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DropCopy {
+    pub number: u64,
+    pub session: u32,
+    pub header: ReportHeader,
+    pub report: Report,
+}
+
+/// Evidence that an instrument was in `phase` at some time in a range.
+#[derive(Clone, Copy, Debug)]
+pub struct PhaseObservation {
+    pub symbol: Symbol,
+    pub phase: TradingPhase,
+    pub start_time: u64,
+    pub end_time: u64,
 }
 
 /// One subscriber's copy of a channel, from number 1.
@@ -303,6 +344,9 @@ pub enum Record {
         next_number: u64,
         orders: Vec<(u64, DisplayedOrder)>,
     },
+    DropCopy(DropCopy),
+    /// An operator's command has succeeded.
+    Phase(PhaseObservation),
     Journal(JournalRow),
     /// From `time`, the gap between acknowledgements is limited or not.
     GapLimit {

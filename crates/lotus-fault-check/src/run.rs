@@ -1,9 +1,8 @@
 //! The steps of a run: start, load with faults, replays, and the comparison with the journal.
 
-use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Sender, TryRecvError, channel};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
@@ -14,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 
 use crate::check::Rule;
-use crate::client::feed::FeedSubscriber;
+use crate::client::feed::{FeedSubscriber, Subscription};
 use crate::client::fix::FixSession;
 use crate::client::itch::ItchSubscriber;
 use crate::client::native::NativeSession;
@@ -22,8 +21,12 @@ use crate::client::{Connection, Phase, Shared, run_event_loop};
 use crate::cluster::Cluster;
 use crate::export::{export_requests, export_trades};
 use crate::faults::FaultKind;
+use crate::halts::halt_and_reopen;
+use crate::options::Options;
 use crate::pipeline::{Condition, Recorder, start_checkers};
-use crate::population::{Population, ZONE_COUNT, is_fix_session, is_pinned_session};
+use crate::population::{
+    KILL_SWITCH_SESSION, Population, ZONE_COUNT, is_fix_session, is_pinned_session,
+};
 use crate::record::{FeedStream, MILLISECOND, Record, SECOND, compute_hash, read_clock};
 use crate::summary::Summary;
 use crate::workload::Workload;
@@ -34,43 +37,6 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(120);
 const REQUESTS_PER_SECOND_AND_THREAD: u32 = 25_000;
 /// At a low rate, the gap limit of a partition is at least the mean time of this many requests.
 const MIN_GAP_REQUEST_COUNT: f64 = 80.0;
-
-/// Checks the venue's promises on a new local cluster, under load and random faults.
-#[derive(clap::Parser)]
-#[command(name = "fault-check", args_override_self = true)]
-pub struct Options {
-    /// Duration of the load, which continues until the last fault has ended
-    #[arg(long, default_value = "2", value_name = "M", value_parser = parse_minutes)]
-    minutes: Duration,
-    /// Seed of the requests and faults [default: from the clock]
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// Requests per second
-    #[arg(long, default_value_t = 120_000, value_name = "R", value_parser = clap::value_parser!(u32).range(100..=2_000_000))]
-    rate: u32,
-    /// Number of nodes, in three zones
-    #[arg(long, default_value_t = 6, value_name = "N", value_parser = clap::value_parser!(u32).range(3..))]
-    pub(crate) nodes: u32,
-    /// Change a setting of the cluster; repeatable
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    pub(crate) settings: Vec<String>,
-    /// The binary to check [default in scripts/fault-check: a release build of this checkout]
-    #[arg(long, value_name = "BINARY")]
-    pub(crate) lotus: PathBuf,
-    /// Inject only these kinds of fault, each at least once [default: all, while time remains]
-    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
-    faults: Vec<FaultKind>,
-    /// Longest time in which a partition with a quorum may accept no order
-    #[arg(long, default_value_t = 1000, value_name = "MS")]
-    max_gap_ms: u32,
-    /// Keeps every record in [`Summary::recordings`], so memory grows with the run.
-    #[arg(skip)]
-    pub retains_records: bool,
-}
-
-fn parse_minutes(text: &str) -> Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse::<f64>()? * 60.0)?)
-}
 
 /// Runs the check, until it ends or `is_interrupted` is set. An error means that it could not
 /// start; any later failure is a violation in the summary, and keeps the cluster's files.
@@ -94,6 +60,8 @@ pub fn run_check(options: &Options, is_interrupted: &AtomicBool) -> Result<Summa
     let shared = &Shared {
         population,
         start_time: read_clock(),
+        tls_config: cluster.tls_config.clone(),
+        clock_tolerance: u64::from(options.clock_tolerance_ms) * MILLISECOND,
         order_deadline,
         started_session_count,
         login_count,
@@ -124,6 +92,10 @@ pub fn run_check(options: &Options, is_interrupted: &AtomicBool) -> Result<Summa
         summary.recordings.push(recording);
     }
     record_operation(&mut summary, result.context("the run is incomplete"));
+    if let Some(path) = &options.timeline {
+        let result = std::fs::write(path, summary.format_timeline());
+        record_operation(&mut summary, result.with_context(|| format!("cannot write {path:?}")));
+    }
     if summary.findings.has_violations() && !is_interrupted.load(SeqCst) {
         summary.kept_directory = Some(directory.keep());
     }
@@ -172,8 +144,9 @@ impl Run<'_, '_> {
         })?;
 
         let (load_start, start_ticks) = (Instant::now(), read_cpu_times()?);
+        log_progress("starting the load");
         self.set_phase(Phase::Load);
-        let result = self.inject_faults();
+        let result = self.inject_faults_and_halts();
         self.set_gap_limit(false);
         self.set_phase(Phase::Idle);
         let (load_end, end_ticks) = (Instant::now(), read_cpu_times()?);
@@ -182,6 +155,7 @@ impl Run<'_, '_> {
             (end_ticks.0 - start_ticks.0) as f64 / (end_ticks.1 - start_ticks.1) as f64;
         result?;
 
+        self.wait_until("every node is ready", || self.cluster.is_ready())?;
         self.wait_for_checkers("every request has an outcome", |checker| {
             checker.has_all_outcomes()
         })?;
@@ -196,6 +170,26 @@ impl Run<'_, '_> {
         self.check_journal()?;
         self.summary.audit_duration = load_end.elapsed();
         Ok(())
+    }
+
+    fn inject_faults_and_halts(&mut self) -> Result<()> {
+        let (cluster, shared, is_interrupted) = (self.cluster, self.shared, self.is_interrupted);
+        let mut recorder = self.recorder.clone();
+        let (stop_sender, stop_receiver) = channel::<()>();
+        let halt_thread = self.scope.spawn(move || {
+            let symbols = shared.population.get_auction_symbols().iter().cycle();
+            for &symbol in
+                symbols.take_while(|_| stop_receiver.try_recv() == Err(TryRecvError::Empty))
+            {
+                halt_and_reopen(cluster, symbol, shared.clock_tolerance, &mut recorder, || {
+                    is_interrupted.load(SeqCst)
+                });
+            }
+        });
+        let result = self.inject_faults();
+        drop(stop_sender);
+        halt_thread.join().expect("the halts panicked");
+        result
     }
 
     /// Injects each kind of fault once, in random order, and repeats that.
@@ -214,6 +208,9 @@ impl Run<'_, '_> {
                 && selected_kinds.iter().all(|kind| self.summary.fault_counts.contains_key(kind))
             {
                 return Ok(());
+            }
+            if !self.options.hosts.is_empty() {
+                continue;
             }
             if remaining_kinds.is_empty() {
                 remaining_kinds = kinds.to_vec();
@@ -243,7 +240,7 @@ impl Run<'_, '_> {
     fn check_journal(&mut self) -> Result<()> {
         log_progress("verifying and exporting the journal");
         let cluster = self.cluster;
-        cluster.run_command("down")?;
+        cluster.stop_nodes()?;
         let exports = [export_requests, export_trades].map(|export| {
             let recorder = self.recorder.clone();
             self.scope.spawn(move || export(cluster, recorder))
@@ -283,8 +280,9 @@ impl Run<'_, '_> {
     }
 
     fn create_live_subscribers(&self) -> Vec<Connection> {
-        let mut connections = self.create_feed_subscribers(Some(FeedStream::Live));
-        connections.extend(self.create_feed_subscribers(Some(FeedStream::Pinned)));
+        let mut connections = self.create_feed_subscribers(Subscription::Feed(FeedStream::Live));
+        connections.extend(self.create_feed_subscribers(Subscription::Feed(FeedStream::Pinned)));
+        connections.extend(self.create_feed_subscribers(Subscription::DropCopy));
         for (partition, &credentials) in
             (0..self.cluster.partition_count).zip(self.cluster.logins.iter().cycle())
         {
@@ -301,22 +299,26 @@ impl Run<'_, '_> {
 
     /// Returns a replay of each channel from each zone, and a snapshot of each.
     fn create_final_subscribers(&self) -> Vec<Connection> {
-        let streams = (0..ZONE_COUNT).map(|zone| Some(FeedStream::Replay { zone })).chain([None]);
-        streams.flat_map(|stream| self.create_feed_subscribers(stream)).collect()
+        let replays = (0..ZONE_COUNT).map(|zone| Subscription::Feed(FeedStream::Replay { zone }));
+        let subscriptions = replays.chain([Subscription::Snapshot]);
+        subscriptions.flat_map(|subscription| self.create_feed_subscribers(subscription)).collect()
     }
 
-    fn create_feed_subscribers(&self, stream: Option<FeedStream>) -> Vec<Connection> {
+    fn create_feed_subscribers(&self, subscription: Subscription) -> Vec<Connection> {
         let nodes = self.cluster.nodes.iter();
-        let nodes = nodes.filter(
-            |node| !matches!(stream, Some(FeedStream::Replay { zone }) if zone != node.zone),
-        );
+        let nodes = nodes.filter(|node| match subscription {
+            Subscription::Feed(FeedStream::Replay { zone }) => zone == node.zone,
+            _ => true,
+        });
         let addresses: Vec<_> = nodes.map(|node| node.feed_address).collect();
-        let is_pinned = stream != Some(FeedStream::Live);
-        let channels = (0..self.cluster.partition_count).zip(self.cluster.logins.iter().cycle());
+        let logins = self.cluster.logins.iter().filter(|login| {
+            subscription != Subscription::DropCopy || login.session == KILL_SWITCH_SESSION
+        });
+        let channels = (0..self.cluster.partition_count).zip(logins.cycle());
         let connections = channels.map(|(partition, &credentials)| {
-            let protocol = FeedSubscriber::new(credentials, partition, stream);
-            let index = compute_hash((partition, stream)) as usize % addresses.len();
-            Connection::new(protocol, addresses.clone(), index, is_pinned)
+            let protocol = FeedSubscriber::new(credentials, partition, subscription);
+            let index = compute_hash((partition, subscription)) as usize % addresses.len();
+            Connection::new(protocol, addresses.clone(), index, subscription.is_pinned())
         });
         connections.collect()
     }

@@ -25,6 +25,24 @@ pub struct Summary {
     pub(crate) steal_share: f64,
 }
 
+impl Summary {
+    /// Returns CSV with one row for each second of the load.
+    pub(crate) fn format_timeline(&self) -> String {
+        let mut text = String::from("unix_time,requests,refused,mean_wait_ms,longest_gap_ms\n");
+        for (time, second) in &self.findings.seconds {
+            let mean_wait = second.total_wait / second.request_count.max(1);
+            text += &format!(
+                "{time},{},{},{:.2},{}\n",
+                second.request_count,
+                second.refusal_count,
+                mean_wait as f64 / MILLISECOND as f64,
+                second.longest_gap / MILLISECOND,
+            );
+        }
+        text
+    }
+}
+
 fn join_counts<Name: fmt::Display>(
     counts: impl IntoIterator<Item = (Name, impl fmt::Display)>,
 ) -> String {
@@ -49,8 +67,9 @@ impl fmt::Display for Summary {
         let faults =
             join_counts(self.fault_counts.iter().map(|(kind, count)| (format!("{kind:?}"), count)));
         let [counters, refusals] = [&findings.counters, &findings.refusals].map(join_counts);
+        let longest_gap = findings.seconds.values().map(|second| second.longest_gap).max();
         let [limited_gap, gap, wait] =
-            [findings.longest_limited_gap, findings.longest_gap, findings.longest_outcome_wait]
+            [findings.longest_limited_gap, longest_gap.unwrap_or(0), findings.longest_outcome_wait]
                 .map(|time| time / MILLISECOND);
         writeln!(
             formatter,

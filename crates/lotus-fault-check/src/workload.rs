@@ -9,14 +9,15 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::population::{Population, is_fix_session};
+use crate::population::{KILL_SWITCH_SESSION, Population, is_fix_session};
 use crate::record::{
     Action, MILLISECOND, NewOrder, Report, ReportBody, Request, SECOND, SelfTradePrevention, Side,
     Symbol, TimeInForce, compute_hash,
 };
 
 const MIDDLE_PRICE: i64 = 1_000_000;
-const TICK_SIZE: i64 = 100;
+pub const TICK_SIZE: i64 = 100;
+const KILL_SWITCH_REQUESTS_PER_SECOND: f64 = 10.0;
 
 #[derive(Clone, Copy)]
 struct LiveOrder {
@@ -89,7 +90,9 @@ impl Workload {
         }
         let mut request = match self.early_cancels.pop_front_if(|(due, _)| *due <= elapsed) {
             Some((_, cancel)) => cancel,
-            None if self.next_arrival? <= load_time => self.choose_request(population),
+            None if self.next_arrival? <= load_time => {
+                self.choose_request(population, partition_count)
+            }
             None => return None,
         };
         self.advance_schedule(load_time);
@@ -114,7 +117,14 @@ impl Workload {
         *self.next_arrival.get_or_insert(load_time) += interval;
     }
 
-    fn choose_request(&mut self, population: &Population) -> Request {
+    fn choose_request(&mut self, population: &Population, partition_count: usize) -> Request {
+        if self.session == KILL_SWITCH_SESSION
+            && self.random.random_bool((KILL_SWITCH_REQUESTS_PER_SECOND / self.rate).min(0.1))
+        {
+            let symbol = Symbol::create_wildcard(self.random.random_range(0..partition_count));
+            let action = Action::KillSwitch { is_engaged: self.random.random_bool(0.2) };
+            return Request { id: 0, symbol, side: Side::Buy, action };
+        }
         // Each session holds about half a second of its traffic in resting orders.
         let is_full = self.live_orders.len() as f64 > (self.rate / 2.0).max(20.0);
         if self.random.random_bool(if is_full { 0.55 } else { 0.35 })
@@ -135,10 +145,11 @@ impl Workload {
             return Request { id: 0, symbol, side: Side::Buy, action: Action::MassCancel };
         }
         let side = if self.random.random() { Side::Buy } else { Side::Sell };
-        Request { id: 0, symbol, side, action: Action::New(self.choose_order(side)) }
+        let has_auctions = population.get_auction_symbols().contains(&symbol);
+        Request { id: 0, symbol, side, action: Action::New(self.choose_order(side, has_auctions)) }
     }
 
-    fn choose_order(&mut self, side: Side) -> NewOrder {
+    fn choose_order(&mut self, side: Side, has_auctions: bool) -> NewOrder {
         use SelfTradePrevention::{CancelBoth, CancelIncoming, CancelResting, Off};
         let mut order = NewOrder {
             price: Some(self.choose_price(side)),
@@ -159,6 +170,9 @@ impl Workload {
             8..10 => (order.price, order.is_post_only) = (Some(self.choose_stub_price(side)), true),
             10..13 => (order.display_quantity, order.quantity) = (100, order.quantity + 200),
             13..18 => order.time_in_force = TimeInForce::GoodTillCancel,
+            18..43 if has_auctions => {
+                order.price = Some(get_price(side, self.random.random_range(-12..0)))
+            }
             _ => {}
         }
         if !is_fix_session(self.session) && self.random.random_bool(0.3) {

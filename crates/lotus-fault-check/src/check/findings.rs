@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::record::SECOND;
+
 const MAX_EXAMPLE_COUNT: usize = 4;
 
 macro_rules! define_rules {
@@ -24,6 +26,8 @@ define_rules! {
     Matching: "P2", "a price-time book reproduces each feed message";
     NativeReports: "P2", "that book reproduces each native report, once";
     Snapshot: "P2", "the final snapshot equals the book built from the feed";
+    Auction: "Auctions", "that book reproduces each indicative price and uncross";
+    Halt: "Halts", "halts reach the feed, and the phase explains each order's outcome";
     Gap: "P3, F3", "under one fault, each partition accepts orders within the limit";
     Deadline: "P4", "no order is sequenced after its deadline or expiry";
     Refusal: "P4", "a refused or voided request has no effect";
@@ -33,6 +37,8 @@ define_rules! {
     Outcome: "Sessions", "each request has exactly one outcome";
     ReportReplay: "Sessions", "reports are gap-free, in order, and identical when replayed";
     CancelCause: "Sessions", "each cancel by the venue has a cause";
+    KillSwitch: "Protection", "a kill switch cancels every order, and admits none until released";
+    DropCopy: "Protection", "the drop copy has exactly the firm's reports, without a gap";
     FixReports: "FIX", "each fill and acknowledgement arrives under exactly one ExecID";
     FixResend: "FIX", "a repeated ExecID is flagged and has the same content";
     Itch: "ITCH", "ITCH makes the same changes to the book as the native feed";
@@ -51,6 +57,17 @@ pub struct Tally {
     pub examples: Vec<String>,
 }
 
+/// What members experienced in one second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SecondTally {
+    /// The requests that were sent in this second and have an outcome.
+    pub request_count: u64,
+    pub refusal_count: u64,
+    pub total_wait: u64,
+    /// The longest gap between a partition's acceptances that started in this second.
+    pub longest_gap: u64,
+}
+
 /// The results of one or more partitions.
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -58,7 +75,8 @@ pub struct Findings {
     pub(crate) counters: BTreeMap<&'static str, u64>,
     pub(crate) refusals: BTreeMap<&'static str, u64>,
     pub(crate) longest_limited_gap: u64,
-    pub(crate) longest_gap: u64,
+    /// By Unix time in seconds.
+    pub(crate) seconds: BTreeMap<u64, SecondTally>,
     pub(crate) longest_outcome_wait: u64,
 }
 
@@ -103,6 +121,10 @@ impl Findings {
         *self.counters.entry(name).or_default() += 1;
     }
 
+    pub(crate) fn get_second(&mut self, time: u64) -> &mut SecondTally {
+        self.seconds.entry(time / SECOND).or_default()
+    }
+
     pub(crate) fn merge_partition(&mut self, partition: usize, other: Self) {
         for (tally, other) in self.tallies.iter_mut().zip(other.tallies) {
             tally.check_count += other.check_count;
@@ -119,7 +141,13 @@ impl Findings {
             }
         }
         self.longest_limited_gap = self.longest_limited_gap.max(other.longest_limited_gap);
-        self.longest_gap = self.longest_gap.max(other.longest_gap);
+        for (second, tally) in other.seconds {
+            let total = self.seconds.entry(second).or_default();
+            total.request_count += tally.request_count;
+            total.refusal_count += tally.refusal_count;
+            total.total_wait += tally.total_wait;
+            total.longest_gap = total.longest_gap.max(tally.longest_gap);
+        }
         self.longest_outcome_wait = self.longest_outcome_wait.max(other.longest_outcome_wait);
     }
 }

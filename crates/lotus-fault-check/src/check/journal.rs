@@ -1,5 +1,7 @@
 //! Compares the exported journal with the rows that the reports imply, through digests.
 
+use std::hash::Hash;
+
 use foldhash::HashMap;
 
 use super::{Findings, Rule};
@@ -9,10 +11,17 @@ use crate::record::{Action, JournalRow, Symbol, compute_hash};
 const BUCKET_SIZE: u64 = 4096;
 
 /// Independent of the order of the rows, each of which includes its sequence.
-#[derive(Default, PartialEq)]
-struct Digest {
+#[derive(Debug, Default, PartialEq)]
+pub struct Digest {
     row_count: u64,
     hash_sum: u64,
+}
+
+impl Digest {
+    pub fn add_row(&mut self, row: impl Hash) {
+        self.row_count += 1;
+        self.hash_sum = self.hash_sum.wrapping_add(compute_hash(row));
+    }
 }
 
 #[derive(Default)]
@@ -34,7 +43,7 @@ impl JournalDigests {
         let (symbol, kind, sequence) = match &mut row {
             JournalRow::Request { request, sequence, .. } => {
                 // The export has no request ids.
-                if matches!(request.action, Action::Cancel { .. } | Action::MassCancel) {
+                if !matches!(request.action, Action::New(_) | Action::Replace { .. }) {
                     request.id = 0;
                 }
                 (request.symbol, "requests", *sequence)
@@ -42,9 +51,7 @@ impl JournalDigests {
             JournalRow::Trade { symbol, sequence, .. } => (*symbol, "trades", *sequence),
         };
         let key = (symbol, kind, sequence.next_multiple_of(BUCKET_SIZE));
-        let digest = &mut self.buckets.entry(key).or_default()[digest_index];
-        digest.row_count += 1;
-        digest.hash_sum = digest.hash_sum.wrapping_add(compute_hash(row));
+        self.buckets.entry(key).or_default()[digest_index].add_row(row);
     }
 
     pub fn compare_digests(&self, findings: &mut Findings) {

@@ -76,7 +76,8 @@ fn convert_message(message: &FeedMessage) -> Option<BookChange> {
             reference: sequence,
             order: DisplayedOrder { symbol, side, price, quantity },
         },
-        FeedBody::Executed { reference, quantity, .. } => {
+        FeedBody::Executed { reference, quantity, .. }
+        | FeedBody::AuctionExecuted { reference, quantity, .. } => {
             BookChange::Execute { reference, quantity }
         }
         FeedBody::Reduced { reference, canceled_quantity, .. } => {
@@ -86,7 +87,10 @@ fn convert_message(message: &FeedMessage) -> Option<BookChange> {
             BookChange::Replace { reference, new_reference: sequence, price, quantity }
         }
         FeedBody::Deleted { reference } => BookChange::Delete { reference },
-        FeedBody::Unchanged => return None,
+        FeedBody::Unchanged
+        | FeedBody::PhaseChanged { .. }
+        | FeedBody::Imbalance { .. }
+        | FeedBody::Uncrossed { .. } => return None,
     })
 }
 

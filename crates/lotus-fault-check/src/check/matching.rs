@@ -13,7 +13,7 @@ use super::{Findings, Rule};
 use crate::population::is_fix_session;
 use crate::record::{
     Action, CancelReason, FeedBody, FeedMessage, JournalRow, Liquidity, MILLISECOND, Report,
-    ReportBody, ReportHeader, Request, SECOND, Symbol,
+    ReportBody, ReportHeader, Request, SECOND, Side, Symbol, TradingPhase,
 };
 
 /// Allows for the error of the clock offsets between nodes.
@@ -21,7 +21,7 @@ const DEADLINE_TOLERANCE: u64 = MILLISECOND;
 /// How far the feed may be ahead of a report before that counts as missing. This bounds memory.
 const MAX_REPORT_DELAY: u64 = 120 * SECOND;
 
-/// The first delivery of a report that has a sequence.
+/// The first delivery of a report.
 #[derive(Debug)]
 pub struct Delivery {
     pub session: u32,
@@ -31,11 +31,15 @@ pub struct Delivery {
     pub deadline: Option<u64>,
 }
 
-/// The symbol, the sequence, and whether the report is a taker's fill.
+/// The symbol, the sequence, and whether the report is the fill of a taker or an auction's seller.
 type ReportKey = (Symbol, u64, bool);
 
 fn get_key(report: &Report) -> ReportKey {
-    let is_taker = matches!(report.body, ReportBody::Executed { liquidity: Liquidity::Taker, .. });
+    let is_taker = matches!(
+        report.body,
+        ReportBody::Executed { liquidity: Liquidity::Taker, .. }
+            | ReportBody::Executed { liquidity: Liquidity::Auction, side: Side::Sell, .. }
+    );
     (report.symbol, report.sequence, is_taker)
 }
 
@@ -108,21 +112,38 @@ impl MatchingChecker {
         if sequence != expected_sequence {
             return Err((Rule::Sequence, format!("expected sequence {expected_sequence}")));
         }
-        if book.events.is_empty() {
+        let rule = match message.body {
+            FeedBody::PhaseChanged { .. } => Rule::Halt,
+            FeedBody::Imbalance { .. }
+            | FeedBody::AuctionExecuted { .. }
+            | FeedBody::Uncrossed { .. } => Rule::Auction,
+            _ => Rule::Matching,
+        };
+        if book.events.is_empty() && rule != Rule::Matching {
+            let result = match message.body {
+                FeedBody::PhaseChanged { phase } => book.change_phase(phase),
+                FeedBody::Imbalance { .. } => book.publish_imbalance(),
+                _ => book.change_phase(TradingPhase::Continuous),
+            };
+            result.ok_or_else(|| (rule, format!("the phase is {:?}", book.phase)))?;
+        } else if book.events.is_empty() {
             let Some(delivery) = self.deliveries.get(&(symbol, sequence, false)) else {
                 return Ok(false);
             };
+            if !delivery.request.is_none_or(|request| is_allowed(request.action, book.phase)) {
+                return Err((Rule::Halt, format!("{:?} does not allow {delivery:?}", book.phase)));
+            }
             apply_cause(book, delivery)
                 .ok_or_else(|| (Rule::Matching, format!("the book cannot produce {delivery:?}")))?;
         }
         let event = &book.events[0];
         if event.feed_body != message.body {
-            return Err((Rule::Matching, format!("expected {event:?}")));
+            return Err((rule, format!("expected {event:?}")));
         }
         if !event.reports.iter().all(|(_, report)| self.deliveries.contains_key(&get_key(report))) {
             return Ok(false);
         }
-        findings.count_check(Rule::Matching);
+        findings.count_check(rule);
         for &(session, expected) in &event.reports {
             let actual = self.deliveries.remove(&get_key(&expected)).expect("the key is present");
             let is_equal = (actual.session, actual.report) == (session, expected)
@@ -146,7 +167,9 @@ impl MatchingChecker {
                 journal.add_expected(JournalRow::Request { session, request, sequence, timestamp });
             }
         }
-        if let FeedBody::Executed { price, quantity, .. } = message.body {
+        if let FeedBody::Executed { price, quantity, .. }
+        | FeedBody::AuctionExecuted { price, quantity, side: Side::Buy, .. } = message.body
+        {
             let orders =
                 [0, 1].map(|index| (event.reports[index].0, event.reports[index].1.order_id));
             journal.add_expected(JournalRow::Trade { symbol, sequence, price, quantity, orders });
@@ -172,13 +195,23 @@ impl MatchingChecker {
     }
 }
 
+fn is_allowed(action: Action, phase: TradingPhase) -> bool {
+    match (action, phase) {
+        (Action::New(_) | Action::Replace { .. }, TradingPhase::Halted) => false,
+        (Action::New(order), TradingPhase::ReopeningAuction) => order.can_rest(),
+        _ => true,
+    }
+}
+
 /// Applies the command whose first report is `delivery`. The session checker has verified the
 /// order id of a cancel, and the reason of a cancel by the venue.
 fn apply_cause(book: &mut Book, delivery: &Delivery) -> Option<()> {
-    use CancelReason::{Disconnected, MassCancel, Requested};
+    use CancelReason::{Disconnected, KillSwitch, MassCancel, Requested};
     let Delivery { session, report, .. } = *delivery;
     let Some(Request { id, side, action, .. }) = delivery.request else {
-        let ReportBody::Canceled { reason: reason @ (MassCancel | Disconnected), .. } = report.body
+        let ReportBody::Canceled {
+            reason: reason @ (MassCancel | Disconnected | KillSwitch), ..
+        } = report.body
         else {
             return None;
         };
@@ -193,6 +226,6 @@ fn apply_cause(book: &mut Book, delivery: &Delivery) -> Option<()> {
         Action::Replace { order_id, price, quantity } => {
             book.replace_order(session, order_id, id, price, quantity)
         }
-        Action::MassCancel => None,
+        Action::MassCancel | Action::KillSwitch { .. } => None,
     }
 }

@@ -2,9 +2,11 @@
 
 mod book;
 mod findings;
+mod firm;
 mod journal;
 mod market_data;
 mod matching;
+mod phases;
 mod session;
 
 use std::hash::Hash;
@@ -12,11 +14,16 @@ use std::hash::Hash;
 use foldhash::HashMap;
 
 pub use self::findings::{Findings, Rule, Tally};
+use self::firm::FirmChecker;
 use self::journal::JournalDigests;
 use self::market_data::MarketDataChecker;
-use self::matching::MatchingChecker;
+use self::matching::{Delivery, MatchingChecker};
+use self::phases::PhaseChecker;
 use self::session::SessionChecker;
-use crate::record::{FeedStream, MILLISECOND, Record, ReportBody, compute_hash};
+use crate::record::{
+    Action, FeedBody, FeedStream, MILLISECOND, PhaseObservation, Record, RejectReason, ReportBody,
+    ReportHeader, Request, SessionEvent, TradingPhase, compute_hash,
+};
 
 /// A login asks again for at most this many of a partition's reports, or for all of them.
 pub(crate) const MAX_REWIND_COUNT: u64 = 16;
@@ -40,6 +47,8 @@ pub struct PartitionChecker {
     sessions: HashMap<u32, SessionChecker>,
     matching: MatchingChecker,
     market_data: MarketDataChecker,
+    firm: FirmChecker,
+    phases: PhaseChecker,
     journal: JournalDigests,
     findings: Findings,
     max_gap: u64,
@@ -62,26 +71,25 @@ impl PartitionChecker {
         }
         match record {
             Record::Session { session, time, event } => {
+                if let SessionEvent::Sent { request, .. } = event
+                    && let Request { id, action: Action::KillSwitch { is_engaged }, .. } = request
+                {
+                    self.firm.add_kill_switch_request(id, is_engaged, findings);
+                }
                 let checker =
                     self.sessions.entry(session).or_insert_with(|| SessionChecker::new(session));
-                let Some(delivery) = checker.check_event(time, event, &mut self.journal, findings)
-                else {
-                    return;
-                };
-                let is_acceptance = matches!(delivery.report.body, ReportBody::Accepted { .. });
-                self.matching.add_delivery(delivery, findings);
-                self.matching.compare_events(&mut self.journal, findings);
-                if is_acceptance {
-                    let previous_time = self.last_acceptance_time.unwrap_or(time);
-                    findings.longest_gap =
-                        findings.longest_gap.max(time.saturating_sub(previous_time));
-                    self.last_acceptance_time = Some(previous_time.max(time));
-                    self.end_limited_gap(time);
+                if let Some(delivery) =
+                    checker.check_event(time, event, &mut self.journal, findings)
+                {
+                    self.check_delivery(time, delivery);
                 }
             }
             Record::Feed { stream, message } => {
                 self.market_data.add_message(stream, &message, findings);
                 if stream == FeedStream::Live {
+                    if let FeedBody::PhaseChanged { phase } = message.body {
+                        self.phases.add_change(message.symbol, message.timestamp, phase);
+                    }
                     self.matching.add_message(message, findings);
                     self.matching.compare_events(&mut self.journal, findings);
                 }
@@ -92,6 +100,8 @@ impl PartitionChecker {
             Record::Snapshot { next_number, orders } => {
                 self.market_data.set_snapshot(next_number, orders)
             }
+            Record::DropCopy(copy) => self.firm.add_copy(copy, findings),
+            Record::Phase(observation) => self.phases.add_observation(observation),
             Record::Journal(row) => {
                 findings.count_check(Rule::Journal);
                 self.journal.add_exported(row);
@@ -103,6 +113,39 @@ impl PartitionChecker {
             Record::ProtocolError(description) => {
                 findings.add_violation(Rule::Protocol, description)
             }
+        }
+    }
+
+    fn check_delivery(&mut self, time: u64, delivery: Delivery) {
+        let Delivery { session, header, report, .. } = delivery;
+        self.firm.add_report(session, header, &report);
+        if report.sequence != 0 {
+            self.matching.add_delivery(delivery, &mut self.findings);
+            self.matching.compare_events(&mut self.journal, &mut self.findings);
+        }
+        match (report.body, header) {
+            (ReportBody::Accepted { .. }, _) => {
+                let previous_time = self.last_acceptance_time.unwrap_or(time);
+                let second = self.findings.get_second(previous_time);
+                second.longest_gap = second.longest_gap.max(time.saturating_sub(previous_time));
+                self.last_acceptance_time = Some(previous_time.max(time));
+                self.end_limited_gap(time);
+            }
+            (ReportBody::Rejected { reason }, ReportHeader::Native { timestamp, .. }) => {
+                let phase = match reason {
+                    RejectReason::Halted => TradingPhase::Halted,
+                    RejectReason::AuctionInProgress => TradingPhase::ReopeningAuction,
+                    RejectReason::UnknownOrder | RejectReason::KillSwitch => return,
+                };
+                let (symbol, start_time, end_time) = (report.symbol, timestamp, timestamp);
+                self.phases.add_observation(PhaseObservation {
+                    symbol,
+                    phase,
+                    start_time,
+                    end_time,
+                });
+            }
+            _ => {}
         }
     }
 
@@ -129,7 +172,12 @@ impl PartitionChecker {
 
     fn list_missing(&self) -> Vec<(Rule, String)> {
         let missing = self.sessions.values().filter_map(SessionChecker::find_missing);
-        missing.chain(self.matching.find_missing()).chain(self.market_data.find_missing()).collect()
+        let others = [
+            self.matching.find_missing(),
+            self.market_data.find_missing(),
+            self.firm.find_missing(),
+        ];
+        missing.chain(others.into_iter().flatten()).collect()
     }
 
     /// Ends the recording. Whatever is still missing is a violation.
@@ -138,6 +186,7 @@ impl PartitionChecker {
             self.findings.add_violation(rule, description);
         }
         self.market_data.compare_copies(&mut self.findings);
+        self.phases.check_observations(&mut self.findings);
         // Otherwise the expected rows are incomplete, for a cause that is already a violation.
         if !self.matching.has_diverged && self.matching.find_missing().is_none() {
             self.journal.compare_digests(&mut self.findings);

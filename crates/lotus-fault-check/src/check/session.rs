@@ -9,10 +9,10 @@ use foldhash::{HashMap, HashSet};
 use super::journal::JournalDigests;
 use super::matching::Delivery;
 use super::{Findings, HashChain, MAX_REWIND_COUNT, Rule};
-use crate::population::{has_cancel_on_disconnect, is_fix_session};
+use crate::population::{MONITORED_FIRM, get_firm, has_cancel_on_disconnect, is_fix_session};
 use crate::record::{
-    Action, CancelReason, JournalRow, MILLISECOND, Report, ReportBody, ReportHeader, Request,
-    SECOND, SessionEvent, Symbol, compute_hash,
+    Action, CancelReason, JournalRow, MILLISECOND, RejectReason, Report, ReportBody, ReportHeader,
+    Request, SECOND, SessionEvent, Symbol, compute_hash,
 };
 
 /// The default `disconnect_grace_period`.
@@ -83,7 +83,7 @@ impl SessionChecker {
         Self { session, ..Self::default() }
     }
 
-    /// Returns the report in `event` if it is new and has a sequence.
+    /// Returns the report in `event` if it is new.
     pub fn check_event(
         &mut self,
         time: u64,
@@ -240,7 +240,10 @@ impl SessionChecker {
                 self.session
             )
         });
-        let wait = time.saturating_sub(entry.as_ref()?.send_time);
+        let send_time = entry.as_ref()?.send_time;
+        let (wait, second) = (time.saturating_sub(send_time), findings.get_second(send_time));
+        second.request_count += 1;
+        second.total_wait += wait;
         findings.longest_outcome_wait = findings.longest_outcome_wait.max(wait);
         entry
     }
@@ -252,7 +255,8 @@ impl SessionChecker {
         reason: &'static str,
         findings: &mut Findings,
     ) {
-        if self.take_outstanding(time, request_id, findings).is_some() {
+        if let Some(entry) = self.take_outstanding(time, request_id, findings) {
+            findings.get_second(entry.send_time).refusal_count += 1;
             self.refused_ids.insert(request_id, ());
             findings.count_check(Rule::Refusal);
             *findings.refusals.entry(reason).or_default() += 1;
@@ -307,17 +311,25 @@ impl SessionChecker {
                     describe("no grace period has expired")
                 });
             }
-            ReportBody::MassCanceled { count } => {
+            // The firm checker verifies these, and the count of a kill switch.
+            ReportBody::Canceled { reason: CancelReason::KillSwitch, .. }
+            | ReportBody::Rejected { reason: RejectReason::KillSwitch } => {
+                findings.check_rule(Rule::KillSwitch, get_firm(session) == MONITORED_FIRM, || {
+                    describe("this firm has engaged no kill switch")
+                });
+            }
+            ReportBody::MassCanceled { count } if !report.symbol.is_wildcard() => {
                 let is_equal = count == take(&mut self.mass_canceled_count);
                 findings.check_rule(Rule::CancelCause, is_equal, || describe("the count is wrong"));
             }
             _ => {}
         }
-        (report.sequence != 0).then_some(delivery)
+        Some(delivery)
     }
 
     /// Checks that `report` is a possible outcome of `entry`, given the session's earlier reports.
     fn check_outcome(&mut self, entry: &Outstanding, report: &Report, findings: &mut Findings) {
+        use RejectReason::{AuctionInProgress, Halted, KillSwitch, UnknownOrder};
         use ReportBody::{Accepted, Canceled, MassCanceled, Rejected, Replaced};
         let (session, Request { id, symbol, action, .. }) = (self.session, entry.request);
         let describe = || format!("session {session}: {entry:?} got {report:?}");
@@ -328,7 +340,14 @@ impl SessionChecker {
             }
             (Action::New(_), Accepted { .. }) => "accepted",
             (Action::Replace { .. }, Replaced { .. } | Canceled { .. }) => "replaced",
-            (Action::Replace { order_id, .. }, Rejected) => {
+            (Action::New(_) | Action::Replace { .. }, Rejected { reason: Halted | KillSwitch }) => {
+                "rejected"
+            }
+            (Action::New(order), Rejected { reason: AuctionInProgress }) if !order.can_rest() => {
+                "rejected"
+            }
+            (Action::KillSwitch { .. }, MassCanceled { .. }) => "kill switch requests",
+            (Action::Replace { order_id, .. }, Rejected { reason: UnknownOrder }) => {
                 findings.check_rule(
                     Rule::Cancel,
                     !self.live_orders.contains(&(symbol, order_id)),
@@ -336,7 +355,7 @@ impl SessionChecker {
                 );
                 "rejected"
             }
-            (Action::Cancel { order_id }, Canceled { .. } | Rejected) => {
+            (Action::Cancel { order_id }, Canceled { .. } | Rejected { reason: UnknownOrder }) => {
                 // A cancel also finds its order through this connection's failed replaces.
                 let mut chain = successors(Some(order_id), |&id| {
                     let (old_id, login_index) = self.replaces.get(id)?;
@@ -351,7 +370,7 @@ impl SessionChecker {
                 if let Some(target) = self.outstanding.get_mut(&order_id) {
                     target.is_canceled = true;
                 }
-                if report.body == Rejected { "rejected" } else { "canceled" }
+                if matches!(report.body, Rejected { .. }) { "rejected" } else { "canceled" }
             }
             (Action::MassCancel, MassCanceled { .. }) => {
                 let is_complete = self.live_orders.iter().all(|order| order.0 != symbol);

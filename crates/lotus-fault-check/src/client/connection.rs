@@ -1,19 +1,16 @@
 //! One client's socket: buffering, the detection of a silent node, and moving to the next node.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::mem::take;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
-use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use super::stream::Stream;
 use super::{Context, Disconnect, PINNED_TIMEOUT, Phase, Protocol};
 use crate::record::{Action, MILLISECOND, Record, SECOND, SessionEvent, compute_hash, read_clock};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(20);
 /// Silence after which a heartbeat probes the node.
 const PROBE_DELAY: u64 = 100 * MILLISECOND;
 const RESPONSE_TIMEOUT: u64 = 200 * MILLISECOND;
@@ -26,10 +23,10 @@ pub struct Connection {
     address_index: usize,
     is_pinned: bool,
     pub(super) is_readable: bool,
-    stream: Option<TcpStream>,
+    stream: Option<Stream>,
     /// A socket that timed out stays open until the given time, so that a node which resumes
     /// finds a superseded connection with requests in it.
-    abandoned_stream: Option<(TcpStream, u64)>,
+    abandoned_stream: Option<(Stream, u64)>,
     input: Vec<u8>,
     output: Vec<u8>,
     /// Consecutive connections that ended before a login or within a second.
@@ -81,18 +78,12 @@ impl Connection {
         }
         self.address_index = (self.address_index + 1) % self.addresses.len();
         self.connect_time = now;
-        let address = &self.addresses[self.address_index];
-        let Ok(stream) = std::net::TcpStream::connect_timeout(address, CONNECT_TIMEOUT) else {
+        let address = self.addresses[self.address_index];
+        let Ok(stream) = Stream::connect(address, context.shared.tls_config.as_ref()) else {
             self.schedule_reconnect(now);
             return Ok(());
         };
-        stream.set_nodelay(true)?;
-        stream.set_nonblocking(true)?;
-        registry.register(
-            self.stream.insert(TcpStream::from_std(stream)),
-            token,
-            Interest::READABLE,
-        )?;
+        registry.register(&mut self.stream.insert(stream).socket, token, Interest::READABLE)?;
         self.probe_time = Some(now);
         self.move_time = now + compute_hash(now) % MAX_LIFETIME;
         self.protocol.write_login(context);
@@ -144,7 +135,7 @@ impl Connection {
 
     fn read_input(
         &mut self,
-        stream: &mut TcpStream,
+        stream: &mut Stream,
         read_buffer: &mut [u8],
         context: &mut Context,
     ) -> Result<(), Disconnect> {
@@ -156,6 +147,9 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.is_readable = false;
                 return Ok(());
+            }
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                return Err(Disconnect::ProtocolError(format!("TLS failed: {error}")));
             }
             _ => return Err(Disconnect::Move),
         }
@@ -171,7 +165,7 @@ impl Connection {
 
     fn write_output(
         &mut self,
-        stream: &mut TcpStream,
+        stream: &mut Stream,
         context: &mut Context,
     ) -> Result<(), Disconnect> {
         let now = context.now;
@@ -187,13 +181,9 @@ impl Connection {
             }
         }
         self.output.append(&mut context.output);
-        if self.output.is_empty() {
-            return Ok(());
-        }
-        let result = stream.write(&self.output);
-        self.output.drain(..*result.as_ref().unwrap_or(&0));
-        // On loopback, bytes that have left the send buffer have arrived at the gateway.
-        let has_arrived = self.output.is_empty() && is_send_buffer_empty(stream);
+        let result = stream.write(&mut self.output);
+        let has_arrived =
+            !context.requests.is_empty() && self.output.is_empty() && stream.has_output_arrived();
         let deadline =
             has_arrived.then(|| read_clock() + context.shared.order_deadline.load(SeqCst));
         for (session, request, expiry) in take(&mut context.requests) {
@@ -207,13 +197,4 @@ impl Connection {
             _ => Ok(()),
         }
     }
-}
-
-#[allow(unsafe_code)]
-fn is_send_buffer_empty(stream: &TcpStream) -> bool {
-    let mut unsent_byte_count: libc::c_int = 0;
-    // SAFETY: the descriptor is open, and SIOCOUTQNSD writes one int through the pointer.
-    let status =
-        unsafe { libc::ioctl(stream.as_raw_fd(), libc::SIOCOUTQNSD as _, &mut unsent_byte_count) };
-    status == 0 && unsent_byte_count == 0
 }

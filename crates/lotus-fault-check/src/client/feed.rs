@@ -4,13 +4,28 @@ use std::mem::take;
 
 use super::sbe::{self, Frame, template};
 use super::{Context, Credentials, Disconnect, PINNED_TIMEOUT, Protocol};
-use crate::record::{DisplayedOrder, FeedStream, Record};
+use crate::record::{DisplayedOrder, DropCopy, FeedStream, Record, ReportHeader};
+
+#[derive(Clone, Copy, PartialEq, Hash)]
+pub enum Subscription {
+    Feed(FeedStream),
+    Snapshot,
+    DropCopy,
+}
+
+impl Subscription {
+    /// Whether the subscriber stays at a silent or stale node.
+    pub fn is_pinned(self) -> bool {
+        !matches!(self, Self::Feed(FeedStream::Live) | Self::DropCopy)
+    }
+}
 
 pub struct FeedSubscriber {
     credentials: Credentials,
     partition: usize,
-    /// `None` requests a snapshot instead.
-    stream: Option<FeedStream>,
+    subscription: Subscription,
+    /// The number and session of the `DropCopy` whose report is the next frame.
+    copy_header: Option<(u64, u32)>,
     next_number: u64,
     is_logged_in: bool,
     /// When the replica last published or claimed to be current, or the login was sent.
@@ -19,11 +34,12 @@ pub struct FeedSubscriber {
 }
 
 impl FeedSubscriber {
-    pub fn new(credentials: Credentials, partition: usize, stream: Option<FeedStream>) -> Self {
+    pub fn new(credentials: Credentials, partition: usize, subscription: Subscription) -> Self {
         Self {
             credentials,
             partition,
-            stream,
+            subscription,
+            copy_header: None,
             next_number: 1,
             is_logged_in: false,
             current_time: 0,
@@ -33,12 +49,23 @@ impl FeedSubscriber {
 
     /// Returns whether to stay at this node, or `None` if `frame` is invalid.
     fn handle_frame(&mut self, frame: &Frame, context: &mut Context) -> Option<bool> {
+        if let Some((number, session)) = self.copy_header.take() {
+            let header =
+                ReportHeader::Native { number: frame.get_u64(0)?, timestamp: frame.get_u64(8)? };
+            let copy = DropCopy { number, session, header, report: frame.decode_report()? };
+            (self.next_number, self.current_time) = (number + 1, context.now);
+            context.recorder.push(self.partition, Record::DropCopy(copy));
+            return Some(true);
+        }
         match frame.template {
+            template::DROP_COPY if self.subscription == Subscription::DropCopy => {
+                self.copy_header = Some((frame.get_u64(0)?, frame.get_u32(8)?));
+            }
             template::FEED_LOGIN_ACCEPTED => {
                 self.is_logged_in = true;
-                let (template, words) = match self.stream {
-                    Some(_) => (template::SUBSCRIBE, &[self.next_number, 0][..]),
-                    None => (template::SNAPSHOT_REQUEST, &[0][..]),
+                let (template, words) = match self.subscription {
+                    Subscription::Snapshot => (template::SNAPSHOT_REQUEST, &[0][..]),
+                    _ => (template::SUBSCRIBE, &[self.next_number, 0][..]),
                 };
                 let partition = (self.partition as u16).to_le_bytes();
                 sbe::write_frame(&mut context.output, template, words, &partition, &[]);
@@ -53,8 +80,7 @@ impl FeedSubscriber {
                 if frame.get_u8(10)? == 1 {
                     self.current_time = context.now;
                 }
-                let timeout =
-                    if self.stream == Some(FeedStream::Live) { 0 } else { PINNED_TIMEOUT };
+                let timeout = if self.subscription.is_pinned() { PINNED_TIMEOUT } else { 0 };
                 return Some(context.now <= self.current_time + timeout);
             }
             template::SNAPSHOT_ORDER => {
@@ -68,11 +94,10 @@ impl FeedSubscriber {
                 context.recorder.push(self.partition, Record::Snapshot { next_number, orders });
             }
             _ => {
+                let Subscription::Feed(stream) = self.subscription else { return None };
                 let message = frame.decode_feed_message()?;
                 (self.next_number, self.current_time) = (message.number + 1, context.now);
-                context
-                    .recorder
-                    .push(self.partition, Record::Feed { stream: self.stream?, message });
+                context.recorder.push(self.partition, Record::Feed { stream, message });
             }
         }
         Some(true)
@@ -83,8 +108,13 @@ impl Protocol for FeedSubscriber {
     fn write_login(&mut self, context: &mut Context) {
         (self.is_logged_in, self.current_time) = (false, context.now);
         self.snapshot_orders.clear();
+        self.copy_header = None;
+        let template = match self.subscription {
+            Subscription::DropCopy => template::DROP_COPY_LOGIN,
+            _ => template::FEED_LOGIN,
+        };
         let block = sbe::encode_credentials(&self.credentials);
-        sbe::write_frame(&mut context.output, template::FEED_LOGIN, &[], &block, &[]);
+        sbe::write_frame(&mut context.output, template, &[], &block, &[]);
     }
 
     fn write_heartbeat(&mut self, context: &mut Context) {

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use crate::record::{
-    Action, CancelReason, Liquidity, NewOrder, Report, ReportBody, Request, SelfTradePrevention,
-    Side, Symbol, TimeInForce, Totals,
+    Action, CancelReason, Liquidity, NewOrder, RejectReason, Report, ReportBody, Request,
+    SelfTradePrevention, Side, Symbol, TimeInForce, Totals,
 };
 
 const PREFIX: &str = "8=FIX.4.4\x019=";
@@ -52,7 +52,9 @@ pub fn format_request(request: &Request, time: u64) -> (&'static str, String) {
         Action::Replace { order_id, price, quantity } => {
             ("G", format!("41={order_id}|38={quantity}|{}", format_limit(price)))
         }
-        Action::MassCancel => unreachable!("the workload sends mass cancels only natively"),
+        Action::MassCancel | Action::KillSwitch { .. } => {
+            unreachable!("the workload sends protection requests only natively")
+        }
     };
     let Request { id, symbol, side, .. } = *request;
     (
@@ -113,17 +115,25 @@ impl<'a> Message<'a> {
     /// Returns a journaled report and its `ExecID`.
     pub fn decode_report(&self) -> Option<(Report, &'a str)> {
         let (request_id, exec_id) = match self.get_text(35)? {
+            "8" if self.get_text(150)? == "8" => (self.get_integer(11)?, self.get_text(17)?),
             "8" => return self.decode_execution_report().zip(self.get_text(17)),
-            // `CxlRejReason` is "too late to cancel" or "unknown order".
-            "9" if self.get_integer(102)? <= 1 => (self.get_integer(11)?, self.get_text(198)?),
+            "9" => (self.get_integer(11)?, self.get_text(198)?),
             // The same rejection, when the venue no longer retains the order's final state.
-            "j" if self.get_integer(380)? == 1 && self.get_reason()? == "UnknownOrder" => {
+            "j" if self.get_integer(380)? == 1 => {
                 let mut parts = self.get_text(58)?.split("; ");
                 (self.get_integer(379)?, parts.find_map(|part| part.strip_prefix("id="))?)
             }
             _ => return None,
         };
-        let (symbol, body) = (Symbol::NONE, ReportBody::Rejected);
+        let reason = match (self.get_integer(102), self.get_reason()) {
+            (_, Some("Halted")) => RejectReason::Halted,
+            (_, Some("AuctionInProgress")) => RejectReason::AuctionInProgress,
+            (_, Some("KillSwitch")) => RejectReason::KillSwitch,
+            // `CxlRejReason` is "too late to cancel" or "unknown order".
+            (Some(0 | 1), _) | (None, Some("UnknownOrder")) => RejectReason::UnknownOrder,
+            _ => return None,
+        };
+        let (symbol, body) = (Symbol::NONE, ReportBody::Rejected { reason });
         Some((Report { symbol, sequence: 0, request_id, order_id: 0, body }, exec_id))
     }
 
@@ -153,6 +163,7 @@ impl<'a> Message<'a> {
                     Some("Unfilled") => (0, client_order_id, CancelReason::Unfilled),
                     Some("SelfTrade") => (0, client_order_id, CancelReason::SelfTrade),
                     Some("Disconnected") => (0, client_order_id, CancelReason::Disconnected),
+                    Some("KillSwitch") => (0, client_order_id, CancelReason::KillSwitch),
                     Some(_) => return None,
                 };
                 let quantity = self.get_integer(38)?.checked_sub(totals.executed_quantity)?;
@@ -160,7 +171,10 @@ impl<'a> Message<'a> {
             }
             "F" => {
                 let (price, quantity) = (self.get_decimal(31, 4)?, self.get_integer(32)?);
-                let liquidity = Liquidity::decode(self.get_text(851)?.parse().ok()?)?;
+                let liquidity = match self.get_text(851) {
+                    Some(text) => Liquidity::decode(text.parse().ok()?)?,
+                    None => Liquidity::Auction,
+                };
                 let body = ReportBody::Executed {
                     side,
                     price,

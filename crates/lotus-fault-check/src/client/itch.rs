@@ -33,7 +33,7 @@ fn decode_change(message: &[u8]) -> Option<Record> {
                 DisplayedOrder { symbol, side, price: field(32, 4)?, quantity: field(20, 4)? };
             BookChange::Add { reference, order }
         }
-        (b'E', 31) => BookChange::Execute { reference, quantity: field(19, 4)? },
+        (b'E', 31) | (b'C', 36) => BookChange::Execute { reference, quantity: field(19, 4)? },
         (b'X', 23) => BookChange::Reduce { reference, quantity: field(19, 4)? },
         (b'U', 35) => BookChange::Replace {
             reference,
@@ -89,8 +89,8 @@ impl Protocol for ItchSubscriber {
             }
             b"JS" => return Err(Disconnect::Move),
             [b'H'] | [b'+', ..] => {}
-            // System events, the directory and trading actions do not change the book.
-            [b'S', b'S' | b'R' | b'H', ..] => self.next_number += 1,
+            // System events, the directory, trading actions, imbalances and crosses change no order.
+            [b'S', b'S' | b'R' | b'H' | b'I' | b'Q', ..] => self.next_number += 1,
             [b'S', message @ ..] => {
                 self.next_number += 1;
                 context

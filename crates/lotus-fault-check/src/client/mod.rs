@@ -7,8 +7,10 @@ mod fix_codec;
 pub mod itch;
 pub mod native;
 mod sbe;
+pub mod stream;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
@@ -51,6 +53,9 @@ pub enum Phase {
 pub struct Shared {
     pub population: Population,
     pub start_time: u64,
+    pub tls_config: Option<Arc<rustls::ClientConfig>>,
+    /// The nanoseconds by which a node's wall clock may differ from the local one.
+    pub clock_tolerance: u64,
     /// In nanoseconds, from `LoginAccepted`.
     pub order_deadline: AtomicU64,
     /// Sessions that have logged in at least once.

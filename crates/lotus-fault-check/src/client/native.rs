@@ -184,7 +184,7 @@ impl Protocol for NativeSession {
             context.requests.push((
                 session,
                 request,
-                local_expiry.map(|time| time + sample.round_trip),
+                local_expiry.map(|time| time + sample.round_trip + context.shared.clock_tolerance),
             ));
         }
         Ok(())

@@ -2,8 +2,8 @@
 
 use super::{Credentials, Disconnect};
 use crate::record::{
-    Action, CancelReason, FeedBody, FeedMessage, Liquidity, NewOrder, Report, ReportBody, Request,
-    SelfTradePrevention, Side, Symbol, TimeInForce, Totals,
+    Action, CancelReason, FeedBody, FeedMessage, Liquidity, NewOrder, RejectReason, Report,
+    ReportBody, Request, SelfTradePrevention, Side, Symbol, TimeInForce, Totals, TradingPhase,
 };
 
 const HEADER_LENGTH: usize = 10;
@@ -17,9 +17,11 @@ pub mod template {
     pub const REPLACE: u16 = 4;
     pub const HEARTBEAT_REQUEST: u16 = 5;
     pub const MASS_CANCEL: u16 = 7;
+    pub const KILL_SWITCH: u16 = 8;
     pub const FEED_LOGIN: u16 = 21;
     pub const SUBSCRIBE: u16 = 22;
     pub const SNAPSHOT_REQUEST: u16 = 23;
+    pub const DROP_COPY_LOGIN: u16 = 31;
     pub const LOGIN_ACCEPTED: u16 = 101;
     pub const REPLAY_COMPLETE: u16 = 102;
     pub const REFUSED: u16 = 103;
@@ -32,6 +34,7 @@ pub mod template {
     pub const EXECUTED: u16 = 114;
     pub const REJECTED: u16 = 115;
     pub const MASS_CANCELED: u16 = 117;
+    pub const DROP_COPY: u16 = 119;
     pub const FEED_LOGIN_ACCEPTED: u16 = 121;
     pub const CHANNEL_INFO: u16 = 122;
     pub const SUBSCRIBED: u16 = 123;
@@ -46,6 +49,10 @@ pub mod template {
     pub const FEED_REPLACED: u16 = 134;
     pub const FEED_DELETED: u16 = 135;
     pub const FEED_UNCHANGED: u16 = 136;
+    pub const FEED_PHASE_CHANGED: u16 = 137;
+    pub const FEED_IMBALANCE: u16 = 138;
+    pub const FEED_AUCTION_EXECUTED: u16 = 139;
+    pub const FEED_UNCROSSED: u16 = 140;
 }
 
 /// Writes a frame whose root block is `words` and then `bytes`, followed by `group`.
@@ -79,6 +86,9 @@ pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {
         Action::Replace { order_id, price, quantity } => {
             let words = [id, symbol, expiry, order_id, id, price, quantity];
             write_frame(output, template::REPLACE, &words, &[side], &[]);
+        }
+        Action::KillSwitch { is_engaged } => {
+            write_frame(output, template::KILL_SWITCH, &[id, symbol, 0], &[is_engaged.into()], &[])
         }
         // The scope is `Session`, and the side is `None`.
         Action::MassCancel => {
@@ -136,6 +146,10 @@ impl Frame<'_> {
         self.get_bytes(offset).map(u16::from_le_bytes)
     }
 
+    pub fn get_u32(&self, offset: usize) -> Option<u32> {
+        self.get_bytes(offset).map(u32::from_le_bytes)
+    }
+
     pub fn get_u64(&self, offset: usize) -> Option<u64> {
         self.get_bytes(offset).map(u64::from_le_bytes)
     }
@@ -156,7 +170,6 @@ impl Frame<'_> {
     }
 
     pub fn decode_report(&self) -> Option<Report> {
-        const UNKNOWN_ORDER: u8 = 3;
         let word = |offset| self.get_u64(offset);
         let body = match self.template {
             template::ACCEPTED => ReportBody::Accepted {
@@ -165,7 +178,7 @@ impl Frame<'_> {
                     price: Some(word(48)?).filter(|&price| price != u64::MAX),
                     quantity: word(56)?,
                     time_in_force: TimeInForce::decode(self.get_u8(65)?)?,
-                    display_quantity: u32::from_le_bytes(self.get_bytes(66)?),
+                    display_quantity: self.get_u32(66)?,
                     is_post_only: self.get_u8(70)? == 1,
                     self_trade_prevention: SelfTradePrevention::decode(self.get_u8(71)?)?,
                 },
@@ -191,13 +204,15 @@ impl Frame<'_> {
                 side: self.get_side(80)?,
                 liquidity: Liquidity::decode(self.get_u8(81)?)?,
             },
-            template::REJECTED if self.get_u8(40)? == UNKNOWN_ORDER => ReportBody::Rejected,
+            template::REJECTED => {
+                ReportBody::Rejected { reason: RejectReason::decode(self.get_u8(40)?)? }
+            }
             template::MASS_CANCELED => ReportBody::MassCanceled { count: word(32)? },
             _ => return None,
         };
         let (sequence, request_id, order_id) = match body {
             ReportBody::Executed { .. } => (word(24)?, 0, word(32)?),
-            ReportBody::Rejected => (0, word(24)?, word(32)?),
+            ReportBody::Rejected { .. } => (0, word(24)?, word(32)?),
             ReportBody::MassCanceled { .. } => (0, word(24)?, 0),
             _ => (word(24)?, word(32)?, word(40)?),
         };
@@ -206,6 +221,7 @@ impl Frame<'_> {
 
     pub fn decode_feed_message(&self) -> Option<FeedMessage> {
         use FeedBody::{Added, Deleted, Executed, Reduced, Replaced, Unchanged};
+        const REOPENING: u8 = 3;
         let word = |offset| self.get_u64(offset);
         let body = match self.template {
             template::FEED_ADDED => {
@@ -224,6 +240,23 @@ impl Frame<'_> {
             }
             template::FEED_DELETED => Deleted { reference: word(32)? },
             template::FEED_UNCHANGED => Unchanged,
+            template::FEED_PHASE_CHANGED => {
+                FeedBody::PhaseChanged { phase: TradingPhase::decode(self.get_u8(32)?)? }
+            }
+            template::FEED_IMBALANCE if self.get_u8(57)? == REOPENING => FeedBody::Imbalance {
+                price: word(32)?,
+                paired_quantity: word(40)?,
+                buy_surplus: word(48)? as i64 * [0, 1, -1].get(usize::from(self.get_u8(56)?))?,
+            },
+            template::FEED_AUCTION_EXECUTED => FeedBody::AuctionExecuted {
+                reference: word(32)?,
+                price: word(40)?,
+                quantity: word(48)?,
+                side: self.get_side(56)?,
+            },
+            template::FEED_UNCROSSED if self.get_u8(48)? == REOPENING => {
+                FeedBody::Uncrossed { price: word(32)?, quantity: word(40)? }
+            }
             _ => return None,
         };
         let symbol = self.get_symbol(16)?;

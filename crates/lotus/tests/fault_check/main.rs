@@ -12,7 +12,10 @@ use lotus_fault_check::{Options, Summary, run_check};
 const MAX_GAP_MS: u64 = 60_000;
 
 static SUMMARY: LazyLock<Summary> = LazyLock::new(|| {
-    run_at_low_rate("--minutes 0.1 --faults kill-all,wipe,pause", env!("CARGO_BIN_EXE_lotus"))
+    run_at_low_rate(
+        "--minutes 0.1 --faults kill-all,wipe,pause --set force_tls=true",
+        env!("CARGO_BIN_EXE_lotus"),
+    )
 });
 
 fn run_at_low_rate(arguments: &str, binary: &str) -> Summary {

@@ -2,8 +2,9 @@
 
 use lotus_fault_check::check::{Findings, PartitionChecker, Rule};
 use lotus_fault_check::record::{
-    BookChange, CancelReason, FeedBody, FeedMessage, FeedStream, JournalRow, MILLISECOND, Record,
-    Report, ReportBody, ReportHeader, SECOND, SessionEvent,
+    Action, BookChange, CancelReason, DropCopy, FeedBody, FeedMessage, FeedStream, JournalRow,
+    MILLISECOND, Record, RejectReason, Report, ReportBody, ReportHeader, Request, SECOND,
+    SessionEvent, TradingPhase,
 };
 
 use self::Edit::{InsertAfter, InsertBefore, Remove, Replace};
@@ -183,7 +184,7 @@ fn detects_an_order_that_takes_effect_after_its_refusal() {
 fn detects_a_cancel_that_misses_a_live_order() {
     let change = change_record!(
         match_report!(_, body @ Canceled { reason: CancelReason::Requested, .. })
-            => *body = ReportBody::Rejected
+            => *body = ReportBody::Rejected { reason: RejectReason::UnknownOrder }
     );
     assert_detected(Rule::Cancel, Replace, change);
 }
@@ -314,6 +315,92 @@ fn detects_a_wrong_or_missing_itch_message() {
         Remove,
         change_record!(Record::Itch { change: BookChange::Delete { .. }, .. }),
     );
+}
+
+#[test]
+fn detects_a_wrong_indicative_price_or_auction_trade() {
+    let change =
+        change_record!(match_feed!(Live, FeedBody::Imbalance { price, .. }) => *price += 100);
+    assert_detected(Rule::Auction, Replace, change);
+    let change = change_record!(
+        match_feed!(Live, FeedBody::AuctionExecuted { reference, .. }) => *reference += 1
+    );
+    assert_detected(Rule::Auction, Replace, change);
+}
+
+#[test]
+fn detects_a_halt_or_a_rejection_that_the_feed_does_not_explain() {
+    let change = change_record!(Record::Phase(halt) => (halt.start_time, halt.end_time) = (0, 1));
+    assert_detected(Rule::Halt, Replace, change);
+    let change = change_record!(
+        match_report!(Native { .. }, ReportBody::Rejected { reason: reason @ RejectReason::AuctionInProgress })
+            => *reason = RejectReason::Halted
+    );
+    assert_detected(Rule::Halt, Replace, change);
+}
+
+#[test]
+fn detects_an_order_that_a_halted_instrument_accepts() {
+    let is_acceptance =
+        |record: &Record| matches!(record, match_report!(Native { .. }, Accepted { .. }));
+    let mut acceptance =
+        get_longest_recording().iter().find(|record| is_acceptance(record)).unwrap().clone();
+    let Record::Session { session, event: SessionEvent::Reported { ref mut report, .. }, .. } =
+        acceptance
+    else {
+        unreachable!()
+    };
+    report.sequence = 2;
+    let Report { symbol, request_id: id, body: Accepted { side, order }, .. } = *report else {
+        unreachable!()
+    };
+    let request = Request { id, symbol, side, action: Action::New(order) };
+    let sent =
+        Record::Session { session, time: 0, event: SessionEvent::Sent { request, deadline: None } };
+    let bodies = [FeedBody::PhaseChanged { phase: TradingPhase::Halted }, FeedBody::Unchanged];
+    let feed = (1..).zip(bodies).map(|(number, body)| Record::Feed {
+        stream: Live,
+        message: FeedMessage { number, timestamp: 0, symbol, sequence: number, body },
+    });
+
+    let findings = check_records(feed.chain([sent, acceptance]));
+
+    assert_eq!(findings.get_tally(Rule::Halt).violation_count, 1, "{findings:#?}");
+}
+
+#[test]
+fn detects_a_missing_repeated_changed_or_foreign_drop_copy() {
+    for edit in [Remove, InsertAfter] {
+        assert_detected(Rule::DropCopy, edit, change_record!(Record::DropCopy(_)));
+    }
+    let change = change_record!(Record::DropCopy(DropCopy { session: 1, report, .. }) => report.order_id += 1);
+    assert_detected(Rule::DropCopy, Replace, change);
+    assert_detected(
+        Rule::DropCopy,
+        Replace,
+        change_record!(Record::DropCopy(copy) => copy.session += 1),
+    );
+}
+
+#[test]
+fn detects_a_kill_switch_that_misses_an_order_or_admits_one() {
+    macro_rules! match_copy {
+        ($body:pat) => {
+            Record::DropCopy(DropCopy { report: Report { body: $body, .. }, .. })
+        };
+    }
+    let change = change_record!(match_copy!(Canceled { reason: CancelReason::KillSwitch, .. }));
+    assert_detected(Rule::KillSwitch, Remove, change);
+
+    let acceptance = get_longest_recording().iter().find_map(|record| match *record {
+        match_report!(_, body @ Accepted { .. }) => Some(body),
+        _ => None,
+    });
+    let change = change_record!(
+        match_copy!(body @ ReportBody::Rejected { reason: RejectReason::KillSwitch })
+            => *body = acceptance.unwrap()
+    );
+    assert_detected(Rule::KillSwitch, Replace, change);
 }
 
 #[test]

@@ -1,4 +1,6 @@
-//! A naive book for continuous trading, written from `docs/concepts/rule-book.md`.
+//! A naive book, written from `docs/concepts/rule-book.md`.
+
+mod auction;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,7 +9,7 @@ use foldhash::HashMap;
 use crate::population::get_firm;
 use crate::record::{
     CancelReason, FeedBody, Liquidity, NewOrder, Report, ReportBody, SelfTradePrevention, Side,
-    Symbol, TimeInForce, Totals,
+    Symbol, TimeInForce, Totals, TradingPhase,
 };
 
 /// The side, the rank of the price, and the reference: sorts by priority within a side.
@@ -65,6 +67,8 @@ pub struct Book {
     orders: BTreeMap<Position, Order>,
     positions: HashMap<(u32, u64), Position>,
     last_sequence: u64,
+    last_price: Option<u64>,
+    pub phase: TradingPhase,
     /// Events that the caller has yet to compare.
     pub events: VecDeque<Event>,
 }
@@ -72,7 +76,8 @@ pub struct Book {
 impl Book {
     pub fn new(symbol: Symbol) -> Self {
         let (orders, positions, events) = Default::default();
-        Self { symbol, orders, positions, last_sequence: 0, events }
+        let phase = TradingPhase::Continuous;
+        Self { symbol, orders, positions, last_sequence: 0, last_price: None, phase, events }
     }
 
     /// Returns the sequence of the last event that the caller has removed from `events`.
@@ -166,8 +171,14 @@ impl Book {
 
     fn find_match(&self, taker: &Order) -> Option<Order> {
         let side = if taker.side == Side::Buy { Side::Sell } else { Side::Buy };
-        let worst_rank = taker.terms.price.map_or(u64::MAX, |price| side.rank_price(price));
-        self.orders.range((side, 0, 0)..=(side, worst_rank, u64::MAX)).next().map(|entry| *entry.1)
+        let maker = self.iterate_orders(side, taker.terms.price).next().copied();
+        maker.filter(|_| self.phase == TradingPhase::Continuous)
+    }
+
+    /// Returns the orders of `side` that would trade at `price`, or all of them, by priority.
+    fn iterate_orders(&self, side: Side, price: Option<u64>) -> impl Iterator<Item = &Order> {
+        let worst_rank = price.map_or(u64::MAX, |price| side.rank_price(price));
+        self.orders.range((side, 0, 0)..=(side, worst_rank, u64::MAX)).map(|entry| entry.1)
     }
 
     /// Trades `taker`, and then rests or cancels its remainder.
@@ -205,11 +216,17 @@ impl Book {
             let body = order.apply_fill(price, quantity, liquidity);
             self.push_report(order, 0, body);
         }
-        maker.displayed_quantity -= quantity;
-        if maker.displayed_quantity > 0 {
-            self.insert_order(reference, maker);
-        } else if maker.get_open_quantity() > 0 {
-            self.add_order(maker);
+        self.last_price = Some(price);
+        self.rest_remainder(reference, maker, quantity);
+    }
+
+    /// Puts a removed order back after a fill. An iceberg whose displayed part is used up refreshes.
+    fn rest_remainder(&mut self, reference: u64, mut order: Order, filled_quantity: u64) {
+        order.displayed_quantity -= filled_quantity;
+        if order.displayed_quantity > 0 {
+            self.insert_order(reference, order);
+        } else if order.get_open_quantity() > 0 {
+            self.add_order(order);
         }
     }
 
