@@ -54,6 +54,8 @@ pub struct InstrumentView {
     pub feed_number: u64,
     /// The instrument's phase.
     pub phase: TradingPhase,
+    /// Whether it is delisted, which its phase shows as a halt.
+    pub is_delisted: bool,
     /// The price of its last trade.
     pub last_price: Option<String>,
     /// The number of resting orders.

@@ -84,6 +84,16 @@ async function checkMembers(page) {
 }
 
 /** @param {Page} page */
+async function checkDelisting(page) {
+  await clickButton(page, "Delist");
+  await clickButton(page, "Confirm");
+  await waitForText(page, "#notice", "AAPL is delisted");
+  await waitForText(page, "#quote", "Delisted");
+  await page.locator("#depth", { hasNotText: "187.50" }).waitFor();
+  assert.equal(await page.locator("#instrument-actions button").count(), 0);
+}
+
+/** @param {Page} page */
 async function checkDrain(page) {
   await clickButton(page, "Drain", selectNodeRow(2));
   await clickButton(page, "Confirm");
@@ -113,6 +123,7 @@ await runInBrowser(process.argv[2], async (page) => {
   await checkInstrument(page);
   await checkProcesses(page);
   await checkMembers(page);
+  await checkDelisting(page);
   await checkDrain(page);
   await checkTextAndOutage(page);
   await clickButton(page, "Log out");

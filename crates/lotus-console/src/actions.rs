@@ -22,6 +22,7 @@ const MARKET_TIMEOUT: Duration = Duration::from_secs(10);
 enum Action {
     Halt { symbol: String },
     Resume { symbol: String },
+    Delist { symbol: String },
     HaltAll,
     ResumeAll,
     Drain { node: u16 },
@@ -64,6 +65,10 @@ impl Console {
                     auction_ms: None,
                 })?;
                 describe_resumption(&symbol, &statuses[0])
+            }
+            Action::Delist { symbol } => {
+                lotus_admin::delist_instrument(&self.config, symbol.parse()?, MARKET_TIMEOUT)?;
+                format!("{symbol} is delisted, and its orders are canceled.")
             }
             Action::HaltAll => {
                 execute_request(MarketRequest::HaltAll)?;

@@ -12,6 +12,7 @@ import { setTicketSymbol } from "./ticket.js";
  *
  * @typedef {object} Instrument
  * @property {string} phase
+ * @property {boolean} is_delisted
  * @property {string | null} last_price
  * @property {number} order_count
  * @property {Level[]} bids
@@ -108,7 +109,8 @@ function createTradeTable({ trades }) {
  * @param {Instrument} instrument
  */
 function renderInstrument(symbol, instrument) {
-  const { phase, last_price, order_count } = instrument;
+  const { is_delisted, last_price, order_count } = instrument;
+  const phase = is_delisted ? "delisted" : instrument.phase;
   renderChildren("quote", [
     createElement("b", symbol),
     createElement("b", last_price ?? "–", { title: "Last price" }),
@@ -128,9 +130,15 @@ function renderInstrument(symbol, instrument) {
       ? `Resume ${symbol}? ${effect}`
       : `Halt ${symbol}? It accepts only cancels until it is resumed.`;
   const type = phase === "halted" ? "resume" : "halt";
-  renderChildren("instrument-actions", [
+  const buttons = [
     createActionButton(formatName(type), { type, symbol }, question),
-  ]);
+    createActionButton(
+      "Delist",
+      { type: "delist", symbol },
+      `Delist ${symbol} and cancel all its orders? Only lotus admin can list it again.`,
+    ),
+  ];
+  renderChildren("instrument-actions", is_delisted ? [] : buttons);
   renderChildren("depth", [createDepthTable(instrument)]);
   renderChildren("trades", [createTradeTable(instrument)]);
 }

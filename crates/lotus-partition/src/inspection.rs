@@ -13,6 +13,8 @@ pub struct Depth {
     pub feed_number: u64,
     /// The instrument's phase.
     pub phase: TradingPhase,
+    /// Whether it is delisted, which its phase shows as a halt.
+    pub is_delisted: bool,
     /// The price of its last trade.
     pub last_price: Option<Price>,
     /// The number of resting orders.
@@ -34,9 +36,11 @@ impl Partition {
     pub fn read_depth(&self, symbol: Symbol) -> Option<Depth> {
         let applier = self.applier.borrow_state()?;
         let ledger = applier.get_ledger()?;
-        applier.read_book(ledger.find_instrument(symbol)?, |book| Depth {
+        let instrument = ledger.find_instrument(symbol)?;
+        applier.read_book(instrument, |book| Depth {
             feed_number: ledger.feed_number,
             phase: book.get_phase(),
+            is_delisted: ledger.is_delisted(instrument),
             last_price: book.get_last_price(),
             order_count: book.get_order_count(),
             levels: [Side::Buy, Side::Sell]

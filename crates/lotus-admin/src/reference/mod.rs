@@ -14,7 +14,7 @@ use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_config::{ClusterConfig, SettingOverride, Settings};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -165,4 +165,11 @@ pub fn wait_for_reference_version(
         let members = crate::discover_nodes(config).into_iter();
         Ok(members.map(|node| node.id).filter(|id| !answers.contains_key(id)).collect())
     })
+}
+
+/// Delists `symbol`, and waits until that is in effect. Its row may stay in the instruments file.
+pub fn delist_instrument(config: &ClusterConfig, symbol: Symbol, timeout: Duration) -> Result<()> {
+    let change = ReferenceChange::DelistInstrument(symbol);
+    let (version, _) = commit_reference_changes(config, &[change], timeout)?;
+    wait_for_reference_version(config, version, timeout).map(drop)
 }

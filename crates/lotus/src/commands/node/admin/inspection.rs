@@ -142,6 +142,7 @@ async fn read_instrument(
     Ok(Json(InstrumentView {
         feed_number: depth.feed_number,
         phase: depth.phase,
+        is_delisted: depth.is_delisted,
         last_price: depth.last_price.map(Price::format_decimal),
         order_count: depth.order_count,
         bids,
