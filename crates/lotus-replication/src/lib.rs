@@ -20,6 +20,7 @@ mod message;
 mod options;
 mod planted_bug;
 mod process;
+mod raft_adapter;
 mod replicas;
 pub mod simulation;
 mod status;

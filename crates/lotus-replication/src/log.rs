@@ -11,11 +11,8 @@ use lotus_journal::{
     ArchiveEnd, Configuration, Entry, ForcedRange, HardState, LogPosition, StoredGroup,
     get_fork_count,
 };
-use raft::eraftpb::{self, ConfState};
-use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::configuration::ConfigurationExt;
-use super::message::convert_to_raft_entry;
 
 struct Slot {
     entry: Entry,
@@ -264,47 +261,6 @@ impl Log {
         self.base_configuration = configuration;
         self.archived_index = base.index;
         self.hard_state.commit = base.index;
-    }
-}
-
-impl Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let HardState { term, vote, commit } = self.hard_state;
-        Ok(RaftState {
-            hard_state: eraftpb::HardState { term, vote, commit, ..Default::default() },
-            conf_state: ConfState::default(),
-        })
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        Ok(self.iterate_window(low, high - 1, max_bytes).map(convert_to_raft_entry).collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        self.get_term(index).ok_or_else(|| StorageError::Unavailable.into())
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.get_last_index())
-    }
-
-    /// Raft snapshots are never sent: a standby behind the base catches up from an archive.
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }
 

@@ -1,23 +1,29 @@
 //! Deliberate defects that show the checks to be effective. They exist only in tests and with the
 //! `planted-bugs` feature, and are inert unless `ReplicaOptions::planted_bug` selects one.
 
-/// Evaluates to whether `$consensus` has the named planted bug.
+/// Evaluates to whether this thread has the named planted bug.
 #[cfg(any(test, feature = "planted-bugs"))]
 macro_rules! is_planted {
-    ($consensus:expr, $bug:ident) => {
-        $consensus.options.planted_bug == Some($crate::PlantedBug::$bug)
+    ($bug:ident) => {
+        $crate::planted_bug::SELECTED.get() == Some($crate::PlantedBug::$bug)
     };
 }
 
 /// Evaluates to the constant `false`, in a form that lints do not take for a repeated condition.
 #[cfg(not(any(test, feature = "planted-bugs")))]
 macro_rules! is_planted {
-    ($consensus:expr, $bug:ident) => {
+    ($bug:ident) => {
         const { stringify!($bug).is_empty() }
     };
 }
 
 pub(super) use is_planted;
+
+#[cfg(any(test, feature = "planted-bugs"))]
+thread_local! {
+    /// The planted bug of the replicas on this thread.
+    pub(super) static SELECTED: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
+}
 
 macro_rules! define_planted_bugs {
     ($($(#[$documentation:meta])* $name:ident,)*) => {

@@ -5,14 +5,15 @@
 //! has acknowledged the truncated entries to. One chunk is outstanding at a time.
 
 use lotus_journal::LogPosition;
-
-use super::Consensus;
-use crate::message::{CopyChunk, Message, convert_to_raft_entry};
-use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 use lotus_types::NodeId;
 
-pub(super) struct LogCopy {
+use super::core::Core;
+use super::transfer::Transfers;
+use crate::message::{CopyChunk, Message};
+use crate::options::TICKS_PER_TIMEOUT;
+use crate::planted_bug::is_planted;
+
+struct LogCopy {
     source: NodeId,
     /// The position in this log that is expected to match the source's.
     previous: LogPosition,
@@ -20,109 +21,87 @@ pub(super) struct LogCopy {
     request_ticks: Option<u32>,
 }
 
-impl Consensus {
+#[derive(Default)]
+pub(super) struct Copier {
+    copy: Option<LogCopy>,
+}
+
+impl Copier {
+    pub fn cancel(&mut self) {
+        self.copy = None;
+    }
+
     fn get_copy_mut(&mut self) -> Option<&mut LogCopy> {
-        self.recovery.as_mut()?.copy.as_mut()
+        self.copy.as_mut()
     }
 
-    /// Returns whether a voter's log is below the floor and no leader or archive is filling it.
-    fn needs_copy(&self) -> bool {
-        let last = self.get_log().get_last_position();
-        self.get_floor().is_some_and(|floor| floor.is_voter && last < floor.position)
-            && self.get_leader().is_none()
-            && self.is_leader_silent()
-            && !self.is_catching_up()
-            && !is_planted!(self, SkipCopy)
-    }
-
-    pub(super) fn advance_copy(&mut self) {
-        let (needs_copy, is_durable) = (self.needs_copy(), self.is_state_durable());
-        let previous = self.get_log().get_last_position();
-        let Some(recovery) = &mut self.recovery else { return };
-        let Some(floor) = recovery.floor.filter(|_| needs_copy) else {
-            recovery.copy = None;
+    pub fn advance_copy(&mut self, core: &mut Core, transfers: &Transfers) {
+        let (needs_copy, is_durable) =
+            (needs_copy(core, transfers), core.persistence.is_state_durable(&core.raft));
+        let previous = core.raft.get_log().get_last_position();
+        let Some(floor) = core.gate.get_floor().filter(|_| needs_copy) else {
+            self.copy = None;
             return;
         };
         let new_copy = LogCopy { source: floor.holder, previous, request_ticks: None };
-        let copy = recovery.copy.get_or_insert(new_copy);
+        let copy = self.copy.get_or_insert(new_copy);
         if copy.request_ticks.is_none() && is_durable {
             copy.request_ticks = Some(0);
             let (source, previous) = (copy.source, copy.previous);
             let (nonce, floor) = (floor.nonce, floor.position);
-            self.send(source, Message::CopyRequest { nonce, floor, previous });
+            core.env.send(source, Message::CopyRequest { nonce, floor, previous });
         }
     }
 
-    pub(super) fn tick_copy(&mut self) {
+    pub fn tick_copy(&mut self, core: &Core) {
         let Some(LogCopy { source, request_ticks: Some(ticks), .. }) = self.get_copy_mut() else {
             return;
         };
         *ticks += 1;
         if *ticks >= TICKS_PER_TIMEOUT {
             let mut source = *source;
-            if !is_planted!(self, CopyFromHolderOnly) {
-                source = self.get_next_peer(source);
+            if !is_planted!(CopyFromHolderOnly) {
+                source = core.peers.get_next_peer(source);
             }
-            let previous = self.get_log().get_last_position();
+            let previous = core.raft.get_log().get_last_position();
             *self.get_copy_mut().expect("matched above") =
                 LogCopy { source, previous, request_ticks: None };
         }
     }
 
     /// Makes the copy repeat its request if that was sent on an old link to `node`.
-    pub(super) fn cancel_copy_request(&mut self, node: NodeId) {
-        let is_connected = self.find_peer(node).is_some_and(|peer| peer.view.link.is_some());
+    pub fn cancel_copy_request(&mut self, core: &Core, node: NodeId) {
+        let is_connected = core.peers.find_peer(node).is_some_and(|peer| peer.view.link.is_some());
         if let Some(copy) = self.get_copy_mut().filter(|copy| copy.source == node && is_connected) {
             copy.request_ticks = None;
         }
     }
 
-    /// Answers a copy request, unless this log does not reach `floor`.
-    pub(super) fn serve_copy(
-        &mut self,
-        from: NodeId,
-        nonce: u64,
-        floor: LogPosition,
-        previous: LogPosition,
-    ) {
-        let log = self.get_log();
-        let source_last = log.get_last_position();
-        if source_last < floor
-            || (is_planted!(self, RefuseCopyWhileRecovering) && self.is_recovering())
-        {
-            return;
-        }
-        let message = match log.find_possible_match(previous) {
-            Some(previous) => {
-                let max_bytes = self.options.max_message_bytes;
-                let entries = log.iterate_entries(previous.index + 1, u64::MAX - 1, max_bytes);
-                let entries = entries.collect();
-                Message::CopyChunk(CopyChunk { nonce, source_last, previous, entries })
-            }
-            None => Message::Behind { base_index: log.get_base().index, is_urgent: true },
-        };
-        self.send(from, message);
-    }
-
     /// Applies a chunk. An unusable one is ignored, and the request then times out.
-    pub(super) fn handle_copy_chunk(&mut self, from: NodeId, chunk: CopyChunk) {
-        let is_current_round = self.get_floor().is_some_and(|floor| floor.nonce == chunk.nonce);
-        let is_requested = self.needs_copy()
+    pub fn handle_copy_chunk(
+        &mut self,
+        core: &mut Core,
+        transfers: &Transfers,
+        from: NodeId,
+        chunk: CopyChunk,
+    ) {
+        let is_current_round =
+            core.gate.get_floor().is_some_and(|floor| floor.nonce == chunk.nonce);
+        let is_requested = needs_copy(core, transfers)
             && is_current_round
             && self.get_copy_mut().is_some_and(|c| c.source == from && c.request_ticks.is_some());
-        let log = self.get_log();
-        if !(is_requested || is_planted!(self, AcceptStaleChunk))
-            || !(chunk.source_last > log.get_last_position()
-                || is_planted!(self, CopyFromOutdatedLog))
+        let log = core.raft.get_log();
+        if !(is_requested || is_planted!(AcceptStaleChunk))
+            || !(chunk.source_last > log.get_last_position() || is_planted!(CopyFromOutdatedLog))
         {
             return;
         }
         let commit = log.get_position(log.hard_state.commit);
         let is_match = log.contains_position(chunk.previous)
-            || (is_planted!(self, SkipPrecedingEntryCheck)
+            || (is_planted!(SkipPrecedingEntryCheck)
                 && log.get_term(chunk.previous.index).is_some());
         let next_previous = if is_match {
-            self.append_copied_entries(chunk)
+            append_copied_entries(core, chunk)
         } else {
             let earlier = log.find_possible_match(chunk.previous);
             earlier.filter(|earlier| earlier.index >= commit.index)
@@ -131,34 +110,68 @@ impl Consensus {
             (copy.previous, copy.request_ticks) = (previous, None);
         }
     }
+}
 
-    /// Writes the entries that differ. Returns the last position of the chunk, or `None` if it is
-    /// empty or conflicts with a committed entry.
-    fn append_copied_entries(&mut self, chunk: CopyChunk) -> Option<LogPosition> {
-        let last_index = chunk.entries.last()?.index;
-        let log = self.get_log();
-        let mut entries = chunk.entries.into_iter().peekable();
-        if !is_planted!(self, RewriteMatchingEntries) {
-            while entries.next_if(|entry| log.get_term(entry.index) == Some(entry.term)).is_some() {
-            }
-        }
-        if let Some(first) = entries.peek() {
-            if first.index <= log.hard_state.commit && !is_planted!(self, OverwriteCommittedEntry) {
-                return None;
-            }
-            let is_conflict = log.get_term(first.index).is_some_and(|term| term != first.term);
-            let mut term =
-                self.raft.term + u64::from(is_conflict && !is_planted!(self, SkipCopyFence));
-            if !is_planted!(self, SkipCopyTerm) {
-                term = term.max(chunk.source_last.term);
-            }
-            self.become_follower(term);
-            self.raft.raft_log.append(&entries.map(convert_to_raft_entry).collect::<Vec<_>>());
-        }
-        if is_planted!(self, CommitCopiedEntries) {
-            self.raft.raft_log.commit_to(last_index);
-        }
-        self.collect_raft_output();
-        Some(self.get_log().get_position(last_index))
+/// Returns whether a voter's log is below the floor and no leader or archive is filling it.
+fn needs_copy(core: &Core, transfers: &Transfers) -> bool {
+    let last = core.raft.get_log().get_last_position();
+    core.gate.get_floor().is_some_and(|floor| floor.is_voter && last < floor.position)
+        && core.raft.get_leader().is_none()
+        && core.election.is_leader_silent()
+        && !transfers.is_catching_up()
+        && !is_planted!(SkipCopy)
+}
+
+/// Answers a copy request, unless this log does not reach `floor`.
+pub fn serve_copy(
+    core: &mut Core,
+    from: NodeId,
+    nonce: u64,
+    floor: LogPosition,
+    previous: LogPosition,
+) {
+    let log = core.raft.get_log();
+    let source_last = log.get_last_position();
+    if source_last < floor || (is_planted!(RefuseCopyWhileRecovering) && core.gate.is_recovering())
+    {
+        return;
     }
+    let message = match log.find_possible_match(previous) {
+        Some(previous) => {
+            let max_bytes = core.env.options.max_message_bytes;
+            let entries = log.iterate_entries(previous.index + 1, u64::MAX - 1, max_bytes);
+            let entries = entries.collect();
+            Message::CopyChunk(CopyChunk { nonce, source_last, previous, entries })
+        }
+        None => Message::Behind { base_index: log.get_base().index, is_urgent: true },
+    };
+    core.env.send(from, message);
+}
+
+/// Writes the entries that differ. Returns the last position of the chunk, or `None` if it is
+/// empty or conflicts with a committed entry.
+fn append_copied_entries(core: &mut Core, chunk: CopyChunk) -> Option<LogPosition> {
+    let last_index = chunk.entries.last()?.index;
+    let log = core.raft.get_log();
+    let mut entries = chunk.entries.into_iter().peekable();
+    if !is_planted!(RewriteMatchingEntries) {
+        while entries.next_if(|entry| log.get_term(entry.index) == Some(entry.term)).is_some() {}
+    }
+    if let Some(first) = entries.peek() {
+        if first.index <= log.hard_state.commit && !is_planted!(OverwriteCommittedEntry) {
+            return None;
+        }
+        let is_conflict = log.get_term(first.index).is_some_and(|term| term != first.term);
+        let mut term = core.raft.get_term() + u64::from(is_conflict && !is_planted!(SkipCopyFence));
+        if !is_planted!(SkipCopyTerm) {
+            term = term.max(chunk.source_last.term);
+        }
+        core.become_follower(term);
+        core.raft.append_entries(entries);
+    }
+    if is_planted!(CommitCopiedEntries) {
+        core.raft.commit_to(last_index);
+    }
+    core.collect_raft_output();
+    Some(core.raft.get_log().get_position(last_index))
 }

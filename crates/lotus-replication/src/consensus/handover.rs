@@ -12,13 +12,15 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use lotus_runtime::Time;
-
-use super::Consensus;
-use super::peer::Peer;
-use crate::Readiness;
-use crate::message::{Message, get_raft_id};
-use lotus_transport::NodeSet;
+use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
+
+use super::core::Core;
+use super::peer::Peer;
+use super::transfer::Transfers;
+use super::{membership, replication};
+use crate::Readiness;
+use crate::message::Message;
 
 /// The most doublings of `leader_return_delay`.
 const MAX_RETURN_EXPONENT: u32 = 4;
@@ -72,6 +74,10 @@ struct Attempt {
 /// The hand-over state of one leadership.
 #[derive(Default)]
 pub(super) struct Handover {
+    /// The leadership, as `Election::get_change_number` identifies it.
+    change_number: u64,
+    /// The speed of this node's own links, which outlasts a leadership.
+    link_speed: LinkSpeed,
     attempt: Option<Attempt>,
     /// Until when an explicit request looks for a target.
     request_expiry: Time,
@@ -80,135 +86,171 @@ pub(super) struct Handover {
 }
 
 impl Handover {
-    pub fn is_started(&self) -> bool {
-        self.attempt.is_some()
+    fn get_attempt(&self, core: &Core) -> Option<Attempt> {
+        self.attempt.filter(|_| self.change_number == core.election.get_change_number())
     }
 
-    pub fn has_paused_leader(&self) -> bool {
-        matches!(self.attempt, Some(Attempt { phase: Phase::Draining | Phase::Campaigning, .. }))
+    fn forget_earlier_leadership(&mut self, core: &Core) {
+        let change_number = core.election.get_change_number();
+        if change_number != self.change_number {
+            *self = Self { change_number, link_speed: self.link_speed, ..Self::default() };
+        }
     }
 
-    pub fn get_deadline(&self) -> Option<Time> {
-        self.attempt.map(|attempt| attempt.deadline)
+    pub fn is_started(&self, core: &Core) -> bool {
+        self.get_attempt(core).is_some()
     }
-}
 
-impl Consensus {
+    pub fn has_paused_leader(&self, core: &Core) -> bool {
+        self.get_attempt(core)
+            .is_some_and(|attempt| !matches!(attempt.phase, Phase::Reserving { .. }))
+    }
+
+    pub fn get_attempt_deadline(&self, core: &Core) -> Option<Time> {
+        self.get_attempt(core).map(|attempt| attempt.deadline)
+    }
+
+    pub fn set_link_speed(&mut self, speed: LinkSpeed) {
+        self.link_speed = speed;
+    }
+
     /// Hands leadership to the best standby, if one is caught up within an election timeout.
-    pub fn request_handover(&mut self, now: Time) {
-        self.handover.request_expiry = now + self.options.election_timeout;
+    pub fn request_handover(&mut self, core: &Core, now: Time) {
+        self.forget_earlier_leadership(core);
+        self.request_expiry = now + core.env.options.election_timeout;
     }
 
-    /// Returns whether a stopping replica should stay for a hand-over or its election.
-    pub fn is_handing_over(&self) -> bool {
-        let can_take_over =
-            |peer: &Peer| peer.is_available() && peer.readiness > Readiness::Ineligible;
-        let is_needed = self.is_leader() || (self.get_leader().is_none() && self.is_vote_pending());
-        is_needed && self.iterate_voting_peers().any(can_take_over)
-    }
-
-    pub(super) fn advance_handover(&mut self) {
-        if self.get_claimed_term().is_none() {
+    pub fn advance_handover(&mut self, core: &mut Core, transfers: &Transfers) {
+        self.forget_earlier_leadership(core);
+        if core.get_claimed_term().is_none() {
             return;
         }
-        let Some(mut attempt) = self.handover.attempt.take().or_else(|| self.start_attempt())
+        let Some(mut attempt) = self.attempt.take().or_else(|| self.start_attempt(core, transfers))
         else {
             return;
         };
-        let target = self.find_peer(attempt.target).expect("the target is a peer");
-        let next_deadline = self.get_phase_deadline(target);
+        let target = core.peers.find_peer(attempt.target).expect("the target is a peer");
+        let next_deadline = get_phase_deadline(core, target);
         let is_reachable = target.view.is_reachable();
-        if self.may_start_draining(attempt) {
+        if may_start_draining(core, attempt) {
             (attempt.phase, attempt.deadline) = (Phase::Draining, next_deadline);
         }
-        if self.now >= attempt.deadline || !is_reachable {
-            let target = self.get_peer_mut(attempt.target);
+        if core.env.now >= attempt.deadline || !is_reachable {
+            let target = core.peers.get_peer_mut(attempt.target);
             target.record_failure();
             target.standby.lag = None;
-            self.handover.retry_time = self.now + self.options.election_timeout / 2;
+            self.retry_time = core.env.now + core.env.options.election_timeout / 2;
             return;
         }
-        let last_index = self.get_log().get_last_index();
+        let last_index = core.raft.get_log().get_last_index();
         if matches!(attempt.phase, Phase::Draining)
-            && self.get_progress(attempt.target).matched == last_index
-            && (self.raft.raft_log.committed == last_index || self.is_disk_stalled())
+            && core.raft.get_matched_index(attempt.target) == last_index
+            && (core.raft.get_commit_index() == last_index
+                || core.persistence.is_disk_stalled(&core.env, &core.raft))
         {
             (attempt.phase, attempt.deadline) = (Phase::Campaigning, next_deadline);
-            self.send_heartbeat(attempt.target, false);
-            self.raft.send_timeout_now(get_raft_id(attempt.target));
-            self.collect_raft_output();
+            replication::send_heartbeat(core, attempt.target, false);
+            core.raft.send_timeout_now(attempt.target);
+            core.collect_raft_output();
         }
-        self.handover.attempt = Some(attempt);
+        self.attempt = Some(attempt);
     }
 
-    /// Reservations only save time, so a target that keeps up takes over even if they are late.
-    fn may_start_draining(&self, Attempt { target, deadline, phase }: Attempt) -> bool {
-        let Phase::Reserving { start_index, mut reserved_nodes } = phase else { return false };
-        if self.is_term_reserved(self.raft.term + 1) {
-            reserved_nodes = reserved_nodes | self.node.into();
-        }
-        (reserved_nodes.contains(target) && reserved_nodes.is_quorum_of(self.membership.voters))
-            || (self.now >= deadline && self.get_progress(target).matched >= start_index)
-    }
-
-    pub(super) fn handle_term_reserved(&mut self, from: NodeId, term: u64) {
+    pub fn handle_term_reserved(&mut self, core: &Core, from: NodeId, term: u64) {
         if let Some(Attempt { phase: Phase::Reserving { reserved_nodes, .. }, .. }) =
-            &mut self.handover.attempt
-            && term == self.raft.term + 1
+            &mut self.attempt
+            && term == core.raft.get_term() + 1
         {
             *reserved_nodes = *reserved_nodes | from.into();
         }
     }
 
-    fn get_phase_deadline(&self, target: &Peer) -> Time {
-        self.now + self.options.handover_timeout + target.standby.lag.unwrap_or_default() * 2
-    }
-
-    fn start_attempt(&mut self) -> Option<Attempt> {
-        if self.now < self.handover.retry_time {
+    fn start_attempt(&self, core: &mut Core, transfers: &Transfers) -> Option<Attempt> {
+        if core.env.now < self.retry_time {
             return None;
         }
-        let target = self.find_replacement().or_else(|| self.find_returning_leader())?;
-        let (target, deadline) = (target.node, self.get_phase_deadline(target));
-        self.reserve_next_term(None);
-        let voters = self.membership.voters & self.select_nodes(Peer::is_available);
-        for node in (voters - self.node.into()).iter() {
-            self.send(node, Message::ReserveTerm { term: self.raft.term + 1 });
+        let target =
+            self.find_replacement(core, transfers).or_else(|| find_returning_leader(core))?;
+        let (target, deadline) = (target.node, get_phase_deadline(core, target));
+        core.persistence.reserve_next_term(&core.env, &core.raft, None);
+        let voters = core.peers.get_voters() & core.peers.select_nodes(Peer::is_available);
+        for node in (voters - core.env.node.into()).iter() {
+            core.env.send(node, Message::ReserveTerm { term: core.raft.get_term() + 1 });
         }
-        let (start_index, reserved_nodes) = (self.get_log().get_last_index(), NodeSet::default());
+        let (start_index, reserved_nodes) =
+            (core.raft.get_log().get_last_index(), NodeSet::default());
         Some(Attempt { target, deadline, phase: Phase::Reserving { start_index, reserved_nodes } })
-    }
-
-    fn is_prompt(&self, peer: &Peer) -> bool {
-        peer.standby.lag.is_some_and(|lag| lag <= self.options.handover_timeout)
     }
 
     /// Returns the best standby that is more ready than this leader, or as ready if a hand-over
     /// was requested or this leader is leaving or has slow links.
-    fn find_replacement(&self) -> Option<&Peer> {
-        let is_requested =
-            self.now < self.handover.request_expiry || self.find_leaving_voter() == Some(self.node);
-        let own = self.announced_readiness;
-        self.iterate_voting_peers()
+    fn find_replacement<'a>(&self, core: &'a Core, transfers: &Transfers) -> Option<&'a Peer> {
+        let is_requested = core.env.now < self.request_expiry
+            || membership::find_leaving_voter(core, transfers) == Some(core.env.node);
+        let own = core.peers.own_readiness;
+        core.peers
+            .iterate_voting_peers()
             .filter(|peer| peer.is_caught_up() && peer.readiness > Readiness::Stalled)
             .filter(|peer| {
                 peer.readiness > own
-                    || (peer.readiness == own && (is_requested || self.has_slower_links_than(peer)))
+                    || (peer.readiness == own
+                        && (is_requested || self.has_slower_links_than(core, peer)))
             })
-            .min_by_key(|peer| Reverse((peer.readiness, self.is_prompt(peer))))
+            .min_by_key(|peer| Reverse((peer.readiness, is_prompt(core, peer))))
     }
 
-    /// Returns the preferred leader once it has been stable for long enough.
-    fn find_returning_leader(&self) -> Option<&Peer> {
-        let peer =
-            self.iterate_voting_peers().find(|peer| peer.node == self.get_preferred_leader())?;
-        let backoff = &self.election.history.return_backoff;
-        let delay = if peer.has_failed {
-            backoff.get_delay(self.options.leader_return_delay)
-        } else {
-            Duration::ZERO
-        };
-        let is_stable = self.now - peer.standby.stable_since? >= delay && self.is_fast(peer);
-        (is_stable && self.is_prompt(peer)).then_some(peer)
+    /// Returns whether this leader should hand over to `peer` because of its own links.
+    fn has_slower_links_than(&self, core: &Core, peer: &Peer) -> bool {
+        self.link_speed == LinkSpeed::Degraded && peer.is_fast(core.env.now)
     }
+}
+
+pub fn handle_reserve_term(core: &mut Core, from: NodeId, term: u64) {
+    if core.raft.get_leader() == Some(from) && term == core.raft.get_term() + 1 {
+        core.persistence.reserve_next_term(&core.env, &core.raft, Some(from));
+    }
+}
+
+/// Returns whether a stopping replica should stay for a hand-over or its election.
+pub fn is_handing_over(core: &Core) -> bool {
+    let can_take_over = |peer: &Peer| peer.is_available() && peer.readiness > Readiness::Ineligible;
+    let is_needed = core.raft.is_leader()
+        || (core.raft.get_leader().is_none()
+            && core.election.is_vote_pending(&core.raft, &core.peers));
+    is_needed && core.peers.iterate_voting_peers().any(can_take_over)
+}
+
+/// Reservations only save time, so a target that keeps up takes over even if they are late.
+fn may_start_draining(core: &Core, Attempt { target, deadline, phase }: Attempt) -> bool {
+    let Phase::Reserving { start_index, mut reserved_nodes } = phase else { return false };
+    if core.persistence.is_term_reserved(core.raft.get_term() + 1) {
+        reserved_nodes = reserved_nodes | core.env.node.into();
+    }
+    (reserved_nodes.contains(target) && reserved_nodes.is_quorum_of(core.peers.get_voters()))
+        || (core.env.now >= deadline && core.raft.get_matched_index(target) >= start_index)
+}
+
+fn get_phase_deadline(core: &Core, target: &Peer) -> Time {
+    core.env.now + core.env.options.handover_timeout + target.standby.lag.unwrap_or_default() * 2
+}
+
+fn is_prompt(core: &Core, peer: &Peer) -> bool {
+    peer.standby.lag.is_some_and(|lag| lag <= core.env.options.handover_timeout)
+}
+
+/// Returns the preferred leader once it has been stable for long enough.
+fn find_returning_leader(core: &Core) -> Option<&Peer> {
+    let peer = core
+        .peers
+        .iterate_voting_peers()
+        .find(|peer| peer.node == core.peers.get_preferred_leader())?;
+    let backoff = core.election.get_history().return_backoff;
+    let delay = if peer.has_failed {
+        backoff.get_delay(core.env.options.leader_return_delay)
+    } else {
+        Duration::ZERO
+    };
+    let is_stable =
+        core.env.now - peer.standby.stable_since? >= delay && peer.is_fast(core.env.now);
+    (is_stable && is_prompt(core, peer)).then_some(peer)
 }

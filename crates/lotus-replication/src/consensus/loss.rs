@@ -6,39 +6,54 @@
 //! override raises the fork count, which voids all older evidence.
 
 use lotus_journal::{LogPosition, get_fork_count};
-use lotus_runtime::Time;
 use lotus_types::NodeId;
-use raft::StateRole;
 
-use super::Consensus;
+use super::core::Core;
+use super::election;
 use super::probe::RoundSummary;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, RaftBody};
 use crate::planted_bug::is_planted;
+use crate::raft_adapter::StateRole;
 
 /// The consecutive probe rounds without a committed position that prove its loss. The first can be
 /// older than the position, and the answers of one round are not simultaneous.
 const PROVING_ROUND_COUNT: u32 = 3;
 
+/// What new evidence requires of Recovery.
+pub(super) enum RequiredStep {
+    RestartRecovery,
+    ReplaceRound,
+}
+
 /// Survives a restart of the replica process.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Loss {
-    /// Whether the group is stopped. The stored vote records it.
-    pub is_proven: bool,
+    /// Whether a forced recovery has discarded entries that this replica has committed.
+    has_diverged: bool,
+    unlogged_evidence: Option<String>,
+    required_step: Option<RequiredStep>,
     /// The highest position that is known to be committed and that this replica has yet to commit.
-    pub witnessed: Option<LogPosition>,
+    witnessed: Option<LogPosition>,
     /// The complete rounds in which no log has reached `witnessed`.
     round_count: u32,
 }
 
-impl Consensus {
+impl Loss {
+    pub fn has_diverged(&self) -> bool {
+        self.has_diverged
+    }
+
+    pub fn take_required_step(&mut self) -> Option<RequiredStep> {
+        self.required_step.take()
+    }
+
     /// Stops every replica of the group until an operator overrides that.
-    pub fn report_loss(&mut self, now: Time, evidence: &str) {
-        self.now = now;
-        if !self.loss.is_proven && !self.has_diverged {
-            self.loss.is_proven = true;
+    pub fn report_loss(&mut self, core: &mut Core, evidence: &str) {
+        if !core.persistence.markers.is_loss_proven && !self.has_diverged {
+            core.persistence.markers.is_loss_proven = true;
             self.unlogged_evidence = Some(evidence.to_owned());
-            self.restart_recovery();
+            self.required_step = Some(RequiredStep::RestartRecovery);
         }
     }
 
@@ -47,128 +62,131 @@ impl Consensus {
         self.unlogged_evidence.take()
     }
 
-    pub(super) fn handle_loss_proven(&mut self, from: NodeId, term: u64) {
-        let members = self.get_log().get_configuration().get_members();
+    /// Ends the stop, and returns the position that was known to be committed.
+    pub fn discard_evidence(&mut self, core: &mut Core) -> Option<LogPosition> {
+        core.persistence.markers.is_loss_proven = false;
+        self.round_count = 0;
+        self.witnessed.take()
+    }
+
+    pub fn handle_loss_proven(&mut self, core: &mut Core, from: NodeId, term: u64) {
+        let members = core.raft.get_log().get_configuration().get_members();
         if members.contains(from)
-            && members.contains(self.node)
-            && get_fork_count(term) >= get_fork_count(self.raft.term)
+            && members.contains(core.env.node)
+            && get_fork_count(term) >= get_fork_count(core.raft.get_term())
         {
-            self.report_loss(self.now, &format!("node {from} has the evidence"));
+            self.report_loss(core, &format!("node {from} has the evidence"));
         }
     }
 
     /// Reports that some replica, past or present, has committed `position`.
-    pub fn handle_committed_position(&mut self, now: Time, position: LogPosition) {
-        self.now = now;
-        if self.has_diverged || get_fork_count(position.term) < get_fork_count(self.raft.term) {
+    pub fn handle_committed_position(&mut self, core: &mut Core, position: LogPosition) {
+        if self.has_diverged || get_fork_count(position.term) < get_fork_count(core.raft.get_term())
+        {
             return;
         }
-        self.raft.mut_store().record_reported_commit(position);
-        if self.get_log().contradicts_commit(position) {
-            self.handle_contradiction(position, position.term);
-        } else if position.index > self.get_log().hard_state.commit
-            && Some(position) > self.loss.witnessed
+        core.raft.get_log_mut().record_reported_commit(position);
+        if core.raft.get_log().contradicts_commit(position) {
+            self.handle_contradiction(core, position, position.term);
+        } else if position.index > core.raft.get_log().hard_state.commit
+            && Some(position) > self.witnessed
         {
-            (self.loss.witnessed, self.loss.round_count) = (Some(position), 0);
+            (self.witnessed, self.round_count) = (Some(position), 0);
             // A deposed leader may lack the position. The winner of a later election may not.
-            if self.raft.state != StateRole::Follower && !self.get_log().contains_position(position)
+            if core.raft.get_role() != StateRole::Follower
+                && !core.raft.get_log().contains_position(position)
             {
-                self.broadcast(&Message::Committed(position));
-                self.step_down();
+                core.peers.broadcast(&mut core.env, &Message::Committed(position));
+                election::step_down(core);
             }
         }
     }
 
     /// Must precede a new leader's claim and its first proposals.
-    pub(super) fn check_witnessed_position(&mut self) {
-        let Some(position) = self.loss.witnessed.filter(|_| !self.has_diverged) else { return };
-        let log = self.get_log();
-        if get_fork_count(position.term) < get_fork_count(self.raft.term) {
-            self.loss.witnessed = None;
+    pub fn check_witnessed_position(&mut self, core: &mut Core) {
+        let Some(position) = self.witnessed.filter(|_| !self.has_diverged) else { return };
+        let log = core.raft.get_log();
+        if get_fork_count(position.term) < get_fork_count(core.raft.get_term()) {
+            self.witnessed = None;
         } else if log.contradicts_commit(position) {
-            self.handle_contradiction(position, position.term);
+            self.handle_contradiction(core, position, position.term);
         } else if position.index <= log.hard_state.commit {
-            self.loss.witnessed = None;
-        } else if self.is_leader() && !log.contains_position(position) {
-            self.report_loss(self.now, &format!("a new leader lacks the committed {position:?}"));
+            self.witnessed = None;
+        } else if core.raft.is_leader() && !log.contains_position(position) {
+            self.report_loss(core, &format!("a new leader lacks the committed {position:?}"));
         }
     }
 
     /// Returns whether `body` agrees with the committed entries. Raft assumes that, and would
     /// acknowledge the commit index without comparing any entry.
-    pub(super) fn check_append(&mut self, term: u64, body: &RaftBody) -> bool {
+    pub fn check_append(&mut self, core: &mut Core, term: u64, body: &RaftBody) -> bool {
         let RaftBody::Append { previous, entries, .. } = body else { return true };
-        let log = self.get_log();
-        if term < self.raft.term || previous.index > log.hard_state.commit {
+        let log = core.raft.get_log();
+        if term < core.raft.get_term() || previous.index > log.hard_state.commit {
             return true;
         }
         let committed = entries.iter().take_while(|entry| entry.index <= log.hard_state.commit);
         let position = committed.last().map_or(*previous, |entry| entry.get_position());
         let is_consistent = !log.contradicts_commit(position);
         if !is_consistent {
-            self.handle_contradiction(position, term);
+            self.handle_contradiction(core, position, term);
         }
         is_consistent
     }
 
     /// Handles a `position` in the log of `term` that contradicts the committed entries.
-    fn handle_contradiction(&mut self, position: LogPosition, term: u64) {
-        let commit = self.get_log().get_commit_position();
+    fn handle_contradiction(&mut self, core: &mut Core, position: LogPosition, term: u64) {
+        let commit = core.raft.get_log().get_commit_position();
         if get_fork_count(term) > get_fork_count(commit.term) {
-            self.withdraw_as_diverged();
+            self.withdraw_as_diverged(core);
         } else {
             let evidence = format!("{position:?} contradicts the log committed up to {commit:?}");
-            self.report_loss(self.now, &evidence);
+            self.report_loss(core, &evidence);
         }
     }
 
     /// Leaves the group, because an override has discarded entries that this replica has committed.
-    pub(super) fn withdraw_as_diverged(&mut self) {
-        if !is_planted!(self, IgnoreDivergence) {
-            (self.has_diverged, self.loss) = (true, Loss::default());
+    pub fn withdraw_as_diverged(&mut self, core: &mut Core) {
+        if !is_planted!(IgnoreDivergence) {
+            self.has_diverged = true;
+            self.discard_evidence(core);
             // The vote may still be the stored marker of the stop.
-            self.raft.vote = self.raft.id;
-            self.restart_recovery();
+            core.raft.spend_vote(core.env.node);
+            self.required_step = Some(RequiredStep::RestartRecovery);
         }
     }
 
-    fn restart_recovery(&mut self) {
-        self.become_follower(self.raft.term);
-        self.transfer = None;
-        self.start_recovery();
-    }
-
     /// Adopts or lifts the stop as the answers so far require. Returns whether the round may complete.
-    pub(super) fn check_round_for_loss(&mut self, summary: &RoundSummary) -> bool {
-        let is_member = summary.configuration.get_members().contains(self.node);
+    pub fn check_round_for_loss(&mut self, core: &mut Core, summary: &RoundSummary) -> bool {
+        let is_member = summary.configuration.get_members().contains(core.env.node);
         let fork_count = get_fork_count(summary.term);
         if self.has_diverged {
             return false;
-        } else if !self.loss.is_proven {
+        } else if !core.persistence.markers.is_loss_proven {
             if summary.is_loss_proven && is_member {
-                self.report_loss(self.now, "another member has the evidence");
+                self.report_loss(core, "another member has the evidence");
                 return false;
             }
-        } else if fork_count > get_fork_count(self.raft.term) && !summary.is_loss_proven {
-            self.loss.is_proven = false;
-            self.become_follower(summary.term);
+        } else if fork_count > get_fork_count(core.raft.get_term()) && !summary.is_loss_proven {
+            core.persistence.markers.is_loss_proven = false;
+            core.become_follower(summary.term);
         } else {
             // A former member must not stop the group if it joins again.
             if summary.is_configuration_known && !is_member {
-                self.withdraw_as_diverged();
+                self.withdraw_as_diverged(core);
             }
             return false;
         }
         let is_missing = |position: &LogPosition| {
             *position > summary.last && get_fork_count(position.term) >= fork_count
         };
-        let Some(position) = self.loss.witnessed.filter(is_missing) else { return true };
+        let Some(position) = self.witnessed.filter(is_missing) else { return true };
         if summary.is_complete() {
-            self.loss.round_count += 1;
-            if self.loss.round_count >= PROVING_ROUND_COUNT {
-                self.report_loss(self.now, &format!("no member has the committed {position:?}"));
+            self.round_count += 1;
+            if self.round_count >= PROVING_ROUND_COUNT {
+                self.report_loss(core, &format!("no member has the committed {position:?}"));
             } else {
-                self.replace_round();
+                self.required_step = Some(RequiredStep::ReplaceRound);
             }
         }
         false

@@ -1,19 +1,15 @@
 //! The pure core of one replica: inputs and time in, effects out.
 //!
-//! It wraps the `raft` crate's state machine, which it never ticks: all timers are here. The
+//! [`Consensus`] only routes inputs to the components, each of which owns its state. The
 //! driver gives it any number of inputs, calls [`Consensus::flush`], executes the effects in
 //! order, and flushes again no later than [`Consensus::get_next_deadline`].
-//!
-//! After every input, Raft has no unstable entries and no queued messages, and the [`Log`] equals
-//! Raft's state.
 
 mod backfill;
-mod catch_up;
 mod copy;
+mod core;
 mod election;
-mod fast_path;
+mod environment;
 mod forcing;
-mod freshness;
 mod handover;
 mod loss;
 mod membership;
@@ -24,38 +20,35 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
-mod slow_links;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
+mod vote_gate;
 
-use lotus_journal::{Entry, HardState, LogPosition, StoredGroup};
+use bytes::Bytes;
+use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, Entry, HardState, LogPosition, StoredGroup};
 use lotus_runtime::Time;
-use lotus_transport::LinkSpeed;
-use raft::{Raft, StateRole};
-
-use self::backfill::Backfill;
-use self::election::Election;
-use self::handover::Handover;
-use self::loss::Loss;
-use self::membership::Membership;
-use self::peer::Peer;
-pub(super) use self::peer::PeerView;
-use self::persistence::Persistence;
-use self::recovery::Recovery;
-pub use self::recovery::{detect_data_loss, is_initial_state};
-use self::reservation::Reservation;
-pub(super) use self::transfer::Priority;
-use self::transfer::Transfer;
-use super::chunk::{ArchiveQuery, ArchiveUpdate};
-use super::log::Log;
-use super::message::{Message, get_raft_id};
-use super::planted_bug::is_planted;
-use super::{Readiness, ReplicaOptions, create_configuration};
+use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
 
-/// The most unacknowledged appends per standby. The window in bytes is normally reached first.
-const MAX_INFLIGHT_APPENDS: usize = 1024;
+use self::core::Core;
+use self::election::Election;
+use self::environment::Environment;
+use self::handover::Handover;
+use self::loss::RequiredStep;
+use self::recovery::{Markers, Recovery};
+use self::replication::Replication;
+use self::transfer::Transfers;
+use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk};
+use crate::configuration::create_configuration;
+use crate::log::Log;
+use crate::message::{Message, create_entry};
+use crate::planted_bug::is_planted;
+use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
+
+pub(super) use self::peer::PeerView;
+pub use self::recovery::{detect_data_loss, is_initial_state};
+pub(super) use self::transfer::Priority;
 
 /// A request for I/O.
 #[derive(Debug)]
@@ -84,47 +77,15 @@ pub(super) struct Write {
 
 /// One replica of one group.
 pub(super) struct Consensus {
-    options: ReplicaOptions,
-    node: NodeId,
-    membership: Membership,
-    /// The other nodes that this replica exchanges messages with, in order of preference.
-    peers: Vec<Peer>,
-    /// Whether a peer was added since the driver last asked.
-    has_new_peer: bool,
-    raft: Raft<Log>,
-    effects: Vec<Effect>,
-    /// The time of the current input.
-    now: Time,
+    core: Core,
+    replication: Replication,
+    handover: Handover,
+    recovery: Recovery,
+    transfers: Transfers,
     /// Timeouts count ticks, not time, so a pause of this node never looks like a peer's silence.
     next_tick: Time,
-    last_nonce: u64,
-    persistence: Persistence,
-    election: Election,
-    handover: Handover,
-    link_speed: LinkSpeed,
-    reservation: Option<Reservation>,
-    recovery: Option<Recovery>,
-    transfer: Option<Transfer>,
-    backfill: Backfill,
-    /// The `UpdateArchive` effects that have not ended.
-    pending_update_count: usize,
-    /// The peer of each `ReadChunk` effect that has not ended.
-    chunk_readers: Vec<NodeId>,
-    commit_notice_deadline: Option<Time>,
-    /// When the evidence expires that this replica has reached its leader's commit index.
-    current_until: Time,
-    announced_readiness: Readiness,
-    /// Whether the disk was empty or damaged and the log has not reached a floor since.
-    has_lost_data: bool,
-    /// Whether the disk is as cluster creation wrote it, and no round has completed since.
-    is_initial: bool,
-    loss: Loss,
-    unlogged_evidence: Option<String>,
-    /// Whether a forced recovery has discarded entries that this replica has committed.
-    has_diverged: bool,
     is_eligible: bool,
     is_stopping: bool,
-    applied_index: u64,
 }
 
 impl Consensus {
@@ -138,18 +99,19 @@ impl Consensus {
         options: ReplicaOptions,
         random: u64,
     ) -> Self {
-        let has_lost_data = recovery::detect_data_loss(&stored);
-        let is_initial = recovery::is_initial_state(&stored);
-        let is_loss_proven = stored.hard_state.vote == recovery::LOSS_PROVEN_VOTE;
-        let mut consensus = Self::create(now, node, target, Log::new(stored), options, random);
-        if is_planted!(consensus, TrustTargetVoters) && consensus.get_log().get_last_index() == 0 {
-            consensus.raft.mut_store().set_founding_configuration(create_configuration(target));
-            consensus.collect_raft_output();
+        let markers = Markers::read(&stored);
+        let env = Environment::new(now, node, options, random);
+        let mut consensus = Self::create(Core::new(env, Log::new(stored), markers), target);
+        if is_planted!(TrustTargetVoters) && consensus.get_log().get_last_index() == 0 {
+            consensus
+                .core
+                .raft
+                .get_log_mut()
+                .set_founding_configuration(create_configuration(target));
+            consensus.core.collect_raft_output();
         }
-        consensus.has_lost_data = has_lost_data;
-        consensus.is_initial = is_initial;
-        consensus.loss.is_proven = is_loss_proven;
-        consensus.start_recovery();
+        consensus.recovery.start_recovery(&mut consensus.core);
+        consensus.run_required_steps();
         consensus
     }
 
@@ -159,166 +121,332 @@ impl Consensus {
     /// needs no Recovery unless one was under way. The driver forgets its writes and jobs and
     /// reports every peer again.
     pub fn restart(&mut self, now: Time) {
-        let log = std::mem::take(self.raft.mut_store());
+        let log = std::mem::take(self.core.raft.get_log_mut());
         // Failing again escalates to a restart of the node, which reads the log from the disk.
         assert!(!log.is_placeholder(), "an earlier restart panicked while it held the log");
-        let restarted = Self::create(
-            now,
-            self.node,
-            &self.membership.target,
-            log,
-            self.options,
-            self.last_nonce,
-        );
+        let Core { env, peers, persistence, .. } = &self.core;
+        let env = Environment::new(now, env.node, env.options, env.get_last_nonce());
+        let restarted = Self::create(Core::new(env, log, persistence.markers), peers.get_target());
         let old = std::mem::replace(self, restarted);
-        self.has_lost_data = old.has_lost_data;
-        self.is_initial = old.is_initial;
-        self.loss = old.loss;
-        self.has_diverged = old.has_diverged;
-        self.backfill.is_restoring = old.backfill.is_restoring;
+        self.recovery.loss = old.recovery.loss;
+        self.transfers.backfill = old.transfers.backfill.restart();
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
-        self.applied_index = old.applied_index;
-        self.election.history = old.election.history;
+        self.core.applied_index = old.core.applied_index;
+        self.core.election.set_history(old.core.election.get_history());
         // The first write is a checkpoint; until it completes, only the archive counts as durable.
-        self.raft.raft_log.persisted = self.get_log().archived_index;
-        if old.recovery.is_some() {
-            self.start_recovery();
+        self.core.raft.limit_durable_index(self.get_log().archived_index);
+        if old.core.gate.is_recovering() {
+            self.recovery.start_recovery(&mut self.core);
         }
+        self.run_required_steps();
     }
 
-    fn create(
-        now: Time,
-        node: NodeId,
-        target: &[NodeId],
-        log: Log,
-        options: ReplicaOptions,
-        random: u64,
-    ) -> Self {
-        let configuration = raft::Config {
-            max_size_per_msg: options.max_message_bytes,
-            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
-            // Without ticks this only makes a voter ignore candidates while it has a leader.
-            check_quorum: true,
-            pre_vote: true,
-            skip_bcast_commit: true,
-            ..raft::Config::new(get_raft_id(node))
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let tick_phase = options.get_tick_interval() * (random % 64) as u32 / 64;
+    fn create(core: Core, target: &[NodeId]) -> Self {
+        let env = &core.env;
+        let tick_phase = env.options.get_tick_interval() * (env.get_last_nonce() % 64) as u32 / 64;
         let mut consensus = Self {
-            options,
-            node,
-            membership: Membership::default(),
-            peers: Vec::new(),
-            has_new_peer: false,
-            raft: Raft::new(&configuration, log, &logger).expect("the Raft configuration is valid"),
-            effects: Vec::new(),
-            now,
-            next_tick: now + tick_phase,
-            last_nonce: random,
-            persistence: Persistence::new(),
-            election: Election::default(),
+            next_tick: env.now + tick_phase,
+            core,
+            replication: Replication::default(),
             handover: Handover::default(),
-            link_speed: LinkSpeed::Fast,
-            reservation: None,
-            recovery: None,
-            transfer: None,
-            backfill: Backfill::default(),
-            pending_update_count: 0,
-            chunk_readers: Vec::new(),
-            commit_notice_deadline: None,
-            current_until: Time::ZERO,
-            announced_readiness: Readiness::Unavailable,
-            has_lost_data: false,
-            is_initial: false,
-            loss: Loss::default(),
-            unlogged_evidence: None,
-            has_diverged: false,
+            recovery: Recovery::default(),
+            transfers: Transfers::default(),
             is_eligible: true,
             is_stopping: false,
-            applied_index: 0,
         };
         consensus.set_target_voters(target);
-        consensus.election = Election::new(now);
+        consensus.core.election = Election::new(consensus.core.env.now);
         consensus
+    }
+
+    /// Appends an entry and returns its index, unless this replica is not serving.
+    pub fn propose(&mut self, data: Bytes) -> Option<u64> {
+        let term = reporting::get_serving_term(&self.core, &self.handover)?;
+        let index = self.core.raft.get_log().get_last_index() + 1;
+        self.core.extend_log(create_entry(index, term, data));
+        Some(index)
     }
 
     /// Handles a message that arrived on the link last reported for `from`.
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
-        self.now = now;
-        match self.peers.iter_mut().find(|peer| peer.node == from) {
-            Some(peer) if !self.has_diverged => peer.idle_ticks = 0,
+        self.core.env.now = now;
+        match self.core.peers.iter_mut().find(|peer| peer.node == from) {
+            Some(peer) if !self.recovery.loss.has_diverged() => peer.idle_ticks = 0,
             None if matches!(message, Message::Committed(_)) => {}
             _ => return,
         }
         match message {
-            Message::Raft { term, body } => self.handle_raft_message(from, term, body),
+            Message::Raft { term, body } => {
+                if self.core.gate.may_handle_raft_message(&self.core.raft, &body)
+                    && self.recovery.loss.check_append(&mut self.core, term, &body)
+                {
+                    self.core.handle_raft_message(from, term, body);
+                }
+            }
             Message::Readiness(readiness) => self.handle_readiness(from, readiness),
             Message::Resync => self.handle_resync(from),
             Message::ReadinessRequest => {
-                self.send(from, Message::Readiness(self.announced_readiness));
+                self.core.env.send(from, Message::Readiness(self.core.peers.own_readiness));
             }
-            Message::Forced { index } => self.handle_forced(index),
-            Message::Committed(position) => self.handle_committed_position(now, position),
-            Message::LossProven { term } => self.handle_loss_proven(from, term),
-            Message::ReserveTerm { term } => self.handle_reserve_term(from, term),
-            Message::TermReserved { term } => self.handle_term_reserved(from, term),
-            Message::Probe { nonce } => self.answer_probe(from, nonce),
-            Message::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
+            Message::Forced { index } => {
+                forcing::handle_forced(&mut self.core, &mut self.recovery, index)
+            }
+            Message::Committed(position) => {
+                self.recovery.loss.handle_committed_position(&mut self.core, position)
+            }
+            Message::LossProven { term } => {
+                self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
+            }
+            Message::ReserveTerm { term } => {
+                handover::handle_reserve_term(&mut self.core, from, term)
+            }
+            Message::TermReserved { term } => {
+                self.handover.handle_term_reserved(&self.core, from, term)
+            }
+            Message::Probe { nonce } => probe::answer_probe(&mut self.core, from, nonce),
+            Message::ProbeAnswer(answer) => {
+                self.recovery.handle_probe_answer(&mut self.core, from, answer)
+            }
             Message::CopyRequest { nonce, floor, previous } => {
-                self.serve_copy(from, nonce, floor, previous);
+                copy::serve_copy(&mut self.core, from, nonce, floor, previous);
             }
-            Message::CopyChunk(chunk) => self.handle_copy_chunk(from, chunk),
+            Message::CopyChunk(chunk) => {
+                self.recovery.copier.handle_copy_chunk(&mut self.core, &self.transfers, from, chunk)
+            }
             Message::Behind { base_index, is_urgent } => {
-                self.handle_behind(from, base_index, is_urgent);
+                self.transfers.handle_behind(&mut self.core, from, base_index, is_urgent);
             }
-            Message::ArchiveRequest { nonce, query } => self.serve_archive(from, nonce, query),
-            Message::ArchivePiece { nonce, payload } => self.handle_archive_piece(nonce, payload),
-            Message::ArchiveChunk(header) => self.handle_archive_chunk(header),
+            Message::ArchiveRequest { nonce, query } => {
+                self.transfers.serve_archive(&mut self.core, from, nonce, query)
+            }
+            Message::ArchivePiece { nonce, payload } => {
+                self.transfers.handle_archive_piece(nonce, payload)
+            }
+            Message::ArchiveChunk(header) => {
+                self.transfers.handle_archive_chunk(&mut self.core, header)
+            }
         }
+        self.run_required_steps();
     }
 
     /// Fires the timers that are due and moves the effects of all inputs so far to `effects`.
     pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        self.now = now;
+        self.core.env.now = now;
         if now >= self.next_tick {
-            self.next_tick = now + self.options.get_tick_interval();
-            self.tick_persistence();
-            self.tick_election();
-            self.tick_replication();
-            self.tick_recovery();
-            self.tick_transfer();
+            self.next_tick = now + self.core.env.options.get_tick_interval();
+            self.core.persistence.tick_persistence(&self.core.raft);
+            election::tick_election(&mut self.core);
+            replication::tick_replication(&mut self.core);
+            self.recovery.tick_recovery(&mut self.core);
+            self.run_required_steps();
+            self.transfers.tick_transfer(&mut self.core);
             self.tick_peers();
         }
-        self.advance_transfer();
-        self.advance_recovery();
+        self.transfers.advance_transfer(&mut self.core);
+        self.recovery.advance_recovery(&mut self.core, &mut self.transfers);
         self.announce_readiness();
-        self.advance_election();
-        self.check_witnessed_position();
-        self.advance_membership();
-        self.advance_reservation();
-        self.advance_handover();
-        self.advance_replication();
-        self.advance_persistence();
-        effects.append(&mut self.effects);
+        election::advance_election(&mut self.core);
+        self.recovery.loss.check_witnessed_position(&mut self.core);
+        self.run_required_steps();
+        membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
+        self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
+        self.handover.advance_handover(&mut self.core, &self.transfers);
+        self.replication.advance_replication(&mut self.core);
+        self.core.persistence.advance_persistence(
+            &mut self.core.env,
+            &self.core.raft,
+            &self.core.gate,
+        );
+        replication::trim_log(&mut self.core);
+        self.core.env.take_effects(effects);
     }
 
     /// Returns when `flush` must run again if no input arrives.
     pub fn get_next_deadline(&self) -> Time {
         [
-            self.election.get_deadline(),
-            self.handover.get_deadline(),
-            self.commit_notice_deadline,
-            self.persistence.deferral_deadline,
+            self.core.election.get_deadline(),
+            self.handover.get_attempt_deadline(&self.core),
+            self.replication.get_deadline(),
+            self.core.persistence.get_deadline(),
         ]
         .into_iter()
         .flatten()
         .fold(self.next_tick, Time::min)
     }
 
-    pub fn get_log(&self) -> &Log {
-        self.raft.store()
+    /// Reports that the writes up to `number` are durable.
+    pub fn handle_durable(&mut self, now: Time, number: u64) {
+        self.core.env.now = now;
+        let durable_index = self.core.persistence.complete_writes(number);
+        self.core.advance_durable_index(durable_index);
+    }
+
+    /// Reports that an [`Effect::ArchiveBatch`] has completed and the archive ends at `last`.
+    pub fn handle_batch_archived(&mut self, now: Time, last: ArchiveEnd) {
+        self.core.env.now = now;
+        self.core.persistence.end_archive_batch();
+        self.core.adopt_archive_end(last);
+    }
+
+    /// Reports the current view of any other `node`. A new link must be reported before any
+    /// message that arrives on it and before any effect is sent on it.
+    pub fn update_peer(&mut self, now: Time, node: NodeId, view: PeerView) {
+        self.core.env.now = now;
+        if self.core.peers.find_peer(node).is_none() {
+            self.core.peers.add_peers(node.into());
+        }
+        let peer = self.core.peers.get_peer_mut(node);
+        let old = std::mem::replace(&mut peer.view, view);
+        let is_link_changed = old.link != view.link;
+        let has_failed = old.is_reachable() && (is_link_changed || view.is_suspected);
+        if has_failed {
+            peer.record_failure();
+        }
+        let slow_until = now + old.get_slow_penalty(&self.core.env.options);
+        let peer = self.core.peers.get_peer_mut(node);
+        peer.slow_until = peer.slow_until.max(slow_until);
+        if has_failed && self.core.raft.get_leader().is_some_and(|leader| leader != node) {
+            self.core.election.record_former_leader_failure(&self.core.env, &self.core.peers, node);
+        }
+        if is_link_changed {
+            self.handle_link_change(node);
+        }
+        let term = Some(self.core.raft.get_term());
+        let is_claim_withdrawn = old.claimed_term == term && view.claimed_term != term;
+        if self.core.raft.get_leader() == Some(node)
+            && (has_failed
+                || is_link_changed
+                || is_claim_withdrawn
+                || (view.is_late && !old.is_late))
+        {
+            election::abandon_leader(&mut self.core);
+        } else if is_link_changed
+            || (old.is_suspected, old.is_late) != (view.is_suspected, view.is_late)
+        {
+            self.core.reconsider_election();
+        }
+    }
+
+    /// Recovery clause 1: the peer may be a new incarnation that has forgotten everything.
+    fn handle_link_change(&mut self, node: NodeId) {
+        if !is_planted!(KeepQueuedMessages) {
+            self.core.env.discard_messages(node);
+            self.core.persistence.discard_messages(node);
+        }
+        let peer = self.core.peers.get_peer_mut(node);
+        peer.readiness = Readiness::Unavailable;
+        (peer.deferred_request, peer.deferred_vote_term) = (None, None);
+        self.recovery.prober.discard_answer(node);
+        self.recovery.copier.cancel_copy_request(&self.core, node);
+        self.core.env.send(
+            node,
+            if self.core.raft.is_leader() { Message::ReadinessRequest } else { Message::Resync },
+        );
+        self.synchronize_peer(node);
+    }
+
+    fn handle_resync(&mut self, from: NodeId) {
+        if self.core.raft.get_leader() == Some(from) {
+            election::abandon_leader(&mut self.core);
+        }
+        self.synchronize_peer(from);
+    }
+
+    /// Sends everything that `node` needs if it has received nothing so far.
+    fn synchronize_peer(&mut self, node: NodeId) {
+        forcing::report_forced_index(&mut self.core, node);
+        self.core.env.send(node, Message::Readiness(self.core.peers.own_readiness));
+        self.recovery.prober.repeat_probe(&mut self.core, node);
+        if self.core.is_standby(node) {
+            replication::reset_progress(&mut self.core, node);
+        }
+    }
+
+    fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
+        let peer = self.core.peers.get_peer_mut(from);
+        if readiness != peer.readiness {
+            peer.record_failure();
+            let was_stalled =
+                std::mem::replace(&mut peer.readiness, readiness) == Readiness::Stalled;
+            if was_stalled && self.core.is_standby(from) {
+                // It has dropped appends, which Raft repeats only after a heartbeat's response.
+                replication::send_heartbeat(&mut self.core, from, true);
+            }
+            self.core.reconsider_election();
+        }
+    }
+
+    fn get_readiness(&self) -> Readiness {
+        // A replica that is about to be stopped must not join on a leader's stale target.
+        let has_left = !(self.core.peers.get_voters() | self.core.peers.get_target_set())
+            .contains(self.core.env.node);
+        // A leader passed the floor when it was elected, even if a later round has raised it.
+        if !self.core.raft.is_leader()
+            && (has_left
+                || !self.core.gate.has_reached_floor(&self.core.raft)
+                || self.transfers.is_catching_up())
+        {
+            Readiness::Unavailable
+        } else if self.core.persistence.is_disk_stalled(&self.core.env, &self.core.raft) {
+            Readiness::Stalled
+        } else if !self.is_eligible || self.is_stopping {
+            Readiness::Ineligible
+        } else if self.core.persistence.get_disk_level() >= DiskLevel::Critical {
+            Readiness::LowOnSpace
+        } else if !self.transfers.backfill.is_complete() {
+            Readiness::Backfilling
+        } else {
+            Readiness::Ready
+        }
+    }
+
+    fn announce_readiness(&mut self) {
+        let readiness = self.get_readiness();
+        if readiness != self.core.peers.own_readiness {
+            self.core.peers.own_readiness = readiness;
+            self.core.peers.broadcast(&mut self.core.env, &Message::Readiness(readiness));
+            self.core.reconsider_election();
+        }
+    }
+
+    /// Forgets the external peers that have been silent for two election timeouts.
+    fn tick_peers(&mut self) {
+        let may_forget = !self.core.gate.is_recovering() && !self.transfers.is_running();
+        let leader = self.core.raft.get_leader();
+        for node in
+            self.core.peers.discard_idle_peers(|node| may_forget && Some(node) != leader).iter()
+        {
+            // Nothing would discard them if the link changed.
+            self.core.persistence.discard_messages(node);
+        }
+    }
+
+    /// Must follow every call that can find evidence of a loss.
+    fn run_required_steps(&mut self) {
+        while let Some(step) = self.recovery.loss.take_required_step() {
+            match step {
+                RequiredStep::RestartRecovery => {
+                    self.core.become_follower(self.core.raft.get_term());
+                    self.transfers.cancel();
+                    self.recovery.start_recovery(&mut self.core);
+                }
+                RequiredStep::ReplaceRound => self.recovery.replace_round(&mut self.core),
+            }
+        }
+    }
+
+    pub fn set_target_voters(&mut self, target: &[NodeId]) {
+        let is_new_preference = self.core.peers.get_target().first() != target.first();
+        self.core.peers.set_target(target);
+        self.core.collect_raft_output();
+        self.core.peers.sort_peers();
+        if is_new_preference {
+            self.core.election.reset_return_backoff();
+            if target[0] != self.core.env.node {
+                self.core.peers.get_peer_mut(target[0]).has_failed = false;
+            }
+        }
     }
 
     pub fn set_eligible(&mut self, is_eligible: bool) {
@@ -330,27 +458,132 @@ impl Consensus {
     }
 
     pub fn set_applied_index(&mut self, index: u64) {
-        self.applied_index = index;
+        self.core.applied_index = index;
     }
 
-    fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
+    pub fn get_log(&self) -> &Log {
+        self.core.raft.get_log()
     }
 
-    fn send(&mut self, to: NodeId, message: Message) {
-        self.effects.push(Effect::Send { to, message });
+    pub fn get_serving_term(&self) -> Option<u64> {
+        reporting::get_serving_term(&self.core, &self.handover)
     }
 
-    fn broadcast(&mut self, message: &Message) {
-        let sends =
-            self.peers.iter().map(|peer| Effect::Send { to: peer.node, message: message.clone() });
-        self.effects.extend(sends);
+    pub fn get_term(&self) -> u64 {
+        self.core.raft.get_term()
     }
 
-    /// Becomes a follower without a leader at `term`, which must not be below the current term.
-    fn become_follower(&mut self, term: u64) {
-        assert!(term >= self.raft.term, "term {term} is below current term {}", self.raft.term);
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.collect_raft_output();
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.core.raft.get_leader()
+    }
+
+    pub fn get_claimed_term(&self) -> Option<u64> {
+        self.core.get_claimed_term()
+    }
+
+    pub fn is_handover_term(&self) -> bool {
+        self.core.election.is_handover_term(&self.core.raft)
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        handover::is_handing_over(&self.core)
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.core.gate.is_recovering()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.core.is_settled()
+    }
+
+    pub fn is_low_on_space(&self) -> bool {
+        reporting::is_low_on_space(&self.core)
+    }
+
+    pub fn is_current(&self, now: Time) -> bool {
+        self.core.is_current(now)
+    }
+
+    pub fn list_voters(&self) -> Vec<NodeId> {
+        self.core.peers.list_voters()
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        reporting::get_status(&self.core, &self.transfers, &self.handover, &self.recovery)
+    }
+
+    pub fn get_history_status(&self) -> HistoryStatus {
+        reporting::get_history_status(&self.core, &self.transfers)
+    }
+
+    pub fn has_peer(&self, node: NodeId) -> bool {
+        self.core.peers.has_peer(node)
+    }
+
+    pub fn get_peer_nodes(&self) -> NodeSet {
+        self.core.peers.get_peer_nodes()
+    }
+
+    pub fn take_new_peer_flag(&mut self) -> bool {
+        self.core.peers.take_new_peer_flag()
+    }
+
+    pub fn set_link_speed(&mut self, speed: LinkSpeed) {
+        self.handover.set_link_speed(speed);
+    }
+
+    pub fn set_disk_level(&mut self, level: DiskLevel) {
+        self.core.persistence.set_disk_level(level);
+    }
+
+    pub fn set_coverage(&mut self, coverage: Coverage) {
+        self.transfers.backfill.set_coverage(coverage);
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        self.core.persistence.request_checkpoint(&self.core.raft);
+    }
+
+    pub fn request_handover(&mut self, now: Time) {
+        self.handover.request_handover(&self.core, now);
+    }
+
+    pub fn create_tombstone(&self) -> StoredGroup {
+        self.core.persistence.create_tombstone(&self.core.raft)
+    }
+
+    pub fn handle_chunk_read(&mut self, to: NodeId, nonce: u64, chunk: Chunk) {
+        self.transfers.handle_chunk_read(&mut self.core, to, nonce, chunk);
+    }
+
+    pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
+        self.transfers.handle_archive_updated(&mut self.core, now, last, is_complete);
+    }
+
+    pub fn take_loss_evidence(&mut self) -> Option<String> {
+        self.recovery.loss.take_loss_evidence()
+    }
+
+    pub fn report_loss(&mut self, now: Time, evidence: &str) {
+        self.core.env.now = now;
+        self.recovery.loss.report_loss(&mut self.core, evidence);
+        self.run_required_steps();
+    }
+
+    pub fn handle_committed_position(&mut self, now: Time, position: LogPosition) {
+        self.core.env.now = now;
+        self.recovery.loss.handle_committed_position(&mut self.core, position);
+        self.run_required_steps();
+    }
+
+    pub fn force_recovery(&mut self, now: Time) -> bool {
+        self.core.env.now = now;
+        forcing::force_recovery(&mut self.core, &mut self.recovery)
+    }
+
+    pub fn force_sole_voter(&mut self, now: Time) -> bool {
+        self.core.env.now = now;
+        forcing::force_sole_voter(&mut self.core, &mut self.recovery, &mut self.transfers)
     }
 }

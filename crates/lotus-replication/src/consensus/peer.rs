@@ -1,17 +1,16 @@
-//! What a replica knows about each other node, and how it reacts when that changes.
+//! What a replica knows about each other node.
 
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use lotus_journal::DiskLevel;
 use lotus_runtime::Time;
-
-use super::{Consensus, Effect};
-use crate::Readiness;
-use crate::message::{Message, VoteRequest};
-use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
+
+use super::environment::Environment;
+use crate::message::{Message, VoteRequest};
+use crate::options::TICKS_PER_TIMEOUT;
+use crate::{Readiness, ReplicaOptions};
 
 /// The transport's and the failure detector's view of a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +28,18 @@ pub(crate) struct PeerView {
 }
 
 impl PeerView {
+    /// Returns for how long a peer gets no leadership after its view has stopped being this one.
+    /// `leader_return_delay` bounds the hand-overs if the load itself makes leaders slow.
+    pub(super) fn get_slow_penalty(&self, options: &ReplicaOptions) -> Duration {
+        let timeout = options.election_timeout;
+        match self.link_speed {
+            LinkSpeed::Degraded => timeout + options.leader_return_delay,
+            _ if self.is_late => timeout * 2,
+            LinkSpeed::Slow => timeout / 16,
+            LinkSpeed::Fast => Duration::ZERO,
+        }
+    }
+
     pub(super) fn is_reachable(&self) -> bool {
         self.link.is_some() && !self.is_suspected
     }
@@ -52,7 +63,7 @@ pub(super) struct Peer {
     pub readiness: Readiness,
     /// Whether the peer stopped being ready, reachable or leader after it had been ready.
     pub has_failed: bool,
-    /// Until when the peer's links count as [slow](super::slow_links).
+    /// Until when the peer's links count as slow.
     pub slow_until: Time,
     /// A vote request that arrived while this replica still had a leader: arrival, term, request.
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
@@ -110,23 +121,126 @@ impl Peer {
             && self.readiness != Readiness::Backfilling
     }
 
+    pub fn is_fast(&self, now: Time) -> bool {
+        !self.view.is_late && self.view.link_speed == LinkSpeed::Fast && now >= self.slow_until
+    }
+
     pub fn record_failure(&mut self) {
         self.has_failed |= self.readiness == Readiness::Ready;
         self.standby.stable_since = None;
     }
 }
 
-impl Consensus {
+/// The other nodes that this replica exchanges messages with, in order of preference.
+pub(super) struct Peers {
+    /// The readiness that this replica has announced to its peers.
+    pub own_readiness: Readiness,
+    local_node: NodeId,
+    list: Vec<Peer>,
+    /// Whether a peer was added since the driver last asked.
+    has_new_peer: bool,
+    /// The voters that the group should have, in order of preference. Safety never depends on it.
+    target: Vec<NodeId>,
+    target_set: NodeSet,
+    /// The voters that Raft and the peers' roles reflect.
+    voters: NodeSet,
+    /// Likewise, the nodes that a leader replicates to.
+    replicas: NodeSet,
+}
+
+impl Deref for Peers {
+    type Target = [Peer];
+
+    fn deref(&self) -> &[Peer] {
+        &self.list
+    }
+}
+
+impl DerefMut for Peers {
+    fn deref_mut(&mut self) -> &mut [Peer] {
+        &mut self.list
+    }
+}
+
+impl Peers {
+    pub fn new(local_node: NodeId) -> Self {
+        Self {
+            own_readiness: Readiness::Unavailable,
+            local_node,
+            list: Vec::new(),
+            has_new_peer: false,
+            target: Vec::new(),
+            target_set: NodeSet::default(),
+            voters: NodeSet::default(),
+            replicas: NodeSet::default(),
+        }
+    }
+
+    pub fn get_target(&self) -> &[NodeId] {
+        &self.target
+    }
+
+    pub fn get_target_set(&self) -> NodeSet {
+        self.target_set
+    }
+
+    pub fn get_voters(&self) -> NodeSet {
+        self.voters
+    }
+
+    pub fn has_target_configuration(&self) -> bool {
+        self.voters == self.target_set && self.replicas == self.target_set
+    }
+
+    pub fn set_target(&mut self, target: &[NodeId]) {
+        let target_set: NodeSet = target.iter().copied().collect();
+        assert_eq!(target_set.len(), target.len().max(1), "invalid target voters {target:?}");
+        (self.target, self.target_set) = (target.to_vec(), target_set);
+    }
+
+    /// Assigns the peers' roles, and returns the previous voters and replicas.
+    pub fn set_configuration(&mut self, voters: NodeSet, replicas: NodeSet) -> (NodeSet, NodeSet) {
+        let old = (self.voters, self.replicas);
+        if old == (voters, replicas) {
+            return old;
+        }
+        (self.voters, self.replicas) = (voters, replicas);
+        self.add_peers(replicas);
+        for peer in &mut self.list {
+            peer.role = if voters.contains(peer.node) {
+                PeerRole::Voter
+            } else if replicas.contains(peer.node) {
+                PeerRole::Learner
+            } else {
+                peer.standby = Standby::default();
+                PeerRole::External
+            };
+        }
+        old
+    }
+
+    /// Counts a tick. Removes and returns the idle external peers that satisfy `may_forget`.
+    pub fn discard_idle_peers(&mut self, may_forget: impl Fn(NodeId) -> bool) -> NodeSet {
+        let old_nodes = self.get_peer_nodes();
+        self.list.retain_mut(|peer| {
+            peer.idle_ticks = peer.idle_ticks.saturating_add(1);
+            !(peer.role == PeerRole::External
+                && peer.idle_ticks > 2 * TICKS_PER_TIMEOUT
+                && may_forget(peer.node))
+        });
+        old_nodes - self.get_peer_nodes()
+    }
+
     pub fn has_peer(&self, node: NodeId) -> bool {
         self.find_peer(node).is_some()
     }
 
-    pub(super) fn find_peer(&self, node: NodeId) -> Option<&Peer> {
-        self.peers.iter().find(|peer| peer.node == node)
+    pub fn find_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.iter().find(|peer| peer.node == node)
     }
 
-    pub(super) fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
-        let peer = self.peers.iter_mut().find(|peer| peer.node == node);
+    pub fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
+        let peer = self.iter_mut().find(|peer| peer.node == node);
         peer.unwrap_or_else(|| panic!("node {node} is not a peer"))
     }
 
@@ -137,187 +251,76 @@ impl Consensus {
 
     /// Returns the nodes whose changed views the driver must report before each input and each flush.
     pub fn get_peer_nodes(&self) -> NodeSet {
-        self.peers.iter().map(|peer| peer.node).collect()
+        self.iter().map(|peer| peer.node).collect()
     }
 
-    pub(super) fn iterate_voting_peers(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().filter(|peer| peer.role == PeerRole::Voter)
-    }
-
-    /// Returns the peers that this replica replicates to: none unless it leads.
-    pub(super) fn iterate_standbys(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().filter(|peer| self.is_leader() && peer.role != PeerRole::External)
-    }
-
-    pub(super) fn is_standby(&self, node: NodeId) -> bool {
-        self.iterate_standbys().any(|peer| peer.node == node)
+    pub fn iterate_voting_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.iter().filter(|peer| peer.role == PeerRole::Voter)
     }
 
     /// Returns this node and the peers that satisfy `predicate`.
-    pub(super) fn select_nodes(&self, predicate: impl Fn(&Peer) -> bool) -> NodeSet {
-        let peers = self.peers.iter().filter(|peer| predicate(peer));
-        peers.map(|peer| peer.node).chain([self.node]).collect()
+    pub fn select_nodes(&self, predicate: impl Fn(&Peer) -> bool) -> NodeSet {
+        let peers = self.iter().filter(|peer| predicate(peer));
+        peers.map(|peer| peer.node).chain([self.local_node]).collect()
     }
 
     /// Returns whether this node and the peers that satisfy `predicate` include a quorum.
-    pub(super) fn has_quorum_with(&self, predicate: impl Fn(&Peer) -> bool) -> bool {
-        self.select_nodes(predicate).is_quorum_of(self.membership.voters)
+    pub fn has_quorum_with(&self, predicate: impl Fn(&Peer) -> bool) -> bool {
+        self.select_nodes(predicate).is_quorum_of(self.voters)
     }
 
-    pub(super) fn add_peers(&mut self, nodes: NodeSet) {
-        let new_nodes = nodes - self.get_peer_nodes() - self.node.into();
+    pub fn add_peers(&mut self, nodes: NodeSet) {
+        let new_nodes = nodes - self.get_peer_nodes() - self.local_node.into();
         self.has_new_peer |= !new_nodes.is_empty();
-        self.peers.extend(new_nodes.iter().map(Peer::new));
+        self.list.extend(new_nodes.iter().map(Peer::new));
         self.sort_peers();
     }
 
-    pub(super) fn sort_peers(&mut self) {
-        let mut peers = std::mem::take(&mut self.peers);
+    pub fn sort_peers(&mut self) {
+        let mut peers = std::mem::take(&mut self.list);
         peers.sort_by_key(|peer| self.get_preference(peer.node));
-        self.peers = peers;
-    }
-
-    /// Forgets the external peers that have been silent for two election timeouts.
-    pub(super) fn tick_peers(&mut self) {
-        let may_forget = self.recovery.is_none() && self.transfer.is_none();
-        let leader = self.get_leader();
-        self.peers.retain_mut(|peer| {
-            peer.idle_ticks = peer.idle_ticks.saturating_add(1);
-            let is_forgotten = may_forget
-                && peer.role == PeerRole::External
-                && peer.idle_ticks > 2 * TICKS_PER_TIMEOUT
-                && Some(peer.node) != leader;
-            if is_forgotten {
-                // Nothing would discard them if the link changed.
-                self.persistence.discard_messages(peer.node);
-            }
-            !is_forgotten
-        });
+        self.list = peers;
     }
 
     /// Returns the peer after `node` in order of preference, wrapping around.
-    pub(super) fn get_next_peer(&self, node: NodeId) -> NodeId {
-        let mut later_peers = self.peers.iter().skip_while(|peer| peer.node != node).skip(1);
-        later_peers.next().unwrap_or(&self.peers[0]).node
+    pub fn get_next_peer(&self, node: NodeId) -> NodeId {
+        let mut later_peers = self.iter().skip_while(|peer| peer.node != node).skip(1);
+        later_peers.next().unwrap_or(&self[0]).node
     }
 
-    pub(super) fn can_reach_quorum(&self) -> bool {
+    pub fn can_reach_quorum(&self) -> bool {
         self.has_quorum_with(|peer| peer.view.is_reachable())
     }
 
-    pub(super) fn has_available_quorum(&self) -> bool {
+    pub fn has_available_quorum(&self) -> bool {
         self.has_quorum_with(Peer::is_available)
     }
 
-    /// Reports the current view of any other `node`. A new link must be reported before any
-    /// message that arrives on it and before any effect is sent on it.
-    pub fn update_peer(&mut self, now: Time, node: NodeId, view: PeerView) {
-        self.now = now;
-        if self.find_peer(node).is_none() {
-            self.add_peers(node.into());
-        }
-        let peer = self.get_peer_mut(node);
-        let old = std::mem::replace(&mut peer.view, view);
-        let is_link_changed = old.link != view.link;
-        let has_failed = old.is_reachable() && (is_link_changed || view.is_suspected);
-        if has_failed {
-            peer.record_failure();
-        }
-        let slow_until = now + self.get_slow_penalty(old);
-        let peer = self.get_peer_mut(node);
-        peer.slow_until = peer.slow_until.max(slow_until);
-        if has_failed && self.get_leader().is_some_and(|leader| leader != node) {
-            self.record_former_leader_failure(node);
-        }
-        if is_link_changed {
-            self.handle_link_change(node);
-        }
-        let term = Some(self.raft.term);
-        let is_claim_withdrawn = old.claimed_term == term && view.claimed_term != term;
-        if self.get_leader() == Some(node)
-            && (has_failed
-                || is_link_changed
-                || is_claim_withdrawn
-                || (view.is_late && !old.is_late))
-        {
-            self.abandon_leader();
-        } else if is_link_changed
-            || (old.is_suspected, old.is_late) != (view.is_suspected, view.is_late)
-        {
-            self.reconsider_election();
-        }
+    pub fn get_preferred_leader(&self) -> NodeId {
+        self.target[0]
     }
 
-    /// Recovery clause 1: the peer may be a new incarnation that has forgotten everything.
-    fn handle_link_change(&mut self, node: NodeId) {
-        if !is_planted!(self, KeepQueuedMessages) {
-            self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == node));
-            self.persistence.discard_messages(node);
-        }
-        let peer = self.get_peer_mut(node);
-        peer.readiness = Readiness::Unavailable;
-        (peer.deferred_request, peer.deferred_vote_term) = (None, None);
-        self.forget_recovery_peer(node);
-        self.send(node, if self.is_leader() { Message::ReadinessRequest } else { Message::Resync });
-        self.synchronize_peer(node);
+    /// Returns a key that orders the target voters by preference, and before all other nodes.
+    pub fn get_preference(&self, node: NodeId) -> usize {
+        let target = &self.target;
+        target.iter().position(|&voter| voter == node).unwrap_or(target.len() + node.get_index())
     }
 
-    pub(super) fn handle_resync(&mut self, from: NodeId) {
-        if self.get_leader() == Some(from) {
-            self.abandon_leader();
-        }
-        self.synchronize_peer(from);
+    pub fn sort_by_preference(&self, nodes: NodeSet) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = nodes.iter().collect();
+        nodes.sort_by_key(|&node| self.get_preference(node));
+        nodes
     }
 
-    /// Sends everything that `node` needs if it has received nothing so far.
-    fn synchronize_peer(&mut self, node: NodeId) {
-        self.report_forced_index(node);
-        self.send(node, Message::Readiness(self.announced_readiness));
-        self.repeat_probe(node);
-        if self.is_standby(node) {
-            self.reset_progress(node);
-        }
+    pub fn list_voters(&self) -> Vec<NodeId> {
+        self.sort_by_preference(self.voters)
     }
 
-    pub(super) fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
-        let peer = self.get_peer_mut(from);
-        if readiness != peer.readiness {
-            peer.record_failure();
-            let was_stalled =
-                std::mem::replace(&mut peer.readiness, readiness) == Readiness::Stalled;
-            if was_stalled && self.is_standby(from) {
-                // It has dropped appends, which Raft repeats only after a heartbeat's response.
-                self.send_heartbeat(from, true);
-            }
-            self.reconsider_election();
-        }
+    pub fn is_voter(&self) -> bool {
+        self.voters.contains(self.local_node)
     }
 
-    fn get_readiness(&self) -> Readiness {
-        // A replica that is about to be stopped must not join on a leader's stale target.
-        let has_left = !(self.membership.voters | self.membership.target_set).contains(self.node);
-        // A leader passed the floor when it was elected, even if a later round has raised it.
-        if !self.is_leader() && (has_left || !self.has_reached_floor() || self.is_catching_up()) {
-            Readiness::Unavailable
-        } else if self.is_disk_stalled() {
-            Readiness::Stalled
-        } else if !self.is_eligible || self.is_stopping {
-            Readiness::Ineligible
-        } else if self.persistence.disk_level >= DiskLevel::Critical {
-            Readiness::LowOnSpace
-        } else if !self.backfill.is_complete() {
-            Readiness::Backfilling
-        } else {
-            Readiness::Ready
-        }
-    }
-
-    pub(super) fn announce_readiness(&mut self) {
-        let readiness = self.get_readiness();
-        if readiness != self.announced_readiness {
-            self.announced_readiness = readiness;
-            self.broadcast(&Message::Readiness(readiness));
-            self.reconsider_election();
-        }
+    pub fn broadcast(&self, env: &mut Environment, message: &Message) {
+        self.iter().for_each(|peer| env.send(peer.node, message.clone()));
     }
 }

@@ -1,78 +1,119 @@
 //! Assembles the status of a replica.
 
-use raft::StateRole;
+use lotus_journal::{Coverage, DiskLevel};
 
-use super::Consensus;
+use super::core::Core;
+use super::forcing;
+use super::handover::Handover;
 use super::peer::Peer;
+use super::recovery::Recovery;
+use super::transfer::Transfers;
 use crate::configuration::ConfigurationExt;
-use crate::{FollowerStatus, GroupStatus, Role};
+use crate::raft_adapter::StateRole;
+use crate::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, Role};
 
-impl Consensus {
-    pub fn get_term(&self) -> u64 {
-        self.raft.term
-    }
+/// Returns the term in which this replica accepts proposals.
+pub fn get_serving_term(core: &Core, handover: &Handover) -> Option<u64> {
+    core.get_claimed_term().filter(|_| {
+        let log = core.raft.get_log();
+        !handover.has_paused_leader(core)
+            && core.peers.has_available_quorum()
+            && !core.persistence.is_backlogged(&core.env, &core.raft)
+            && log.count_bytes_after(log.hard_state.commit) <= core.env.options.max_backlog_bytes
+    })
+}
 
-    pub fn get_status(&self) -> GroupStatus {
-        let log = self.get_log();
-        let (recovery, mut waiting_for) = match self.get_recovery_progress() {
-            Some((phase, nodes)) => (Some(phase), nodes),
-            None => (None, Vec::new()),
-        };
-        let is_blocked =
-            self.get_leader().is_none() || (self.is_leader() && !self.has_available_quorum());
-        if waiting_for.is_empty() && is_blocked {
-            waiting_for.extend(
-                self.iterate_voting_peers()
-                    .filter(|peer| !peer.is_available())
-                    .map(|peer| peer.node),
-            );
-        }
-        let followers = self.iterate_standbys();
-        GroupStatus {
-            role: match self.raft.state {
-                StateRole::Follower => Role::Follower,
-                StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
-                StateRole::Leader => Role::Leader,
-            },
-            term: self.raft.term,
-            leader: self.get_leader(),
-            is_serving: self.get_serving_term().is_some(),
-            is_learner: !self.is_voter()
-                && !self.is_probing()
-                && self.get_floor().is_none_or(|floor| !floor.is_voter),
-            readiness: self.announced_readiness,
-            voters: self.list_voters(),
-            committed_voters: self
-                .sort_by_preference(log.get_committed_configuration().get_voters()),
-            target_voters: self.membership.target.clone(),
-            is_settled: self.is_settled(),
-            first_index: log.get_base().index + 1,
-            archived_index: log.archived_index,
-            applied_index: self.applied_index,
-            commit_index: log.hard_state.commit,
-            durable_index: self.raft.raft_log.persisted,
-            last_index: log.get_last_index(),
-            last_term: log.get_last_position().term,
-            followers: followers.map(|peer| self.get_follower_status(peer)).collect(),
-            recovery,
-            waiting_for,
-            can_force_recovery: self.can_force_recovery(),
-            can_force_sole_voter: self.can_force_sole_voter(),
-            catch_up_source: (self.transfer.as_ref().map(|transfer| transfer.source))
-                .filter(|_| self.is_catching_up()),
-            history: self.get_history_status(),
-            leader_change_count: self.election.history.change_count,
-        }
+pub fn get_status(
+    core: &Core,
+    transfers: &Transfers,
+    handover: &Handover,
+    recovery: &Recovery,
+) -> GroupStatus {
+    let log = core.raft.get_log();
+    let (recovery_phase, mut waiting_for) = match recovery.get_recovery_progress(core) {
+        Some((phase, nodes)) => (Some(phase), nodes),
+        None => (None, Vec::new()),
+    };
+    let is_blocked = core.raft.get_leader().is_none()
+        || (core.raft.is_leader() && !core.peers.has_available_quorum());
+    if waiting_for.is_empty() && is_blocked {
+        waiting_for.extend(
+            core.peers
+                .iterate_voting_peers()
+                .filter(|peer| !peer.is_available())
+                .map(|peer| peer.node),
+        );
     }
+    let followers = core.iterate_standbys();
+    GroupStatus {
+        role: match core.raft.get_role() {
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
+        },
+        term: core.raft.get_term(),
+        leader: core.raft.get_leader(),
+        is_serving: get_serving_term(core, handover).is_some(),
+        is_learner: !core.peers.is_voter()
+            && !core.gate.is_probing()
+            && core.gate.get_floor().is_none_or(|floor| !floor.is_voter),
+        readiness: core.peers.own_readiness,
+        voters: core.peers.list_voters(),
+        committed_voters: core
+            .peers
+            .sort_by_preference(log.get_committed_configuration().get_voters()),
+        target_voters: core.peers.get_target().to_vec(),
+        is_settled: core.is_settled(),
+        first_index: log.get_base().index + 1,
+        archived_index: log.archived_index,
+        applied_index: core.applied_index,
+        commit_index: log.hard_state.commit,
+        durable_index: core.raft.get_durable_index(),
+        last_index: log.get_last_index(),
+        last_term: log.get_last_position().term,
+        followers: followers.map(|peer| get_follower_status(core, peer)).collect(),
+        recovery: recovery_phase,
+        waiting_for,
+        can_force_recovery: forcing::can_force_recovery(core, recovery),
+        can_force_sole_voter: forcing::can_force_sole_voter(core, transfers, recovery),
+        catch_up_source: transfers.get_source().filter(|_| transfers.is_catching_up()),
+        history: get_history_status(core, transfers),
+        leader_change_count: core.election.get_history().change_count,
+    }
+}
 
-    fn get_follower_status(&self, peer: &Peer) -> FollowerStatus {
-        let matched_index = self.get_progress(peer.node).matched;
-        FollowerStatus {
-            node: peer.node,
-            matched_index,
-            lag: self.get_log().get_last_index().saturating_sub(matched_index),
-            is_caught_up: peer.is_caught_up(),
-            readiness: peer.readiness,
-        }
+fn get_follower_status(core: &Core, peer: &Peer) -> FollowerStatus {
+    let matched_index = core.raft.get_matched_index(peer.node);
+    FollowerStatus {
+        node: peer.node,
+        matched_index,
+        lag: core.raft.get_log().get_last_index().saturating_sub(matched_index),
+        is_caught_up: peer.is_caught_up(),
+        readiness: peer.readiness,
     }
+}
+
+pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
+    let Coverage { first_index, gaps, .. } = transfers.backfill.get_coverage();
+    HistoryStatus {
+        first_index: *first_index,
+        missing_entry_count: gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum(),
+        backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
+        // A gap that no replica can fill must not keep the node out of service.
+        is_restoring: transfers.backfill.is_restoring()
+            && core
+                .peers
+                .iterate_voting_peers()
+                .any(|peer| peer.readiness != Readiness::Backfilling),
+    }
+}
+
+/// Returns whether this replica's disk is critical, or a quorum depends on one that is.
+pub fn is_low_on_space(core: &Core) -> bool {
+    let is_low = |peer: &Peer| peer.is_available() && peer.readiness == Readiness::LowOnSpace;
+    let has_space = |peer: &Peer| {
+        peer.is_available() && !matches!(peer.readiness, Readiness::Stalled | Readiness::LowOnSpace)
+    };
+    core.persistence.get_disk_level() >= DiskLevel::Critical
+        || (core.peers.iterate_voting_peers().any(is_low) && !core.peers.has_quorum_with(has_space))
 }

@@ -6,15 +6,14 @@
 //! that a restart with an unused reservation causes an election.
 
 use lotus_runtime::Time;
-
-use super::Consensus;
-use crate::message::Message;
-use crate::planted_bug::is_planted;
 use lotus_types::NodeId;
 
+use super::environment::Environment;
+use crate::planted_bug::is_planted;
+
 #[derive(Clone, Copy)]
-pub(super) struct Reservation {
-    pub term: u64,
+struct ReservedTerm {
+    term: u64,
     /// The first write that states `term`.
     write_number: u64,
     /// When the reservation ends unless its term has begun.
@@ -23,42 +22,46 @@ pub(super) struct Reservation {
     requester: Option<NodeId>,
 }
 
-impl Consensus {
-    /// Reserves the term after the current one.
-    pub(super) fn reserve_next_term(&mut self, requester: Option<NodeId>) {
-        let (term, expiry) = (self.raft.term + 1, self.now + self.options.election_timeout);
-        let write_number = match self.reservation {
-            Some(old) if old.term == term => old.write_number,
-            _ => self.persistence.force_write(),
-        };
-        self.reservation = Some(Reservation { term, write_number, expiry, requester });
+#[derive(Default)]
+pub(super) struct Reservation(Option<ReservedTerm>);
+
+impl Reservation {
+    pub fn get_term(&self) -> Option<u64> {
+        self.0.map(|reserved| reserved.term)
     }
 
-    pub(super) fn handle_reserve_term(&mut self, from: NodeId, term: u64) {
-        if self.get_leader() == Some(from) && term == self.raft.term + 1 {
-            self.reserve_next_term(Some(from));
+    /// Reserves `term` from the write `next_write` on, or extends its reservation.
+    pub fn reserve_term(
+        &mut self,
+        env: &Environment,
+        term: u64,
+        next_write: u64,
+        requester: Option<NodeId>,
+    ) {
+        let old = self.0.filter(|old| old.term == term);
+        let write_number = old.map_or(next_write, |old| old.write_number);
+        let expiry = env.now + env.options.election_timeout;
+        self.0 = Some(ReservedTerm { term, write_number, expiry, requester });
+    }
+
+    /// Returns the reserved term if one of the writes up to `durable_number` states it.
+    pub fn get_durable_term(&self, durable_number: u64) -> Option<u64> {
+        let ReservedTerm { term, write_number, .. } = self.0?;
+        (write_number <= durable_number || is_planted!(TrustUnsyncedReservation)).then_some(term)
+    }
+
+    /// Ends an outdated reservation. Returns the requester and the term once that is durable.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        current_term: u64,
+        durable_number: u64,
+    ) -> Option<(NodeId, u64)> {
+        let ReservedTerm { term, expiry, .. } = self.0?;
+        if term < current_term || (term > current_term && now >= expiry) {
+            self.0 = None;
         }
-    }
-
-    /// Returns whether a vote in `term` needs no write.
-    pub(super) fn is_term_reserved(&self, term: u64) -> bool {
-        self.reservation.is_some_and(|reservation| {
-            reservation.term == term
-                && (self.persistence.is_durable(reservation.write_number)
-                    || is_planted!(self, TrustUnsyncedReservation))
-        })
-    }
-
-    pub(super) fn advance_reservation(&mut self) {
-        let Some(reservation @ Reservation { term, expiry, requester, .. }) = self.reservation
-        else {
-            return;
-        };
-        if term < self.raft.term || (term > self.raft.term && self.now >= expiry) {
-            self.reservation = None;
-        } else if let Some(leader) = requester.filter(|_| self.is_term_reserved(term)) {
-            self.reservation = Some(Reservation { requester: None, ..reservation });
-            self.send(leader, Message::TermReserved { term });
-        }
+        self.get_durable_term(durable_number)?;
+        Some((self.0.as_mut()?.requester.take()?, term))
     }
 }

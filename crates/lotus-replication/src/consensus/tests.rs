@@ -75,7 +75,7 @@ impl Fixture {
             }
         }
         let number = self.writes.last().map_or(0, |write| write.number);
-        if !self.is_disk_hung && !self.consensus.persistence.is_durable(number) {
+        if !self.is_disk_hung && !self.consensus.core.persistence.is_durable(number) {
             self.consensus.handle_durable(self.now, number);
             self.flush();
         }
@@ -126,7 +126,7 @@ impl Fixture {
     }
 
     fn create_answer(&self, term: u64, last: LogPosition) -> ProbeAnswer {
-        let nonce = self.consensus.last_nonce;
+        let nonce = self.consensus.core.env.get_last_nonce();
         let configuration = create_configuration(&VOTERS);
         ProbeAnswer {
             nonce,

@@ -5,24 +5,29 @@
 //! index on. What it skips remains a gap. A replica runs one transfer at a time, with one request
 //! outstanding, and tries its peers in turn.
 
+mod catch_up;
+
 use bytes::Bytes;
 use lotus_journal::{ArchiveEnd, DiskLevel};
 use lotus_runtime::Time;
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
 
-use super::catch_up::CatchUp;
-use super::{Consensus, Effect};
+use super::Effect;
+use super::backfill::Backfill;
+use super::core::Core;
 use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::message::{ChunkHeader, Message};
 use crate::options::TICKS_PER_TIMEOUT;
-use lotus_transport::NodeSet;
-use lotus_types::NodeId;
+
+use self::catch_up::CatchUp;
 
 /// Bounds the memory of one answer. A chunk of the default size has ten pieces.
 const MAX_PIECE_COUNT: usize = 1024;
 /// The reads for one peer: its current request, and one that it has abandoned.
 const MAX_READS_PER_PEER: usize = 2;
 
-pub(super) enum Purpose {
+enum Purpose {
     CatchUp(CatchUp),
     /// Fills a gap that ends at `last_index`.
     Backfill {
@@ -38,13 +43,13 @@ struct Request {
     silent_ticks: u32,
 }
 
-pub(super) struct Transfer {
-    pub purpose: Purpose,
-    pub source: NodeId,
+struct Transfer {
+    purpose: Purpose,
+    source: NodeId,
     /// The next entry to request.
-    pub next_index: u64,
+    next_index: u64,
     /// Whether a snapshot may still replace entries from `next_index` on.
-    pub may_skip: bool,
+    may_skip: bool,
     /// The index and the next offset of the snapshot that is being received.
     snapshot: Option<(u64, u64)>,
     request: Option<Request>,
@@ -53,34 +58,44 @@ pub(super) struct Transfer {
     leader: Option<NodeId>,
 }
 
-impl Consensus {
-    /// Returns the best source outside `failed_sources`. A standby is preferred, to keep the reads
-    /// away from the disk of `leader`. A peer that has reported no readiness may run no replica,
-    /// and then costs a timeout.
-    fn select_source(&self, leader: Option<NodeId>, failed_sources: NodeSet) -> Option<NodeId> {
-        let peers = self.peers.iter().filter(|peer| !failed_sources.contains(peer.node));
-        let source = peers.min_by_key(|peer| {
-            // Two replicas that lack the same snapshot would otherwise ask each other forever.
-            let is_healthy = peer.is_healthy_source();
-            (
-                !peer.view.is_reachable(),
-                !is_healthy,
-                is_healthy == (Some(peer.node) == leader),
-                !peer.is_available(),
-            )
-        });
-        source.map(|peer| peer.node)
+/// The transfers that this replica receives and serves.
+#[derive(Default)]
+pub(super) struct Transfers {
+    pub backfill: Backfill,
+    transfer: Option<Transfer>,
+    /// The `UpdateArchive` effects that have not ended.
+    pending_update_count: usize,
+    /// The peer of each `ReadChunk` effect that has not ended.
+    chunk_readers: Vec<NodeId>,
+}
+
+impl Transfers {
+    pub fn is_running(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub fn has_pending_update(&self) -> bool {
+        self.pending_update_count > 0
+    }
+
+    pub fn get_source(&self) -> Option<NodeId> {
+        self.transfer.as_ref().map(|transfer| transfer.source)
+    }
+
+    pub fn cancel(&mut self) {
+        self.transfer = None;
     }
 
     /// Replaces any running transfer.
-    pub(super) fn start_transfer(
+    fn start_transfer(
         &mut self,
+        core: &Core,
         purpose: Purpose,
         next_index: u64,
         leader: Option<NodeId>,
     ) {
         let failed_sources = NodeSet::default();
-        self.transfer = self.select_source(leader, failed_sources).map(|source| Transfer {
+        self.transfer = select_source(core, leader, failed_sources).map(|source| Transfer {
             purpose,
             source,
             next_index,
@@ -92,9 +107,19 @@ impl Consensus {
         });
     }
 
+    fn start_due_backfill(&mut self, core: &Core) {
+        if self.transfer.is_none()
+            && self.pending_update_count == 0
+            && let Some(gap) = self.backfill.take_due_gap()
+        {
+            let purpose = Purpose::Backfill { last_index: *gap.end() };
+            self.start_transfer(core, purpose, *gap.start(), core.raft.get_leader());
+        }
+    }
+
     /// Sends the next request, or ends the transfer if it is complete.
-    pub(super) fn advance_transfer(&mut self) {
-        self.start_due_backfill();
+    pub fn advance_transfer(&mut self, core: &mut Core) {
+        self.start_due_backfill(core);
         let Some(transfer @ Transfer { request: None, .. }) = &self.transfer else { return };
         // A backfill receives one chunk while it stores another. A catch-up awaits each result.
         let (max_pending_count, max_disk_level) = match transfer.purpose {
@@ -102,13 +127,13 @@ impl Consensus {
             Purpose::Backfill { .. } => (1, DiskLevel::Low),
         };
         if self.pending_update_count > max_pending_count
-            || self.persistence.disk_level > max_disk_level
+            || core.persistence.get_disk_level() > max_disk_level
         {
             return;
         }
         let query = match (transfer.snapshot, &transfer.purpose) {
             (Some((index, offset)), _) => Some(ArchiveQuery::Snapshot { index, offset }),
-            (None, Purpose::CatchUp(_)) => self.create_catch_up_query(),
+            (None, Purpose::CatchUp(_)) => self.create_catch_up_query(core),
             (None, &Purpose::Backfill { last_index }) => {
                 let Transfer { next_index: first_index, may_skip, .. } = *transfer;
                 (first_index <= last_index).then_some(ArchiveQuery::Entries {
@@ -119,94 +144,106 @@ impl Consensus {
             }
         };
         let (Some(query), Some(transfer)) = (query, &mut self.transfer) else {
-            return self.complete_transfer();
+            return self.complete_transfer(core);
         };
-        self.last_nonce = self.last_nonce.wrapping_add(1);
-        let (nonce, source) = (self.last_nonce, transfer.source);
+        let (nonce, source) = (core.env.create_nonce(), transfer.source);
         transfer.request = Some(Request { nonce, query, pieces: Vec::new(), silent_ticks: 0 });
-        self.send(source, Message::ArchiveRequest { nonce, query });
+        core.env.send(source, Message::ArchiveRequest { nonce, query });
     }
 
-    fn complete_transfer(&mut self) {
-        if self.is_catching_up() && !self.is_leader() {
-            self.broadcast(&Message::Resync);
+    fn complete_transfer(&mut self, core: &mut Core) {
+        if self.is_catching_up() && !core.raft.is_leader() {
+            core.peers.broadcast(&mut core.env, &Message::Resync);
         }
         self.transfer = None;
     }
 
     /// Turns to the next source, or ends the transfer if it has tried them all.
-    fn leave_source(&mut self) {
-        if self.has_reached_catch_up_target() {
-            return self.complete_transfer();
+    fn leave_source(&mut self, core: &mut Core) {
+        if self.has_reached_catch_up_target(core) {
+            return self.complete_transfer(core);
         }
         let Some(mut transfer) = self.transfer.take() else { return };
         transfer.failed_sources = transfer.failed_sources | transfer.source.into();
-        if (self.get_peer_nodes() - transfer.failed_sources).is_empty()
+        if (core.peers.get_peer_nodes() - transfer.failed_sources).is_empty()
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
-            && self.abandon_unconfirmed_tail(catch_up)
+            && catch_up::abandon_unconfirmed_tail(core, catch_up)
         {
             transfer.failed_sources = NodeSet::default();
         }
-        if let Some(source) = self.select_source(transfer.leader, transfer.failed_sources) {
+        if let Some(source) = select_source(core, transfer.leader, transfer.failed_sources) {
             self.transfer = Some(Transfer { source, snapshot: None, request: None, ..transfer });
         }
     }
 
-    pub(super) fn tick_transfer(&mut self) {
-        self.tick_backfill();
+    pub fn tick_transfer(&mut self, core: &mut Core) {
+        self.backfill.tick_backfill();
         let Some(Transfer { source, request: Some(request), .. }) = &mut self.transfer else {
             return;
         };
         request.silent_ticks += 1;
         let (source, is_overdue) = (*source, request.silent_ticks >= 2 * TICKS_PER_TIMEOUT);
-        if is_overdue || !self.find_peer(source).is_some_and(|peer| peer.view.is_reachable()) {
-            self.leave_source();
+        if is_overdue || !core.peers.find_peer(source).is_some_and(|peer| peer.view.is_reachable())
+        {
+            self.leave_source(core);
         }
     }
 
-    pub(super) fn serve_archive(&mut self, from: NodeId, nonce: u64, query: ArchiveQuery) {
-        let log = self.get_log();
+    pub fn serve_archive(
+        &mut self,
+        core: &mut Core,
+        from: NodeId,
+        nonce: u64,
+        query: ArchiveQuery,
+    ) {
+        let log = core.raft.get_log();
         // A gap is filled only from archives, so the peer's next attempt must find these there.
         if let ArchiveQuery::Entries { first_index, last_index, .. } = query
             && last_index < u64::MAX
             && (log.archived_index + 1..=log.hard_state.commit).contains(&first_index)
         {
-            self.request_checkpoint();
+            core.persistence.request_checkpoint(&core.raft);
         }
-        if self.is_probing() {
-            self.send_chunk(from, nonce, Chunk::default());
+        if core.gate.is_probing() {
+            self.send_chunk(core, from, nonce, Chunk::default());
         } else if self.chunk_readers.iter().filter(|node| **node == from).count()
             < MAX_READS_PER_PEER
         {
             self.chunk_readers.push(from);
-            self.effects.push(Effect::ReadChunk { to: from, nonce, query });
+            core.env.push_effect(Effect::ReadChunk { to: from, nonce, query });
         }
     }
 
     /// Reports the result of an [`Effect::ReadChunk`].
-    pub fn handle_chunk_read(&mut self, to: NodeId, nonce: u64, chunk: Chunk) {
+    pub fn handle_chunk_read(&mut self, core: &mut Core, to: NodeId, nonce: u64, chunk: Chunk) {
         if let Some(slot) = self.chunk_readers.iter().position(|node| *node == to) {
             self.chunk_readers.swap_remove(slot);
         }
-        self.send_chunk(to, nonce, chunk);
+        self.send_chunk(core, to, nonce, chunk);
     }
 
-    fn send_chunk(&mut self, to: NodeId, nonce: u64, Chunk { content, pieces }: Chunk) {
+    fn send_chunk(
+        &self,
+        core: &mut Core,
+        to: NodeId,
+        nonce: u64,
+        Chunk { content, pieces }: Chunk,
+    ) {
         let header = ChunkHeader {
             nonce,
-            term: self.raft.term,
-            first_index: self.backfill.coverage.first_index,
-            archived_index: self.get_log().archived_index,
+            term: core.raft.get_term(),
+            first_index: self.backfill.get_coverage().first_index,
+            archived_index: core.raft.get_log().archived_index,
             piece_count: pieces.len(),
             content,
         };
         pieces
             .into_iter()
-            .for_each(|payload| self.send(to, Message::ArchivePiece { nonce, payload }));
-        self.send(to, Message::ArchiveChunk(header));
+            .for_each(|payload| core.env.send(to, Message::ArchivePiece { nonce, payload }));
+        core.env.send(to, Message::ArchiveChunk(header));
     }
 
-    pub(super) fn handle_archive_piece(&mut self, nonce: u64, payload: Bytes) {
+    pub fn handle_archive_piece(&mut self, nonce: u64, payload: Bytes) {
         if let Some(Transfer { request: Some(request), .. }) = &mut self.transfer
             && request.nonce == nonce
             && request.pieces.len() < MAX_PIECE_COUNT
@@ -216,7 +253,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn handle_archive_chunk(&mut self, header: ChunkHeader) {
+    pub fn handle_archive_chunk(&mut self, core: &mut Core, header: ChunkHeader) {
         let Some(transfer) = &mut self.transfer else { return };
         let Some(Request { query, pieces, .. }) =
             transfer.request.take_if(|request| request.nonce == header.nonce)
@@ -224,20 +261,20 @@ impl Consensus {
             return;
         };
         if let (ChunkContent::Gap { next }, source) = (header.content, transfer.source) {
-            self.handle_source_gap(source, header.term, next);
-            return self.leave_source();
+            self.handle_source_gap(core, source, header.term, next);
+            return self.leave_source(core);
         }
         // Pieces are lost if the link changes between them.
         if header.content == ChunkContent::Nothing || pieces.len() != header.piece_count {
             return match query {
                 ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index => {
-                    self.handle_expired_range(header.first_index)
+                    self.handle_expired_range(core, header.first_index)
                 }
-                _ => self.leave_source(),
+                _ => self.leave_source(core),
             };
         }
         // No entry replaces the snapshot at which the history starts, so every peer is asked for it.
-        let start = self.backfill.coverage.first_index;
+        let start = self.backfill.get_coverage().first_index;
         let lacks_start_snapshot = start > 1
             && query
                 == ArchiveQuery::Entries { first_index: start, last_index: start, may_skip: true }
@@ -245,7 +282,7 @@ impl Consensus {
         if !lacks_start_snapshot {
             transfer.failed_sources = NodeSet::default();
         }
-        if self.is_catching_up() && !self.accept_catch_up_chunk(&header) {
+        if self.is_catching_up() && !self.accept_catch_up_chunk(core, &header) {
             return;
         }
         let Some(transfer) = &mut self.transfer else { return };
@@ -273,14 +310,14 @@ impl Consensus {
         };
         if lacks_start_snapshot {
             (transfer.next_index, transfer.may_skip) = (start, true);
-            self.leave_source();
+            self.leave_source(core);
         }
-        self.update_archive(update);
+        self.update_archive(core, update);
     }
 
     /// Skips the entries that the source has removed. Retention is a policy of the whole group,
     /// so what has expired on one replica has expired on all.
-    fn handle_expired_range(&mut self, first_index: u64) {
+    fn handle_expired_range(&mut self, core: &mut Core, first_index: u64) {
         if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), snapshot, .. }) =
             &mut self.transfer
         {
@@ -289,32 +326,56 @@ impl Consensus {
         } else {
             self.transfer = None;
             // An archive cannot start after its end, so the next attempt needs a longer one.
-            if self.get_log().archived_index < first_index {
-                self.request_checkpoint();
+            if core.raft.get_log().archived_index < first_index {
+                core.persistence.request_checkpoint(&core.raft);
             }
-            self.update_archive(ArchiveUpdate::SetFirstIndex(first_index));
+            self.update_archive(core, ArchiveUpdate::SetFirstIndex(first_index));
         }
     }
 
-    fn update_archive(&mut self, update: ArchiveUpdate) {
+    fn update_archive(&mut self, core: &mut Core, update: ArchiveUpdate) {
         let priority = match self.get_catch_up() {
             Some(CatchUp { is_urgent: true, .. }) => Priority::Urgent,
             Some(_) => Priority::CatchUp,
             None => Priority::Backfill,
         };
         self.pending_update_count += 1;
-        self.effects.push(Effect::UpdateArchive { update, priority });
+        core.env.push_effect(Effect::UpdateArchive { update, priority });
     }
 
     /// Reports that an [`Effect::UpdateArchive`] has ended and that the archive ends at `last`.
-    pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
-        self.now = now;
+    pub fn handle_archive_updated(
+        &mut self,
+        core: &mut Core,
+        now: Time,
+        last: ArchiveEnd,
+        is_complete: bool,
+    ) {
+        core.env.now = now;
         self.pending_update_count -= 1;
-        self.adopt_archive_end(last);
+        core.adopt_archive_end(last);
         if !is_complete {
             self.transfer = None;
         }
     }
+}
+
+/// Returns the best source outside `failed_sources`. A standby is preferred, to keep the reads
+/// away from the disk of `leader`. A peer that has reported no readiness may run no replica,
+/// and then costs a timeout.
+fn select_source(core: &Core, leader: Option<NodeId>, failed_sources: NodeSet) -> Option<NodeId> {
+    let peers = core.peers.iter().filter(|peer| !failed_sources.contains(peer.node));
+    let source = peers.min_by_key(|peer| {
+        // Two replicas that lack the same snapshot would otherwise ask each other forever.
+        let is_healthy = peer.is_healthy_source();
+        (
+            !peer.view.is_reachable(),
+            !is_healthy,
+            is_healthy == (Some(peer.node) == leader),
+            !peer.is_available(),
+        )
+    });
+    source.map(|peer| peer.node)
 }
 
 /// How an [`Effect::UpdateArchive`] is paced.

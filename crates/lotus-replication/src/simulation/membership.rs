@@ -96,7 +96,7 @@ impl World {
             self.inject_fault(Fault::Crash(node))?;
             self.nodes[node].is_stopped = true;
             self.nodes[node].disk.archive.discard_history();
-            if is_planted!(self.parameters, DeleteTombstone) {
+            if is_planted!(DeleteTombstone) {
                 self.nodes[node].disk = Disk::default();
             }
         }

@@ -13,15 +13,16 @@
 //! the replica archives those itself. Only entries that no peer can confirm are given up.
 
 use lotus_journal::LogPosition;
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
 
-use super::Consensus;
-use super::peer::Peer;
-use super::transfer::{Purpose, Transfer};
 use crate::chunk::{ArchiveQuery, ChunkContent};
 use crate::message::{ChunkHeader, Message};
 use crate::planted_bug::is_planted;
-use lotus_transport::NodeSet;
-use lotus_types::NodeId;
+
+use super::{Purpose, Transfer, Transfers};
+use crate::consensus::core::Core;
+use crate::consensus::peer::Peer;
 
 pub(super) struct CatchUp {
     /// The index that the archive must reach for the peer's memory to suffice.
@@ -38,7 +39,7 @@ pub(super) struct CatchUp {
     is_tail_abandoned: bool,
 }
 
-impl Consensus {
+impl Transfers {
     pub(super) fn get_catch_up(&self) -> Option<&CatchUp> {
         match &self.transfer.as_ref()?.purpose {
             Purpose::CatchUp(catch_up) => Some(catch_up),
@@ -46,23 +47,29 @@ impl Consensus {
         }
     }
 
-    pub(super) fn is_catching_up(&self) -> bool {
+    pub fn is_catching_up(&self) -> bool {
         self.get_catch_up().is_some()
     }
 
-    pub(super) fn has_reached_catch_up_target(&self) -> bool {
-        let archived_index = self.get_log().archived_index;
+    pub fn has_reached_catch_up_target(&self, core: &Core) -> bool {
+        let archived_index = core.raft.get_log().archived_index;
         self.get_catch_up().is_some_and(|catch_up| archived_index >= catch_up.target_index)
     }
 
-    pub(super) fn handle_behind(&mut self, from: NodeId, base_index: u64, is_urgent: bool) {
+    pub fn handle_behind(
+        &mut self,
+        core: &mut Core,
+        from: NodeId,
+        base_index: u64,
+        is_urgent: bool,
+    ) {
         if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) = &mut self.transfer {
             catch_up.target_index = base_index;
             catch_up.is_urgent = is_urgent;
-        } else if self.is_probing() || self.is_leader() {
+        } else if core.gate.is_probing() || core.raft.is_leader() {
             // Probing ends with a `Resync`, and a leader has every committed entry.
-        } else if self.get_log().hard_state.commit >= base_index {
-            self.send(from, Message::Resync);
+        } else if core.raft.get_log().hard_state.commit >= base_index {
+            core.env.send(from, Message::Resync);
         } else {
             let catch_up = CatchUp {
                 target_index: base_index,
@@ -72,36 +79,42 @@ impl Consensus {
                 gap_sources: NodeSet::default(),
                 is_tail_abandoned: false,
             };
-            let next_index = self.get_log().archived_index + 1;
-            self.start_transfer(Purpose::CatchUp(catch_up), next_index, Some(from));
+            let next_index = core.raft.get_log().archived_index + 1;
+            self.start_transfer(core, Purpose::CatchUp(catch_up), next_index, Some(from));
         }
     }
 
-    fn may_discard_log(&self) -> bool {
-        let log = self.get_log();
+    fn may_discard_log(&self, core: &Core) -> bool {
+        let log = core.raft.get_log();
         let required_index = match self.get_catch_up() {
             Some(CatchUp { is_tail_abandoned: true, .. }) => log.hard_state.commit,
             _ => log.get_last_index(),
         };
-        log.archived_index >= required_index || is_planted!(self, SkipOwnEntries)
+        log.archived_index >= required_index || is_planted!(SkipOwnEntries)
     }
 
     /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
-    pub(super) fn handle_source_gap(&mut self, source: NodeId, term: u64, next: LogPosition) {
-        if !self.is_catching_up() || self.is_leader() {
+    pub fn handle_source_gap(
+        &mut self,
+        core: &mut Core,
+        source: NodeId,
+        term: u64,
+        next: LogPosition,
+    ) {
+        if !self.is_catching_up() || core.raft.is_leader() {
             return;
         }
-        if term > self.raft.term {
-            self.become_follower(term);
+        if term > core.raft.get_term() {
+            core.become_follower(term);
         }
         // The leader that created `next` had every earlier entry of its term in its log.
-        let confirmed = self.get_log().find_possible_match(next);
+        let confirmed = core.raft.get_log().find_possible_match(next);
         if let Some(position) = confirmed.filter(|position| position.term == next.term) {
-            self.raft.raft_log.commit_to(position.index);
-            self.collect_raft_output();
+            core.raft.commit_to(position.index);
+            core.collect_raft_output();
         }
-        if self.get_log().archived_index < self.get_log().hard_state.commit {
-            self.request_checkpoint();
+        if core.raft.get_log().archived_index < core.raft.get_log().hard_state.commit {
+            core.persistence.request_checkpoint(&core.raft);
         } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) =
             &mut self.transfer
         {
@@ -109,37 +122,22 @@ impl Consensus {
         }
     }
 
-    /// After every source has failed, discards the uncommitted entries if a gap was the cause and
-    /// no other peer has a complete history. Returns whether the sources should be asked again.
-    pub(super) fn abandon_unconfirmed_tail(&self, catch_up: &mut CatchUp) -> bool {
-        let gap_sources = catch_up.gap_sources;
-        let may_confirm =
-            |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
-        let is_abandoned = !catch_up.is_tail_abandoned
-            && !gap_sources.is_empty()
-            && !self.peers.iter().any(may_confirm)
-            && self.get_log().archived_index < self.get_log().get_last_index()
-            && !is_planted!(self, KeepUnconfirmedEntries);
-        catch_up.is_tail_abandoned |= is_abandoned;
-        is_abandoned
-    }
-
     /// Returns the next query for entries, or `None` if the catch-up is complete.
-    pub(super) fn create_catch_up_query(&self) -> Option<ArchiveQuery> {
+    pub fn create_catch_up_query(&self, core: &Core) -> Option<ArchiveQuery> {
         let (transfer, catch_up) = (self.transfer.as_ref()?, self.get_catch_up()?);
-        let archived_index = self.get_log().archived_index;
+        let archived_index = core.raft.get_log().archived_index;
         let is_complete = archived_index >= catch_up.target_index.max(catch_up.source_index);
-        (!is_complete && !self.is_leader()).then(|| ArchiveQuery::Entries {
+        (!is_complete && !core.raft.is_leader()).then(|| ArchiveQuery::Entries {
             first_index: transfer.next_index.max(archived_index + 1),
             last_index: u64::MAX,
-            may_skip: transfer.may_skip && self.may_discard_log(),
+            may_skip: transfer.may_skip && self.may_discard_log(core),
         })
     }
 
     /// Returns whether the chunk may be stored, and prepares the replica for that.
-    pub(super) fn accept_catch_up_chunk(&mut self, header: &ChunkHeader) -> bool {
-        let next_index = self.get_log().archived_index + 1;
-        let (may_discard_log, mut is_accepted) = (self.may_discard_log(), true);
+    pub fn accept_catch_up_chunk(&mut self, core: &mut Core, header: &ChunkHeader) -> bool {
+        let next_index = core.raft.get_log().archived_index + 1;
+        let (may_discard_log, mut is_accepted) = (self.may_discard_log(core), true);
         if let Some(transfer) = &mut self.transfer
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
         {
@@ -157,9 +155,23 @@ impl Consensus {
                 }
             }
         }
-        if header.term > self.raft.term && !is_planted!(self, SkipArchiveTerm) {
-            self.become_follower(header.term);
+        if header.term > core.raft.get_term() && !is_planted!(SkipArchiveTerm) {
+            core.become_follower(header.term);
         }
         is_accepted
     }
+}
+
+/// After every source has failed, discards the uncommitted entries if a gap was the cause and
+/// no other peer has a complete history. Returns whether the sources should be asked again.
+pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> bool {
+    let gap_sources = catch_up.gap_sources;
+    let may_confirm = |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
+    let is_abandoned = !catch_up.is_tail_abandoned
+        && !gap_sources.is_empty()
+        && !core.peers.iter().any(may_confirm)
+        && core.raft.get_log().archived_index < core.raft.get_log().get_last_index()
+        && !is_planted!(KeepUnconfirmedEntries);
+    catch_up.is_tail_abandoned |= is_abandoned;
+    is_abandoned
 }

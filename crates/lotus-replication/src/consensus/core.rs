@@ -1,0 +1,332 @@
+//! Stepping Raft, together with the components that every step can change.
+//!
+//! After every input, Raft has no unstable entries and no queued messages, and the [`Log`] equals
+//! Raft's state.
+
+use bytes::Bytes;
+use lotus_journal::{ArchiveEnd, Configuration, Entry};
+use lotus_runtime::Time;
+use lotus_types::NodeId;
+
+use super::election::Election;
+use super::environment::Environment;
+use super::peer::{Peer, PeerRole, Peers, Standby};
+use super::persistence::Persistence;
+use super::recovery::Markers;
+use super::vote_gate::VoteGate;
+use super::{election, replication};
+use crate::configuration::ConfigurationExt;
+use crate::log::Log;
+use crate::message::{RaftBody, VoteKind, VoteRequest};
+use crate::planted_bug::is_planted;
+use crate::raft_adapter::RaftAdapter;
+
+pub(super) struct Core {
+    pub env: Environment,
+    pub raft: RaftAdapter,
+    pub peers: Peers,
+    pub gate: VoteGate,
+    pub persistence: Persistence,
+    pub election: Election,
+    /// The application no longer needs the entries up to this index in memory.
+    pub applied_index: u64,
+    /// The last index of the log when this replica became leader.
+    inherited_index: u64,
+    /// The leader's first entry or latest change of the configuration.
+    change_index: u64,
+    /// When the evidence expires that this replica has reached its leader's commit index. It ages
+    /// with time and not with ticks, so it also expires while this node is paused.
+    current_until: Time,
+}
+
+impl Core {
+    pub fn new(env: Environment, log: Log, markers: Markers) -> Self {
+        Self {
+            raft: RaftAdapter::new(env.node, log, env.options.max_message_bytes),
+            peers: Peers::new(env.node),
+            gate: VoteGate::default(),
+            persistence: Persistence::new(markers),
+            election: Election::default(),
+            applied_index: 0,
+            inherited_index: 0,
+            change_index: 0,
+            current_until: Time::ZERO,
+            env,
+        }
+    }
+
+    pub fn get_inherited_index(&self) -> u64 {
+        self.inherited_index
+    }
+
+    pub fn get_change_index(&self) -> u64 {
+        self.change_index
+    }
+
+    /// Returns the term in which this replica leads and knows that all entries of earlier terms
+    /// are committed.
+    pub fn get_claimed_term(&self) -> Option<u64> {
+        let required_index = self.inherited_index + u64::from(self.gate.is_recovering());
+        let is_current = self.raft.get_commit_index() >= required_index
+            || is_planted!(ServeBeforeEarlierCommits);
+        (self.raft.is_leader() && is_current).then_some(self.raft.get_term())
+    }
+
+    /// A standby needs a message from its leader whose commit index it has reached, and a leader
+    /// needs responses from a quorum. A nonvoter can stop receiving entries at any time.
+    pub fn is_current(&self, now: Time) -> bool {
+        let has_quorum = || self.peers.has_quorum_with(|peer| now < peer.standby.follows_until);
+        self.peers.is_voter()
+            && !self.gate.is_recovering()
+            && (now < self.current_until || (self.get_claimed_term().is_some() && has_quorum()))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.peers.has_target_configuration() && self.has_committed_change()
+    }
+
+    pub fn has_committed_change(&self) -> bool {
+        self.raft.is_leader() && self.raft.get_commit_index() >= self.change_index
+    }
+
+    /// Returns the peers that this replica replicates to: none unless it leads.
+    pub fn iterate_standbys(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| self.raft.is_leader() && peer.role != PeerRole::External)
+    }
+
+    pub fn is_standby(&self, node: NodeId) -> bool {
+        self.iterate_standbys().any(|peer| peer.node == node)
+    }
+
+    pub fn handle_raft_message(&mut self, from: NodeId, term: u64, mut body: RaftBody) {
+        if !self.gate.may_handle_raft_message(&self.raft, &body) {
+            return;
+        }
+        // Dropping these bounds the held messages and the log. The leader resends.
+        let is_heartbeat = matches!(body, RaftBody::Heartbeat { .. });
+        if !self.raft.is_leader()
+            && self.persistence.is_backlogged(&self.env, &self.raft)
+            && !(is_heartbeat && term >= self.raft.get_term())
+        {
+            return;
+        }
+        if is_planted!(ClampHeartbeatCommit)
+            && let RaftBody::Heartbeat { commit, .. } = &mut body
+        {
+            *commit = self.raft.get_log().get_last_index().min(*commit);
+        }
+        match body {
+            RaftBody::VoteRequest(request) => {
+                election::handle_vote_request(self, from, term, request)
+            }
+            RaftBody::VoteResponse { is_pre_vote: false, is_granted: true }
+                if !election::is_vote_durable(self) =>
+            {
+                self.peers.get_peer_mut(from).deferred_vote_term = Some(term);
+            }
+            RaftBody::AppendRejected { .. } => {
+                self.step_raft(from, term, body);
+                replication::report_if_behind(self, from);
+            }
+            _ => self.step_raft(from, term, body),
+        }
+    }
+
+    pub fn step_raft(&mut self, from: NodeId, term: u64, mut body: RaftBody) {
+        let (is_own_term, deadline) =
+            (term == self.raft.get_term(), self.env.get_evidence_deadline());
+        let is_response = is_own_term && self.is_standby(from);
+        if is_response {
+            let standby = &mut self.peers.get_peer_mut(from).standby;
+            (standby.silent_ticks, standby.follows_until) = (0, deadline);
+        }
+        let leader_commit = match body {
+            RaftBody::Heartbeat { is_behind: true, .. } => Some(u64::MAX),
+            RaftBody::Append { commit, .. } | RaftBody::Heartbeat { commit, .. } => Some(commit),
+            _ => None,
+        };
+        let is_handled = match body {
+            // The next flush sends whatever the acknowledgement has made room for.
+            RaftBody::AppendAccepted { index } => {
+                is_response && self.raft.try_count_acknowledgement(from, index)
+            }
+            _ => {
+                is_own_term
+                    && self.raft.get_leader() == Some(from)
+                    && self.try_follow(from, &mut body)
+            }
+        };
+        if is_handled {
+            self.store_commit_index();
+        } else {
+            if is_response {
+                if let RaftBody::AppendRejected { index, .. } = body {
+                    self.raft.resume_probing(from, index);
+                }
+                replication::open_window(self, from, Some(&body));
+            }
+            self.raft.handle_message(from, term, body);
+            self.collect_raft_output();
+        }
+        if let Some(commit) = leader_commit.filter(|_| term == self.raft.get_term()) {
+            if self.raft.get_commit_index() >= commit {
+                self.current_until = deadline;
+            }
+            self.election.record_leader_message();
+        }
+    }
+
+    /// Handles a commit notice, or an append at the end of the log, without stepping Raft.
+    fn try_follow(&mut self, leader: NodeId, body: &mut RaftBody) -> bool {
+        let commit = match body {
+            RaftBody::Heartbeat { commit, needs_response: false, .. } => *commit,
+            // Only an entry without data can change the configuration.
+            RaftBody::Append { previous, commit, entries }
+                if *previous == self.raft.get_log().get_last_position()
+                    && entries
+                        .iter()
+                        .all(|entry| !entry.data.is_empty() && !entry.configuration.is_known()) =>
+            {
+                entries.drain(..).for_each(|entry| self.extend_log(entry));
+                let index = self.raft.get_log().get_last_index();
+                self.persistence.hold_message(
+                    &mut self.env,
+                    &self.raft,
+                    leader,
+                    self.raft.get_term(),
+                    RaftBody::AppendAccepted { index },
+                );
+                index.min(*commit)
+            }
+            _ => return false,
+        };
+        self.raft.commit_to(commit);
+        true
+    }
+
+    /// Appends the entry after the last one, so no write in progress is invalidated.
+    pub fn extend_log(&mut self, entry: Entry) {
+        self.persistence.record_append(entry.index);
+        self.raft.extend_log(entry);
+    }
+
+    pub fn append_configuration(&mut self, configuration: Configuration) {
+        let (index, term) = (self.raft.get_log().get_last_index() + 1, self.raft.get_term());
+        let entry = Entry { index, term, configuration, data: Bytes::new() };
+        self.raft.append_entries([entry]);
+        self.change_index = index;
+        self.collect_raft_output();
+    }
+
+    /// Becomes a follower without a leader at `term`, which must not be below the current term.
+    pub fn become_follower(&mut self, term: u64) {
+        self.raft.become_follower(term);
+        self.collect_raft_output();
+    }
+
+    pub fn reconsider_election(&mut self) {
+        self.election.reconsider_election(&self.env, &self.raft, &self.peers);
+    }
+
+    /// Must follow a change of Raft's commit index alone.
+    fn store_commit_index(&mut self) {
+        let log = self.raft.get_log();
+        if log.hard_state.commit < log.get_last_empty_index() {
+            // The commit of a configuration changes the peers' roles.
+            return self.collect_raft_output();
+        }
+        self.raft.store_commit_index();
+    }
+
+    /// Must follow every change to Raft's state.
+    pub fn collect_raft_output(&mut self) {
+        self.persistence.store_raft_state(&mut self.raft);
+        self.apply_configuration();
+        if self.election.observe_leader(&self.env, &self.raft, &mut self.peers)
+            && self.raft.is_leader()
+        {
+            self.start_leadership();
+        }
+        for (to, term, body) in self.raft.take_messages() {
+            if let RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, .. }) = body {
+                // The responses wait for the sync instead.
+                let is_durable = self.persistence.is_term_reserved(term)
+                    && self.raft.get_durable_index() == self.raft.get_log().get_last_index();
+                let write_number =
+                    if is_durable { 0 } else { self.persistence.get_covering_write(&self.raft) };
+                self.election.record_handover_vote(term, write_number);
+                replication::send_raft_message(self, to, term, body);
+            } else if matches!(body, RaftBody::VoteResponse { is_pre_vote: false, .. })
+                && self.persistence.is_term_reserved(term)
+                && self.gate.may_release_vote(&self.raft, &body)
+            {
+                replication::send_raft_message(self, to, term, body);
+            } else if body.needs_sync() {
+                self.persistence.hold_message(&mut self.env, &self.raft, to, term, body);
+            } else {
+                replication::send_raft_message(self, to, term, body);
+            }
+        }
+    }
+
+    /// Makes Raft and the peers' roles reflect the log and the target.
+    fn apply_configuration(&mut self) {
+        let log = self.raft.get_log();
+        let voters = log.get_configuration().get_voters();
+        let replicas = log.get_configuration().get_members()
+            | log.get_committed_configuration().get_members()
+            | self.peers.get_target_set();
+        let (old_voters, old_replicas) = self.peers.set_configuration(voters, replicas);
+        if (old_voters, old_replicas) != (voters, replicas) && !voters.is_empty() {
+            self.raft.change_nodes(voters - old_voters, replicas - voters, old_replicas - replicas);
+            self.persistence.store_raft_state(&mut self.raft);
+        }
+    }
+
+    fn start_leadership(&mut self) {
+        self.raft.stop_commit_broadcasts();
+        self.change_index = self.raft.get_log().get_last_index();
+        self.inherited_index = self.change_index - 1;
+        self.peers.iter_mut().for_each(|peer| peer.standby = Standby::default());
+        if self.get_claimed_term().is_some() {
+            let voters = self.peers.get_voters() & self.peers.select_nodes(Peer::is_available);
+            (voters - self.env.node.into())
+                .iter()
+                .for_each(|node| self.raft.assume_matching_log(node));
+        }
+    }
+
+    pub fn advance_durable_index(&mut self, index: u64) {
+        if index > self.raft.get_durable_index() {
+            self.raft.raise_durable_index(index);
+            if is_planted!(AcknowledgeOnOneCopy) && self.raft.is_leader() {
+                self.raft.commit_to(index);
+            }
+        }
+        if self.raft.has_messages() {
+            self.collect_raft_output()
+        } else {
+            self.store_commit_index()
+        }
+    }
+
+    /// Aligns the log with the archive, whose entries are committed and durable.
+    pub fn adopt_archive_end(&mut self, mut end: ArchiveEnd) {
+        let last = end.position;
+        if last.index <= self.raft.get_log().archived_index {
+            return;
+        }
+        if self.raft.get_log().contains_position(last) {
+            self.raft.commit_to(last.index);
+            self.persistence.store_raft_state(&mut self.raft);
+            self.raft.get_log_mut().archived_index = last.index;
+            return self.advance_durable_index(last.index);
+        }
+        assert!(!self.raft.is_leader(), "the leader's log lacks the committed entry {last:?}");
+        if is_planted!(KeepConfigurationAfterCatchUp) {
+            end.configuration = self.raft.get_log().get_configuration();
+        }
+        self.persistence.reset_log(&mut self.raft, end);
+        self.collect_raft_output();
+    }
+}

@@ -1,0 +1,55 @@
+//! What every component of a replica shares: its settings, the time and the queue of effects.
+
+use lotus_runtime::Time;
+use lotus_types::NodeId;
+
+use super::Effect;
+use crate::ReplicaOptions;
+use crate::message::Message;
+
+pub(super) struct Environment {
+    pub options: ReplicaOptions,
+    pub node: NodeId,
+    /// The time of the current input.
+    pub now: Time,
+    effects: Vec<Effect>,
+    last_nonce: u64,
+}
+
+impl Environment {
+    pub fn new(now: Time, node: NodeId, options: ReplicaOptions, random: u64) -> Self {
+        #[cfg(any(test, feature = "planted-bugs"))]
+        crate::planted_bug::SELECTED.set(options.planted_bug);
+        Self { options, node, now, effects: Vec::new(), last_nonce: random }
+    }
+
+    pub fn push_effect(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.effects.push(Effect::Send { to, message });
+    }
+
+    pub fn discard_messages(&mut self, node: NodeId) {
+        self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == node));
+    }
+
+    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
+    }
+
+    pub fn create_nonce(&mut self) -> u64 {
+        self.last_nonce = self.last_nonce.wrapping_add(1);
+        self.last_nonce
+    }
+
+    pub fn get_last_nonce(&self) -> u64 {
+        self.last_nonce
+    }
+
+    /// Returns when evidence that arrives now expires. One late heartbeat does not outlast it.
+    pub fn get_evidence_deadline(&self) -> Time {
+        self.now + self.options.get_tick_interval() * 2
+    }
+}

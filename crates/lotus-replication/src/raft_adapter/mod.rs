@@ -1,0 +1,305 @@
+//! The only code that reads or writes the fields of the `raft` crate's state machine.
+//!
+//! The `try_` methods are the steady state of replication without that crate's messages and
+//! entries. Each makes exactly the change that `Raft::step` would, or declines and changes nothing.
+//! `journal/replication-fast-path.md` has the reasons.
+
+mod conversion;
+
+use lotus_journal::{ArchiveEnd, Entry, HardState, LogPosition};
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
+pub use raft::StateRole;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::{Progress, ProgressState, Raft};
+
+pub use self::conversion::get_raft_id;
+use self::conversion::{convert_from_raft_entry, convert_to_raft_entry, get_node_id};
+use crate::log::Log;
+use crate::message::RaftBody;
+
+/// The most unacknowledged appends per standby. The window in bytes is normally reached first.
+const MAX_INFLIGHT_APPENDS: usize = 1024;
+
+/// Raft's state machine, which is never ticked, and the log that it reads.
+pub struct RaftAdapter {
+    raft: Raft<Log>,
+}
+
+impl RaftAdapter {
+    pub fn new(node: NodeId, log: Log, max_message_bytes: u64) -> Self {
+        let configuration = raft::Config {
+            max_size_per_msg: max_message_bytes,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            // Without ticks this only makes a voter ignore candidates while it has a leader.
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(get_raft_id(node))
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Self { raft: Raft::new(&configuration, log, &logger).expect("the configuration is valid") }
+    }
+
+    pub fn get_log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn get_log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.raft.id
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn get_vote(&self) -> u64 {
+        self.raft.vote
+    }
+
+    pub fn has_voted(&self) -> bool {
+        self.raft.vote != raft::INVALID_ID
+    }
+
+    pub fn get_role(&self) -> StateRole {
+        self.raft.state
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        get_node_id(self.raft.leader_id)
+    }
+
+    pub fn get_commit_index(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    pub fn has_committed_in_term(&self) -> bool {
+        self.raft.commit_to_current_term()
+    }
+
+    pub fn get_durable_index(&self) -> u64 {
+        self.raft.raft_log.persisted
+    }
+
+    pub fn get_durable_position(&self) -> LogPosition {
+        self.get_log().get_position(self.get_durable_index())
+    }
+
+    /// Becomes a follower without a leader at `term`, which must not be below the current term.
+    pub fn become_follower(&mut self, term: u64) {
+        assert!(term >= self.raft.term, "term {term} is below current term {}", self.raft.term);
+        self.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    /// Spends the vote of the current term on `node`, without a message.
+    pub fn spend_vote(&mut self, node: NodeId) {
+        self.raft.vote = get_raft_id(node);
+    }
+
+    /// Makes this follower answer candidates.
+    pub fn forget_leader(&mut self) {
+        self.raft.leader_id = raft::INVALID_ID;
+    }
+
+    pub fn start_pre_vote(&mut self) {
+        self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
+    }
+
+    /// A new leader broadcasts every commit until it has ruled out a pending configuration change.
+    pub fn stop_commit_broadcasts(&mut self) {
+        self.raft.pending_conf_index = 0;
+    }
+
+    pub fn send_timeout_now(&mut self, to: NodeId) {
+        self.raft.send_timeout_now(get_raft_id(to));
+    }
+
+    pub fn send_append(&mut self, to: NodeId) {
+        self.raft.send_append(get_raft_id(to));
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, term: u64, body: RaftBody) {
+        let is_notice = matches!(body, RaftBody::Heartbeat { needs_response: false, .. });
+        self.raft.step(body.convert_to_raft(from, term)).expect("only proposals can be refused");
+        if is_notice {
+            self.raft.msgs.clear();
+        }
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.raft.msgs.is_empty()
+    }
+
+    /// Returns the receiver, the term and the body of each queued message.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = (NodeId, u64, RaftBody)> + use<> {
+        std::mem::take(&mut self.raft.msgs).into_iter().map(|message| {
+            let to = get_node_id(message.to).expect("a message has a receiver");
+            (to, message.term, RaftBody::convert_from_raft(message))
+        })
+    }
+
+    pub fn commit_to(&mut self, index: u64) {
+        self.raft.raft_log.commit_to(index);
+    }
+
+    /// Appends `entries`, replacing any from the first one's index on.
+    pub fn append_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        self.raft.raft_log.append(&Vec::from_iter(entries.into_iter().map(convert_to_raft_entry)));
+    }
+
+    /// Appends the entry after the last one directly to the log.
+    pub fn extend_log(&mut self, entry: Entry) {
+        self.raft.raft_log.unstable.offset = entry.index + 1;
+        self.get_log_mut().append_entry(entry);
+    }
+
+    /// Drops every entry and continues after `end`.
+    pub fn reset_log(&mut self, end: ArchiveEnd) {
+        let (raft_log, index) = (&mut self.raft.raft_log, end.position.index);
+        raft_log.store.reset_entries(end);
+        raft_log.unstable.offset = index + 1;
+        (raft_log.committed, raft_log.persisted) = (index, index);
+    }
+
+    /// Moves Raft's new entries and hard state into the log. Returns the first new entry's index.
+    pub fn store_state(&mut self) -> Option<u64> {
+        let (term, vote) = (self.raft.term, self.raft.vote);
+        let raft_log = &mut self.raft.raft_log;
+        let first_index = raft_log.unstable.entries.first().map(|entry| entry.index);
+        if first_index.is_some() {
+            for entry in raft_log.unstable.entries.drain(..) {
+                raft_log.store.append_entry(convert_from_raft_entry(entry));
+            }
+            raft_log.unstable.entries_size = 0;
+            raft_log.unstable.offset = raft_log.store.get_last_index() + 1;
+        }
+        raft_log.store.hard_state = HardState { term, vote, ..raft_log.store.hard_state };
+        self.store_commit_index();
+        first_index
+    }
+
+    pub fn store_commit_index(&mut self) {
+        let raft_log = &mut self.raft.raft_log;
+        // Raft reads `applied` only to find configuration changes, and there are none.
+        raft_log.applied = raft_log.committed;
+        raft_log.store.hard_state.commit = raft_log.committed;
+    }
+
+    /// Records that the entries up to `index` are durable.
+    pub fn raise_durable_index(&mut self, index: u64) {
+        let term = self.get_log().get_position(index).term;
+        self.raft.on_persist_entries(index, term);
+    }
+
+    /// Records that no entry after `index` is durable.
+    pub fn limit_durable_index(&mut self, index: u64) {
+        self.raft.raft_log.persisted = self.raft.raft_log.persisted.min(index);
+    }
+
+    pub fn change_nodes(&mut self, new_voters: NodeSet, learners: NodeSet, removed: NodeSet) {
+        // Raft would otherwise send entries to every peer with the window of one.
+        self.get_log_mut().send_limit = 0;
+        for (nodes, change_type) in [
+            (new_voters, ConfChangeType::AddNode),
+            (learners, ConfChangeType::AddLearnerNode),
+            (removed, ConfChangeType::RemoveNode),
+        ] {
+            for node_id in nodes.iter().map(get_raft_id) {
+                let change = ConfChangeSingle { change_type, node_id, ..Default::default() };
+                let changes = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+                self.raft.apply_conf_change(&changes).expect("a voter remains after each change");
+            }
+        }
+    }
+
+    fn get_progress(&self, node: NodeId) -> &Progress {
+        self.raft.prs().get(get_raft_id(node)).expect("every standby has a progress")
+    }
+
+    fn get_progress_mut(&mut self, node: NodeId) -> &mut Progress {
+        self.raft.mut_prs().get_mut(get_raft_id(node)).expect("every standby has a progress")
+    }
+
+    /// Returns the last index that the standby `node` has acknowledged.
+    pub fn get_matched_index(&self, node: NodeId) -> u64 {
+        self.get_progress(node).matched
+    }
+
+    pub fn get_next_index(&self, node: NodeId) -> u64 {
+        self.get_progress(node).next_idx
+    }
+
+    /// Returns whether the leader has stopped probing for the end of `node`'s log.
+    pub fn is_replicating(&self, node: NodeId) -> bool {
+        self.get_progress(node).state == ProgressState::Replicate
+    }
+
+    /// Returns whether the leader awaits a response before it sends `node` more.
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.get_progress(node).is_paused()
+    }
+
+    /// Lets a new leader send entries to `node` before its first one is acknowledged. Raft would
+    /// wait a whole sync for that acknowledgement.
+    pub fn assume_matching_log(&mut self, node: NodeId) {
+        let next_index = self.get_log().get_last_index() + 1;
+        let progress = self.get_progress_mut(node);
+        progress.become_replicate();
+        progress.next_idx = next_index;
+    }
+
+    /// Undoes that assumption after a rejection of `index`, from which Raft would restart at 1.
+    pub fn resume_probing(&mut self, node: NodeId, index: u64) {
+        let progress = self.get_progress_mut(node);
+        if progress.state == ProgressState::Replicate && progress.matched == 0 {
+            progress.become_probe();
+            progress.next_idx = index + 1;
+        }
+    }
+
+    /// Forgets what `node` has acknowledged and probes it from the end of the log.
+    pub fn reset_progress(&mut self, node: NodeId) {
+        let next_index = self.get_log().get_last_index() + 1;
+        let progress = self.get_progress_mut(node);
+        progress.matched = 0;
+        progress.become_probe();
+        progress.next_idx = next_index;
+        self.send_append(node);
+    }
+
+    /// Counts the standby's acknowledgement of `index`, and sends nothing.
+    pub fn try_count_acknowledgement(&mut self, from: NodeId, index: u64) -> bool {
+        let progress = self.get_progress_mut(from);
+        if progress.state != ProgressState::Replicate || progress.is_paused() {
+            return false;
+        }
+        progress.recent_active = true;
+        if progress.maybe_update(index) {
+            progress.ins.free_to(index);
+            if index > self.get_commit_index() {
+                self.raft.maybe_commit();
+            }
+        }
+        true
+    }
+
+    /// Returns an append of the next entries, of which the window must have room for one.
+    pub fn try_create_append(&mut self, node: NodeId, max_bytes: u64) -> Option<RaftBody> {
+        let (progress, log) = (self.get_progress(node), self.get_log());
+        if progress.state != ProgressState::Replicate {
+            return None;
+        }
+        let previous = log.get_position(progress.next_idx - 1);
+        let entries = Vec::from_iter(log.iterate_window(previous.index + 1, u64::MAX, max_bytes));
+        self.get_progress_mut(node).update_state(previous.index + entries.len() as u64);
+        Some(RaftBody::Append { previous, commit: self.get_commit_index(), entries })
+    }
+}
