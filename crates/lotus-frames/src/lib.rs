@@ -4,10 +4,12 @@
 //! committing a fence, and names it with the fence's nonce. Both ends ignore frames of any other
 //! stream, so a message that was delayed past a failover has no effect.
 
+mod buffers;
 mod packing;
 mod presence;
 
-pub use packing::PackedReport;
+pub use buffers::FrameBuffers;
+pub use packing::{PackedReport, RequestEnvelope, append_report};
 pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
 use lotus_ledger::encoding::Item;
@@ -17,8 +19,7 @@ use lotus_ledger::{
 };
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    FirmId, Fork, LabeledReport, NodeId, OrderId, PartitionId, RefuseReason, RejectReason, Request,
-    RequestId, RequestLabel, SessionId,
+    Fork, LabeledReport, NodeId, PartitionId, RefuseReason, RejectReason, RequestId, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -49,7 +50,7 @@ struct FixedPartitionId(#[serde(with = "postcard::fixint::le")] u16);
 /// The start of every frame.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum FrameHeader {
-    /// [`Upstream`] items follow.
+    /// Member requests and [`Upstream`] items follow.
     Upstream(StreamId),
     /// [`Downstream`] items follow.
     Downstream(StreamId),
@@ -80,11 +81,9 @@ impl StreamPosition {
     }
 }
 
-/// From a gateway to a leader.
+/// From a gateway to a leader, besides member requests, which start with a [`RequestEnvelope`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Upstream {
-    /// A member request to sequence.
-    Request(ForwardedRequest),
     /// Makes each login its session's only one in the partition. Requests may follow at once.
     Attach(AttachBatch),
     /// Opens the stream. `received` is the last position that the gateway has seen.
@@ -107,25 +106,7 @@ pub enum Upstream {
     Undelivered(SessionId, Box<LabeledReport>),
 }
 
-/// A member request, with what the leader needs to sequence it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ForwardedRequest {
-    /// The sender.
-    pub session: SessionId,
-    /// The [`Login::token`] of its connection.
-    pub login_token: u64,
-    /// The sender's firm.
-    pub firm: FirmId,
-    /// In the gateway's clock.
-    #[serde(with = "postcard::fixint::le")]
-    pub deadline: u64,
-    /// What the member sent.
-    pub request: Request,
-    /// See [`lotus_ledger::RequestCommand::previous_order_ids`].
-    pub previous_order_ids: Box<[OrderId]>,
-    /// The identifiers of a FIX request.
-    pub label: Option<Box<RequestLabel>>,
-}
+impl Item for Upstream {}
 
 /// From a leader to a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]

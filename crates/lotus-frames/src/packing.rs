@@ -1,11 +1,17 @@
 //! The fixed layouts of what every ordinary request causes between nodes: the header of a stream's
-//! frame, the forwarded request and its report. The last two start with `PACKED_TAG` and their
-//! routing fields, little-endian, and continue with a message of the member protocol.
+//! frame, the envelope of the request and its report. Integers are little-endian.
 
-use crate::{Downstream, ForwardedRequest, FrameHeader, StreamId, Upstream};
+use crate::{Downstream, FrameHeader, StreamId};
+use lotus_ledger::RequestCommand;
 use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
-use lotus_protocol::{ClientMessage, ReportFrame, ServerMessage};
-use lotus_types::{FirmId, LabeledReport, OrderId, PartitionId, ReportKind, SessionId};
+use lotus_ledger::packing::RequestRecord;
+use lotus_protocol::{ReportFrame, ServerMessage, encode_report};
+use lotus_types::{
+    FirmId, LabeledReport, PartitionId, Report, ReportKind, ReportLabels, SessionId, Symbol,
+};
+
+/// Starts a report that a gateway must decode. Its optional labels follow it, in `postcard`.
+const LABELED_TAG: u8 = PACKED_TAG - 1;
 
 impl FrameHeader {
     /// Appends the same bytes as `postcard`.
@@ -34,90 +40,101 @@ impl FrameHeader {
     }
 }
 
-/// A cancel's earlier order ids follow its message.
-impl Item for Upstream {
+/// What a leader needs to admit a member request, and does not log. The request's record follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestEnvelope {
+    /// The sender's firm.
+    pub firm: FirmId,
+    /// The instrument.
+    pub symbol: Symbol,
+    /// In the gateway's clock.
+    pub deadline: u64,
+}
+
+impl RequestEnvelope {
+    /// Returns whether the first of `items` is a member request.
     #[inline(always)]
-    fn append_packed(&self, output: &mut Vec<u8>) -> bool {
-        let Self::Request(forwarded @ ForwardedRequest { label: None, .. }) = self else {
-            return false;
-        };
-        let Ok(id_count) = u8::try_from(forwarded.previous_order_ids.len()) else { return false };
-        let mut header = [PACKED_TAG; 18];
-        header[1] = id_count;
-        header[2..6].copy_from_slice(&forwarded.session.0.to_le_bytes());
-        header[6..10].copy_from_slice(&forwarded.firm.0.to_le_bytes());
-        header[10..].copy_from_slice(&forwarded.login_token.to_le_bytes());
-        output.extend_from_slice(&header);
-        ClientMessage::Request { request: forwarded.request, expiry: forwarded.deadline }
-            .encode(output);
-        forwarded.previous_order_ids.iter().for_each(|id| output.extend(id.0.to_le_bytes()));
-        true
+    pub fn is_first(items: &[u8]) -> bool {
+        items.first() == Some(&PACKED_TAG)
+    }
+
+    /// Appends the envelope and the record of `command`, whose instrument must be 0.
+    #[inline(always)]
+    pub fn append_request(self, command: &RequestCommand, output: &mut Vec<u8>) {
+        let mut bytes = [PACKED_TAG; 21];
+        bytes[1..5].copy_from_slice(&self.firm.0.to_le_bytes());
+        bytes[5..13].copy_from_slice(&self.symbol.0);
+        bytes[13..].copy_from_slice(&self.deadline.to_le_bytes());
+        output.extend_from_slice(&bytes);
+        assert!(command.append_record(output), "instrument of a forwarded request is not 0");
+    }
+
+    /// Checks the request at the start of `input`, and advances `input`.
+    #[inline(always)]
+    pub fn take_request<'a>(input: &mut &'a [u8]) -> postcard::Result<(Self, RequestRecord<'a>)> {
+        Self::parse_request(input).ok_or(postcard::Error::DeserializeBadEncoding)
     }
 
     #[inline(always)]
-    fn take_packed(input: &mut &[u8]) -> Option<Self> {
-        let header = &mut &take_array::<18>(input)?[..];
-        let [_, id_count] = take_array(header)?;
-        let session = SessionId(u32::from_le_bytes(take_array(header)?));
-        let firm = FirmId(u32::from_le_bytes(take_array(header)?));
-        let login_token = u64::from_le_bytes(take_array(header)?);
-        let Ok(Some((ClientMessage::Request { request, expiry: deadline }, length))) =
-            ClientMessage::decode(input)
-        else {
-            return None;
-        };
-        *input = &input[length..];
-        let take_id = |_| Some(OrderId(u64::from_le_bytes(take_array(input)?)));
-        let previous_order_ids = match id_count {
-            0 => Box::default(),
-            _ => (0..id_count).map(take_id).collect::<Option<_>>()?,
-        };
-        Some(Self::Request(ForwardedRequest {
-            session,
-            login_token,
-            firm,
-            deadline,
-            request,
-            previous_order_ids,
-            label: None,
-        }))
+    fn parse_request<'a>(input: &mut &'a [u8]) -> Option<(Self, RequestRecord<'a>)> {
+        let bytes = &mut &input.split_off(..21)?[1..];
+        let firm = FirmId(u32::from_le_bytes(take_array(bytes)?));
+        let (symbol, deadline) =
+            (Symbol(take_array(bytes)?), u64::from_le_bytes(take_array(bytes)?));
+        Some((Self { firm, symbol, deadline }, RequestRecord::take_from(input)?))
+    }
+}
+
+/// Appends a [`Downstream::Report`], with `report` in the member's format.
+#[inline(always)]
+pub fn append_report(
+    output: &mut Vec<u8>,
+    stream_number: u64,
+    session: SessionId,
+    report: &Report,
+    labels: Option<&ReportLabels>,
+) {
+    // A gateway must convert a `TradeBroken` for version 1.
+    let is_labeled = labels.is_some() || matches!(report.kind, ReportKind::TradeBroken(_));
+    let mut header = [if is_labeled { LABELED_TAG } else { PACKED_TAG }; 13];
+    header[1..5].copy_from_slice(&session.0.to_le_bytes());
+    header[5..].copy_from_slice(&stream_number.to_le_bytes());
+    output.extend_from_slice(&header);
+    encode_report(report, output);
+    if is_labeled {
+        append_encoded(output, &labels);
     }
 }
 
 impl Item for Downstream {
-    #[inline(always)]
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
-        let Self::Report { stream_number, session, report: LabeledReport { report, labels: None } } =
-            self
-        else {
-            return false;
-        };
-        // A gateway copies a packed report as it is, but must convert this one for version 1.
-        if let ReportKind::TradeBroken(_) = report.kind {
-            return false;
-        }
-        let mut header = [PACKED_TAG; 13];
-        header[1..5].copy_from_slice(&session.0.to_le_bytes());
-        header[5..].copy_from_slice(&stream_number.to_le_bytes());
-        output.extend_from_slice(&header);
-        ServerMessage::Report(*report).encode(output);
+        let Self::Report { stream_number, session, report } = self else { return false };
+        append_report(output, *stream_number, *session, &report.report, report.labels.as_deref());
         true
     }
 
     fn take_packed(input: &mut &[u8]) -> Option<Self> {
-        let (PackedReport { stream_number, session, frame }, rest) =
-            PackedReport::split_first(input)?;
-        let Ok(Some((ServerMessage::Report(report), _))) = ServerMessage::decode(frame.bytes)
-        else {
+        let (tag, session, stream_number) = take_report_header(input)?;
+        let (ServerMessage::Report(report), length) = ServerMessage::decode(input).ok()?? else {
             return None;
         };
-        *input = rest;
-        Some(Self::Report {
-            stream_number,
-            session,
-            report: LabeledReport { report, labels: None },
-        })
+        let labels;
+        (labels, *input) = match tag {
+            PACKED_TAG => (None, &input[length..]),
+            LABELED_TAG => postcard::take_from_bytes(&input[length..]).ok()?,
+            _ => return None,
+        };
+        Some(Self::Report { stream_number, session, report: LabeledReport { report, labels } })
     }
+}
+
+/// Returns the tag, the session and the stream number.
+#[inline(always)]
+fn take_report_header(input: &mut &[u8]) -> Option<(u8, SessionId, u64)> {
+    let header = &mut input.split_off(..13)?;
+    let ([tag], session) =
+        (take_array(header)?, SessionId(u32::from_le_bytes(take_array(header)?)));
+    Some((tag, session, u64::from_le_bytes(take_array(header)?)))
 }
 
 /// A [`Downstream::Report`] without labels that is still in the member's format.
@@ -135,9 +152,9 @@ impl<'a> PackedReport<'a> {
     /// Returns the first of `items` and the others, if the first is such a report.
     #[inline(always)]
     pub fn split_first(mut items: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let [PACKED_TAG] = take_array(&mut items)? else { return None };
-        let session = SessionId(u32::from_le_bytes(take_array(&mut items)?));
-        let stream_number = u64::from_le_bytes(take_array(&mut items)?);
+        let (PACKED_TAG, session, stream_number) = take_report_header(&mut items)? else {
+            return None;
+        };
         let frame = ReportFrame::parse(items)?;
         Some((Self { stream_number, session, frame }, &items[frame.bytes.len()..]))
     }

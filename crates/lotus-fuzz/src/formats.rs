@@ -2,7 +2,7 @@
 //! input is valid and panics if an invariant fails. Each `create_` function returns valid inputs.
 
 use lotus_frames::{
-    DeclineReason, Downstream, ForwardedRequest, FrameHeader, Lease, LeaseState, PresenceMessage,
+    DeclineReason, Downstream, FrameHeader, Lease, LeaseState, PresenceMessage, RequestEnvelope,
     StreamId, Upstream,
 };
 use lotus_ledger::encoding::{Item, append_encoded, decode_sequence};
@@ -36,15 +36,22 @@ fn encode_sequence<T: Item>(header: &impl Serialize, items: &[T]) -> Vec<u8> {
 
 /// Decodes a frame between nodes and encodes it again.
 fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
-    fn normalize<T: Item>(frame: &[u8]) -> postcard::Result<Vec<u8>> {
-        let (header, items) = decode_sequence::<FrameHeader, T>(frame)?;
-        let mut decoded = Vec::new();
-        items.visit_all(|item| decoded.push(item))?;
-        Ok(encode_sequence(&header, &decoded))
-    }
-    match postcard::from_bytes(frame)? {
-        FrameHeader::Upstream(_) => normalize::<Upstream>(frame),
-        FrameHeader::Downstream(_) => normalize::<Downstream>(frame),
+    let (header, mut items) = FrameHeader::split_frame(frame)?;
+    match header {
+        FrameHeader::Upstream(_) | FrameHeader::Downstream(_) => {
+            let mut bytes = postcard::to_stdvec(&header)?;
+            while !items.is_empty() {
+                if let FrameHeader::Downstream(_) = header {
+                    Downstream::take_from(&mut items)?.append_to(&mut bytes);
+                } else if RequestEnvelope::is_first(items) {
+                    let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
+                    envelope.append_request(&record.decode(), &mut bytes);
+                } else {
+                    Upstream::take_from(&mut items)?.append_to(&mut bytes);
+                }
+            }
+            Ok(bytes)
+        }
         FrameHeader::Presence => {
             postcard::to_stdvec(&postcard::from_bytes::<(FrameHeader, PresenceMessage)>(frame)?)
         }
@@ -64,25 +71,25 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let (session, firm, login_token) = (SESSION, FIRM, LOGIN.token);
     let Request { request_id, symbol, .. } = request;
     let stream = StreamId { partition: PartitionId(0), nonce: 7 };
-    let packed_request = ForwardedRequest {
-        session,
-        login_token,
-        firm,
-        deadline: 9,
-        request,
-        previous_order_ids: Box::default(),
-        label: None,
-    };
     let upstream = [
         Upstream::Fence { received: Some(Default::default()) },
         Upstream::Attach(create_attach().into()),
-        Upstream::Request(ForwardedRequest {
-            previous_order_ids: [OrderId(3)].into(),
-            ..packed_request.clone()
-        }),
-        Upstream::Request(packed_request),
         Upstream::Replay { session, after_number: 4 },
     ];
+    let mut upstream = encode_sequence(&FrameHeader::Upstream(stream), &upstream);
+    for id_count in 0..2 {
+        let command = RequestCommand {
+            session,
+            login_token,
+            gateway_epoch: 0,
+            request_id,
+            instrument: 0,
+            action: request.action,
+            previous_order_ids: vec![OrderId(3); id_count].into(),
+            label: None,
+        };
+        RequestEnvelope { firm, symbol, deadline: 9 }.append_request(&command, &mut upstream);
+    }
     let kind =
         ReportKind::Rejected { request_id, order_id: OrderId(3), reason: RejectReason::Halted };
     let labels =
@@ -117,7 +124,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let lease = Lease { login: LOGIN, state: LeaseState::Closed, start_time: -3, duration_ms: 9 };
     let leases = PresenceMessage::Leases(vec![(session, lease)]);
     vec![
-        encode_sequence(&FrameHeader::Upstream(stream), &upstream),
+        upstream,
         encode_sequence(&FrameHeader::Downstream(stream), &downstream),
         encode_sequence::<Upstream>(&(FrameHeader::Presence, leases), &[]),
         encode_sequence::<Upstream>(&vote, &[]),

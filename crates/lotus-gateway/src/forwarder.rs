@@ -1,60 +1,65 @@
-//! Gathers what the sessions send to a partition's leader during one turn into one frame.
+//! Sends the sessions' items to the partition leaders.
+//!
+//! The item of a quiet gateway goes straight to the link. Those that closely follow it are gathered
+//! into one frame per partition, which the forwarder process sends at the end of the turn.
 
+use super::Gateway;
 use super::route::Stream;
-use lotus_frames::{FrameHeader, MAX_FRAME_BYTES, StreamId, Upstream, send_frame};
+use lotus_frames::{FrameBuffers, FrameHeader, StreamId, Upstream, send_frame};
 use lotus_ledger::encoding::Item;
-use lotus_runtime::{Context, Outcome, Process};
-use lotus_transport::Peers;
+use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_types::PartitionId;
 use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
 
-#[derive(Default)]
-struct Batch {
-    /// The stream of `items`, if there are any. If it has ended since, the leader ignores them.
-    stream: Option<Stream>,
-    items: Vec<u8>,
+/// Items are gathered for this long after one that was not.
+const GATHER_DURATION: Duration = Duration::from_micros(10);
+
+impl Gateway {
+    pub(crate) fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
+        self.send_item(partition, stream, &|output| item.append_to(output));
+    }
+
+    /// Sends what `append_item` encodes, behind every earlier item of `stream`.
+    pub(crate) fn send_item(
+        &self,
+        partition: PartitionId,
+        Stream { leader, nonce }: Stream,
+        append_item: &dyn Fn(&mut Vec<u8>),
+    ) {
+        let (id, now) = (StreamId { partition, nonce }, self.system.get_time());
+        if now >= self.gather_end.get() {
+            self.gather_end.set(now + GATHER_DURATION);
+            return send_frame(&self.peers, leader, FrameHeader::Upstream(id), append_item);
+        }
+        // If the forwarder is down, its supervisor is about to end every session.
+        let _ = self.forwarder.call(|Forwarder { frames, frame_indexes, .. }, context| {
+            if self.gather_end.replace(Time::MAX) != Time::MAX {
+                context.wake();
+            }
+            append_item(frames.get_buffer(
+                leader,
+                id,
+                &mut frame_indexes[usize::from(partition.0)],
+            ));
+        });
+    }
 }
 
 pub(super) struct Forwarder {
-    peers: Peers,
+    gateway: Rc<Gateway>,
+    /// If a frame's stream has ended since, the leader ignores it.
+    frames: FrameBuffers,
     /// Indexed by partition.
-    batches: Box<[Batch]>,
-    pending_partitions: Vec<PartitionId>,
+    frame_indexes: Box<[usize]>,
 }
 
 impl Forwarder {
-    pub fn new(peers: Peers, partition_count: u16) -> Self {
-        let batches = (0..partition_count).map(|_| Batch::default()).collect();
-        Self { peers, batches, pending_partitions: Vec::new() }
-    }
-
-    #[inline]
-    pub fn append_item(
-        &mut self,
-        partition: PartitionId,
-        stream: Stream,
-        item: &Upstream,
-        context: &Context<Self>,
-    ) {
-        let index = usize::from(partition.0);
-        let batch = &self.batches[index];
-        if batch.stream != Some(stream) || batch.items.len() >= MAX_FRAME_BYTES {
-            self.send_batch(partition);
-            self.batches[index].stream = Some(stream);
-            self.pending_partitions.push(partition);
-            context.wake();
-        }
-        item.append_to(&mut self.batches[index].items);
-    }
-
-    fn send_batch(&mut self, partition: PartitionId) {
-        let Batch { stream, items } = &mut self.batches[usize::from(partition.0)];
-        if let Some(Stream { leader, nonce }) = stream.take() {
-            let header = FrameHeader::Upstream(StreamId { partition, nonce });
-            send_frame(&self.peers, leader, header, |frame| frame.extend_from_slice(items));
-            // Also if the link is down: on the next stream these items would enter a second time.
-            items.clear();
-        }
+    pub fn new(gateway: Rc<Gateway>) -> Self {
+        gateway.gather_end.set(Time::ZERO);
+        let frames = FrameBuffers::new(gateway.peers.clone(), FrameHeader::Upstream);
+        Self { frames, frame_indexes: vec![0; gateway.routes.len()].into(), gateway }
     }
 }
 
@@ -62,9 +67,8 @@ impl Process for Forwarder {
     type Message = Infallible;
 
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
-        while let Some(partition) = self.pending_partitions.pop() {
-            self.send_batch(partition);
-        }
+        self.frames.flush();
+        self.gateway.gather_end.set(Time::ZERO);
         Ok(())
     }
 }

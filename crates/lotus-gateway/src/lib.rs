@@ -4,7 +4,7 @@
 //! ```text
 //! gateway          rest_for_one
 //! ├─ router        one stream to each partition's leader
-//! ├─ forwarder     one frame to each leader per turn
+//! ├─ forwarder     gathers a burst into one frame per partition and turn
 //! ├─ mover         sends the sessions to other gateways
 //! ├─ attacher      attaches every login to every partition, in batches
 //! ├─ watchdog      checks the timeouts of the sessions that have work
@@ -66,6 +66,8 @@ pub struct Gateway {
     /// Receives the leaders' frames.
     pub router: Address<Router>,
     forwarder: Address<Forwarder>,
+    /// Until then, items go through the forwarder. `Time::MAX` while it has one.
+    gather_end: Cell<lotus_runtime::Time>,
     attacher: Address<Attacher>,
     watchdog: Address<Watchdog>,
     system: System,
@@ -115,6 +117,7 @@ impl Gateway {
         let gateway = Rc::new(Self {
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
+            gather_end: Cell::default(),
             attacher: system.create_address("attacher", ProcessOptions::default()),
             watchdog: system.create_address("watchdog", ProcessOptions::default()),
             system: system.clone(),
@@ -143,7 +146,7 @@ impl Gateway {
             .start_child(&gateway.router, Restart::Permanent, move || Router::new(shared.clone()));
         let shared = gateway.clone();
         supervisor.start_child(&gateway.forwarder, Restart::Permanent, move || {
-            Forwarder::new(shared.peers.clone(), shared.get_partition_count())
+            Forwarder::new(shared.clone())
         });
         let (mover, shared) =
             (system.create_address("mover", ProcessOptions::default()), gateway.clone());

@@ -5,7 +5,8 @@ use super::member::Member;
 use super::moves::MovePhase;
 use super::route::Stream;
 use super::window::Permit;
-use lotus_frames::{DeclineReason, ForwardedRequest, Upstream};
+use lotus_frames::{DeclineReason, RequestEnvelope};
+use lotus_ledger::RequestCommand;
 use lotus_options::PlantedBug;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
@@ -108,7 +109,7 @@ impl Member {
             permit,
         });
         if let Some(stream) = stream {
-            self.forward_request(partition, stream, request, deadline);
+            self.forward_request(partition, stream, &request, deadline);
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
@@ -134,19 +135,24 @@ impl Member {
         &self,
         partition: PartitionId,
         stream: Stream,
-        request: Request,
+        request: &Request,
         deadline: Time,
     ) {
-        let forwarded = ForwardedRequest {
-            session: self.session,
-            login_token: self.login.token,
-            firm: self.firm,
-            deadline: deadline.0,
-            request,
-            previous_order_ids: self.renames.get_previous_order_ids(&request),
-            label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request.request_id)),
-        };
-        self.send_upstream(partition, stream, &Upstream::Request(forwarded));
+        self.gateway.send_item(partition, stream, &|output| {
+            let Request { request_id, symbol, action } = *request;
+            let command = RequestCommand {
+                session: self.session,
+                login_token: self.login.token,
+                gateway_epoch: 0,
+                request_id,
+                instrument: 0,
+                action,
+                previous_order_ids: self.renames.get_previous_order_ids(request),
+                label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id)),
+            };
+            RequestEnvelope { firm: self.firm, symbol, deadline: deadline.0 }
+                .append_request(&command, output);
+        });
     }
 
     /// Sends the requests that are held, or that an earlier stream carried without effect, and
@@ -224,7 +230,7 @@ impl Member {
         }
         charge_reductions(1);
         entry.sent = Some((stream.nonce, now));
-        self.forward_request(partition, stream, entry.request, entry.deadline);
+        self.forward_request(partition, stream, &entry.request, entry.deadline);
         None
     }
 

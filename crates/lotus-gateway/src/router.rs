@@ -9,7 +9,7 @@ use super::Gateway;
 use super::route::{Route, RouteState, Stream};
 use super::undelivered::UndeliveredRuns;
 use lotus_frames::{Downstream, PackedReport, StreamId, StreamPosition, Upstream, send_upstream};
-use lotus_ledger::encoding::Items;
+use lotus_ledger::encoding::Item;
 use lotus_ledger::{AttachReply, RegisterKind};
 use lotus_runtime::{Context, Outcome, Process};
 use lotus_transport::GroupId;
@@ -56,9 +56,7 @@ impl Router {
                 == Some(stream)
         {
             if !self.copy_reports(id.partition, &mut items) {
-                let mut decoder = Items::new(items);
-                decoder.visit_next(|item| self.handle_item(id.partition, stream, item))?;
-                items = &items[items.len() - decoder.get_remaining_length()..];
+                self.handle_item(id.partition, stream, Downstream::take_from(&mut items)?);
             }
         }
         Ok(())
@@ -221,13 +219,6 @@ impl Router {
 impl Gateway {
     pub(crate) fn get_fence_position(&self, partition: PartitionId) -> StreamPosition {
         self.fence_positions[usize::from(partition.0)].get()
-    }
-
-    #[inline]
-    pub(crate) fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
-        // If the forwarder is down, its supervisor is about to end every session.
-        let _ = (self.forwarder)
-            .call(|forwarder, context| forwarder.append_item(partition, stream, item, context));
     }
 
     /// Ends the partition's stream, so that the router fences it again.

@@ -5,18 +5,22 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
 
-/// The first byte of every packed item. No `postcard` encoding of an enumeration with fewer than
-/// 128 variants starts with it.
+/// The highest first byte of a packed item. Those start with a byte above 127, and no `postcard`
+/// encoding of an enumeration with fewer than 128 variants does.
 pub const PACKED_TAG: u8 = 0xff;
 
 /// An element of a frame or a log entry. Its frequent values may have a [packed](crate::packing)
-/// encoding; the others use `postcard`, where none may start with `PACKED_TAG`.
+/// encoding; the others use `postcard`.
 pub trait Item: Serialize + DeserializeOwned {
     /// Returns false, and appends nothing, if this value has no packed encoding.
-    fn append_packed(&self, output: &mut Vec<u8>) -> bool;
+    fn append_packed(&self, _output: &mut Vec<u8>) -> bool {
+        false
+    }
 
     /// Decodes the packed item at the start of `input`, and advances `input`.
-    fn take_packed(input: &mut &[u8]) -> Option<Self>;
+    fn take_packed(_input: &mut &[u8]) -> Option<Self> {
+        None
+    }
 
     /// Appends the packed encoding if there is one, and otherwise that of `postcard`.
     #[inline(always)]
@@ -24,6 +28,15 @@ pub trait Item: Serialize + DeserializeOwned {
         if !self.append_packed(output) {
             append_encoded(output, self);
         }
+    }
+
+    /// Decodes the item at the start of `input`, and advances `input`.
+    #[inline(always)]
+    fn take_from(input: &mut &[u8]) -> postcard::Result<Self> {
+        let (mut items, mut first) = (Items::new(input), None);
+        items.visit_next(|item| first = Some(item))?;
+        *input = items.remaining;
+        first.ok_or(postcard::Error::DeserializeUnexpectedEnd)
     }
 }
 
@@ -52,7 +65,7 @@ impl<T: Item> Items<'_, T> {
         // Each arm has its own call, so that a packed item need not be stored as a whole `T`.
         match self.remaining.first() {
             None => return Ok(false),
-            Some(&PACKED_TAG) => match T::take_packed(&mut self.remaining) {
+            Some(128..) => match T::take_packed(&mut self.remaining) {
                 Some(item) => visit(item),
                 None => return Err(postcard::Error::DeserializeBadEncoding),
             },
@@ -82,9 +95,7 @@ impl<T: Item> Items<'_, T> {
 }
 
 /// Splits `bytes` into a header and the items that follow it.
-pub fn decode_sequence<H: DeserializeOwned, T>(
-    bytes: &[u8],
-) -> postcard::Result<(H, Items<'_, T>)> {
-    let (header, remaining) = postcard::take_from_bytes(bytes)?;
-    Ok((header, Items::new(remaining)))
+#[inline(always)]
+pub fn decode_sequence<H: Item, T>(mut bytes: &[u8]) -> postcard::Result<(H, Items<'_, T>)> {
+    Ok((H::take_from(&mut bytes)?, Items::new(bytes)))
 }

@@ -1,205 +1,286 @@
-//! A fast encoding for the commands of ordinary requests. `journal/request-path.md` compares it with
-//! `postcard`.
+//! The record of a member request. A gateway writes it, the leader sets two of its fields and
+//! appends it to the log, and every replica reads it there (`journal/order-path-budget.md`).
 //!
-//! A packed item starts with `PACKED_TAG`, then has one 4-bit length for each integer field, low
-//! nibble first, and then the significant bytes of each field, little-endian. No branch depends on
-//! a length.
+//! | Bytes | Field, little-endian |
+//! |---|---|
+//! | 1 | `RECORD_BIT`, the kind and three flags |
+//! | 1 | The terms of a new order |
+//! | 2, 4 | Instrument and gateway epoch, which the leader sets |
+//! | 4, 8 | Session and login token |
+//! | 2 × 4 or 8 | Request id and order id |
+//! | 4, 4 | Price and quantity, for a new order or a replace |
+//! | 4 or 8 | New order id, for a replace |
+//! | any | An optional `Tail`, in `postcard` |
+//!
+//! Any bytes after the first are a valid fixed part, so the leader need not decode them.
 
-use crate::encoding::{Item, PACKED_TAG};
-use crate::{Command, RequestCommand};
+use crate::encoding::{Item, PACKED_TAG, append_encoded};
+use crate::{Command, EntryHeader, RequestCommand};
 use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, RequestId, SessionId, Side, TimeInForce,
+    Action, OrderId, OrderOptions, Price, Quantity, RequestId, RequestLabel, SelfTradePrevention,
+    SessionId, Side, TimeInForce, Timestamp,
 };
 
-/// The tag and this many lengths fill one `u64`.
-const MAX_FIELD_COUNT: usize = 14;
-const WINDOW_LENGTH: usize = 8 * (1 + MAX_FIELD_COUNT);
-/// Exceeds the offset of every field. Reducing offsets modulo this removes their bounds checks.
-const OFFSET_LIMIT: usize = WINDOW_LENGTH.next_power_of_two();
+const RECORD_BIT: u8 = 0x80;
+/// The bits of the first byte that must equal `RECORD_BIT`.
+const TAG_MASK: u8 = 0xe0;
+const KIND_MASK: u8 = 3;
+const CANCEL_KIND: u8 = 0;
+const NEW_KIND: u8 = 1;
+const REPLACE_KIND: u8 = 2;
+/// The action is in the tail.
+const OTHER_KIND: u8 = 3;
+const SELL_FLAG: u8 = 4;
+/// Each id has eight bytes instead of four.
+const WIDE_IDS_FLAG: u8 = 8;
+const TAIL_FLAG: u8 = 16;
 
-/// Appends the tag, the lengths and the significant bytes of `fields` to `output`.
-#[inline(always)]
-pub fn append_fields<const N: usize>(output: &mut Vec<u8>, fields: [u64; N]) {
-    const { assert!(N <= MAX_FIELD_COUNT) };
-    let start = output.len();
-    output.extend_from_slice(&[0; WINDOW_LENGTH][..8 * (1 + N)]);
-    let window = &mut output[start..][..8 * (1 + N)];
-    let header_length = 1 + N.div_ceil(2);
-    let (mut header, mut offset) = (u64::from(PACKED_TAG), header_length);
-    for (index, field) in fields.iter().enumerate() {
-        let length = (u64::BITS - field.leading_zeros()).div_ceil(8);
-        header |= u64::from(length) << (8 + 4 * index);
-        window[offset..][..8].copy_from_slice(&field.to_le_bytes());
-        offset += length as usize;
-    }
-    window[..header_length].copy_from_slice(&header.to_le_bytes()[..header_length]);
-    output.truncate(start + offset);
-}
-
-/// Decodes what [`append_fields`] wrote at the start of `input`, and advances `input`.
-#[inline(always)]
-pub fn take_fields<const N: usize>(input: &mut &[u8]) -> Option<[u64; N]> {
-    /// Indexed by a field's length.
-    const MASKS: [u64; 16] = {
-        let (mut masks, mut length) = ([u64::MAX; 16], 0);
-        while length < 8 {
-            masks[length] = (1 << (8 * length)) - 1;
-            length += 1;
-        }
-        masks
-    };
-    const NIBBLES: u64 = u64::MAX / 15;
-    let mut padded;
-    let window: &[u8; OFFSET_LIMIT + 8] = match input.first_chunk() {
-        Some(window) => window,
-        None => {
-            padded = [0; _];
-            padded[..input.len()].copy_from_slice(input);
-            &padded
-        }
-    };
-    let read_word =
-        |offset: usize| Some(u64::from_le_bytes(*window[offset % OFFSET_LIMIT..].first_chunk()?));
-    let (lengths, mut offset, mut fields) = (read_word(0)? >> 8, 1 + N.div_ceil(2), [0; N]);
-    // A length exceeds 8 if it has the high bit and any other.
-    if lengths & ((lengths & (7 * NIBBLES)) + 7 * NIBBLES) & ((8 * NIBBLES) >> (64 - 4 * N)) != 0 {
-        return None;
-    }
-    for (index, field) in fields.iter_mut().enumerate() {
-        let length = (lengths >> (4 * index)) as usize & 15;
-        *field = read_word(offset)? & MASKS[length];
-        offset += length;
-    }
-    *input = input.get(offset..)?;
-    Some(fields)
-}
-
-/// An action's code is twice its kind, plus one for a sell. The kinds of a new limit order are the
-/// indexes in this array. They are part of the journal format.
-const NEW_KINDS: [TimeInForce; 4] = [
+/// Indexed by bits 0 and 1 of the terms. Format 1 has the same order.
+pub(crate) const TIMES_IN_FORCE: [TimeInForce; 4] = [
     TimeInForce::Day,
     TimeInForce::ImmediateOrCancel,
     TimeInForce::FillOrKill,
     TimeInForce::GoodTillCancel,
 ];
-const CANCEL_KIND: u64 = 4;
-const REPLACE_KIND: u64 = 5;
+const MARKET_TERM: u8 = 4;
+const POST_ONLY_TERM: u8 = 8;
+/// Indexed by the high nibble of the terms. A higher index selects the venue's default.
+const PREVENTIONS: [SelfTradePrevention; 4] = [
+    SelfTradePrevention::Off,
+    SelfTradePrevention::CancelIncoming,
+    SelfTradePrevention::CancelResting,
+    SelfTradePrevention::CancelBoth,
+];
 
-/// Returns the code, order id, new order id, price and quantity, if those describe `action`.
+const HEADER_LENGTH: usize = 20;
+const MAX_FIXED_LENGTH: usize = 52;
+
+/// An action that the fixed part cannot hold, the previous order ids, and the label.
+type Tail = (Option<Action>, Box<[OrderId]>, Option<Box<RequestLabel>>);
+
+/// Returns the length without the tail of a record whose first byte is `flags`.
 #[inline(always)]
-fn pack_action(action: &Action) -> Option<[u64; 5]> {
-    let create_code = |kind: u64, side| kind * 2 + u64::from(side == Side::Sell);
-    Some(match *action {
-        Action::New {
-            order_id,
-            side,
-            price: Some(price),
-            quantity,
-            time_in_force,
-            options: OrderOptions::NONE,
-        } => {
-            let kind = NEW_KINDS.iter().position(|&other| other == time_in_force)?;
-            [create_code(kind as u64, side), order_id.0, 0, price.0, quantity.0]
+fn get_fixed_length(flags: u8) -> usize {
+    const LENGTHS: [u8; 16] = [28, 36, 40, 28, 28, 36, 40, 28, 36, 44, 52, 36, 36, 44, 52, 36];
+    LENGTHS[usize::from(flags & 15)].into()
+}
+
+#[inline(always)]
+fn take_fixed_part<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let flags = *input.first().filter(|&flags| flags & TAG_MASK == RECORD_BIT)?;
+    input.split_off(..get_fixed_length(flags))
+}
+
+/// Returns the tail of a record whose first byte is `flags`, and the bytes that follow it.
+#[inline(never)]
+fn split_tail(input: &[u8], flags: u8) -> Option<(Tail, &[u8])> {
+    let (tail, rest) = postcard::take_from_bytes::<Tail>(input).ok()?;
+    (tail.0.is_some() == (flags & KIND_MASK == OTHER_KIND)).then_some((tail, rest))
+}
+
+/// The bytes of a record that is known to decode.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestRecord<'a>(&'a [u8]);
+
+impl<'a> RequestRecord<'a> {
+    /// Checks the record at the start of `input`, and advances `input`.
+    #[inline(always)]
+    pub fn take_from(input: &mut &'a [u8]) -> Option<Self> {
+        let bytes = *input;
+        let flags = take_fixed_part(input).map(|_| bytes[0])?;
+        if flags & TAIL_FLAG != 0 {
+            *input = split_tail(input, flags)?.1;
         }
-        Action::Cancel { order_id, side } => [create_code(CANCEL_KIND, side), order_id.0, 0, 0, 0],
+        Some(Self(&bytes[..bytes.len() - input.len()]))
+    }
+
+    /// Returns whether the fixed part has the action, which is then a new order, cancel or replace.
+    #[inline(always)]
+    pub fn has_ordinary_action(self) -> bool {
+        self.0[0] & KIND_MASK != OTHER_KIND
+    }
+
+    /// Appends the record to a log entry, with the two fields that only the leader knows.
+    #[inline(always)]
+    pub fn append_to(self, entry: &mut Vec<u8>, instrument: u16, gateway_epoch: u32) {
+        let start = entry.len();
+        entry.extend_from_slice(self.0);
+        let header = &mut entry[start..][..8];
+        header[2..4].copy_from_slice(&instrument.to_le_bytes());
+        header[4..].copy_from_slice(&gateway_epoch.to_le_bytes());
+    }
+
+    /// Decodes every field.
+    pub fn decode(mut self) -> RequestCommand {
+        RequestCommand::take_record(&mut self.0).expect("take_from has checked the record")
+    }
+}
+
+/// The kind, the terms, the side, the order ids, and the price and quantity.
+type ActionFields = (u8, u8, Side, [OrderId; 2], [u32; 2]);
+
+/// Returns `None` if the fixed part cannot hold `action`.
+#[inline(always)]
+fn split_action(action: &Action) -> Option<ActionFields> {
+    let convert_amounts = |price: Price, quantity: Quantity| {
+        Some([price.0.try_into().ok()?, quantity.0.try_into().ok()?])
+    };
+    Some(match *action {
+        Action::New { order_id, side, price, quantity, time_in_force, options }
+            if options.display_quantity == 0 =>
+        {
+            let prevention = options.self_trade_prevention.map_or(15, |value| value as u8);
+            let terms = time_in_force as u8
+                | (u8::from(price.is_none()) * MARKET_TERM)
+                | (u8::from(options.is_post_only) * POST_ONLY_TERM)
+                | prevention << 4;
+            let amounts = convert_amounts(price.unwrap_or(Price(0)), quantity)?;
+            (NEW_KIND, terms, side, [order_id, OrderId(0)], amounts)
+        }
+        Action::Cancel { order_id, side } => (CANCEL_KIND, 0, side, [order_id, OrderId(0)], [0; 2]),
         Action::Replace { order_id, new_order_id, side, price, quantity } => {
-            [create_code(REPLACE_KIND, side), order_id.0, new_order_id.0, price.0, quantity.0]
+            (REPLACE_KIND, 0, side, [order_id, new_order_id], convert_amounts(price, quantity)?)
         }
         Action::New { .. } | Action::Protection(_) => return None,
     })
 }
 
+/// Writes the fields after the header, with ids of `N` bytes.
 #[inline(always)]
-fn unpack_action([code, order_id, new_order_id, price, quantity]: [u64; 5]) -> Option<Action> {
-    let (order_id, new_order_id) = (OrderId(order_id), OrderId(new_order_id));
-    let (price, quantity) = (Price(price), Quantity(quantity));
-    let side = if code % 2 == 0 { Side::Buy } else { Side::Sell };
-    Some(match code / 2 {
-        CANCEL_KIND => Action::Cancel { order_id, side },
-        REPLACE_KIND => Action::Replace { order_id, new_order_id, side, price, quantity },
-        kind => {
-            let (time_in_force, options) = (*NEW_KINDS.get(kind as usize)?, OrderOptions::NONE);
-            Action::New { order_id, side, price: Some(price), quantity, time_in_force, options }
-        }
-    })
+fn write_body<const N: usize>(body: &mut [u8], ids: [u64; 3], amounts: [u32; 2]) {
+    body[..N].copy_from_slice(&ids[0].to_le_bytes()[..N]);
+    body[N..][..N].copy_from_slice(&ids[1].to_le_bytes()[..N]);
+    body[2 * N..][..4].copy_from_slice(&amounts[0].to_le_bytes());
+    body[2 * N + 4..][..4].copy_from_slice(&amounts[1].to_le_bytes());
+    body[2 * N + 8..][..N].copy_from_slice(&ids[2].to_le_bytes()[..N]);
 }
 
-impl Item for Command {
+#[inline(always)]
+fn read_integer<const N: usize>(bytes: &[u8], offset: usize) -> Option<u64> {
+    let mut word = [0; 8];
+    word[..N].copy_from_slice(bytes.get(offset..offset + N)?);
+    Some(u64::from_le_bytes(word))
+}
+
+/// Reads what [`write_body`] wrote. An action that is in the tail reads as a cancel.
+#[inline(always)]
+fn read_body<const N: usize>(body: &[u8], flags: u8, terms: u8) -> Option<(RequestId, Action)> {
+    let order_id = OrderId(read_integer::<N>(body, N)?);
+    let request_id = RequestId(read_integer::<N>(body, 0)?);
+    let side = if flags & SELL_FLAG == 0 { Side::Buy } else { Side::Sell };
+    if matches!(flags & KIND_MASK, CANCEL_KIND | OTHER_KIND) {
+        return Some((request_id, Action::Cancel { order_id, side }));
+    }
+    let quantity = Quantity(read_integer::<4>(body, 2 * N + 4)?);
+    let price = Price(read_integer::<4>(body, 2 * N)?);
+    if flags & KIND_MASK == REPLACE_KIND {
+        let new_order_id = OrderId(read_integer::<N>(body, 2 * N + 8)?);
+        return Some((
+            request_id,
+            Action::Replace { order_id, new_order_id, side, price, quantity },
+        ));
+    }
+    let price = (terms & MARKET_TERM == 0).then_some(price);
+    let time_in_force = TIMES_IN_FORCE[usize::from(terms & 3)];
+    let options = OrderOptions {
+        display_quantity: 0,
+        is_post_only: terms & POST_ONLY_TERM != 0,
+        self_trade_prevention: PREVENTIONS.get(usize::from(terms >> 4)).copied(),
+    };
+    Some((request_id, Action::New { order_id, side, price, quantity, time_in_force, options }))
+}
+
+impl RequestCommand {
+    /// Appends the record. Returns false, and appends nothing, if `instrument` exceeds 16 bits.
+    #[inline(always)]
+    pub fn append_record(&self, output: &mut Vec<u8>) -> bool {
+        let Ok(instrument) = u16::try_from(self.instrument) else { return false };
+        let (kind, terms, side, [order_id, new_order_id], amounts) = split_action(&self.action)
+            .unwrap_or((OTHER_KIND, 0, Side::Buy, [OrderId(0); 2], [0; 2]));
+        let ids = [self.request_id.0, order_id.0, new_order_id.0];
+        let has_wide_ids = ids[0] | ids[1] | ids[2] > u32::MAX.into();
+        let has_tail =
+            kind == OTHER_KIND || !self.previous_order_ids.is_empty() || self.label.is_some();
+        let flags = RECORD_BIT
+            | kind
+            | (u8::from(side == Side::Sell) * SELL_FLAG)
+            | (u8::from(has_wide_ids) * WIDE_IDS_FLAG)
+            | (u8::from(has_tail) * TAIL_FLAG);
+        let start = output.len();
+        output.extend_from_slice(&[0; MAX_FIXED_LENGTH]);
+        let (header, body) = output[start..][..MAX_FIXED_LENGTH].split_at_mut(HEADER_LENGTH);
+        header[..2].copy_from_slice(&[flags, terms]);
+        header[2..4].copy_from_slice(&instrument.to_le_bytes());
+        header[4..8].copy_from_slice(&self.gateway_epoch.to_le_bytes());
+        header[8..12].copy_from_slice(&self.session.0.to_le_bytes());
+        header[12..].copy_from_slice(&self.login_token.to_le_bytes());
+        match has_wide_ids {
+            true => write_body::<8>(body, ids, amounts),
+            false => write_body::<4>(body, ids, amounts),
+        }
+        output.truncate(start + get_fixed_length(flags));
+        if has_tail {
+            let action = (kind == OTHER_KIND).then_some(self.action);
+            append_encoded(output, &(action, &*self.previous_order_ids, self.label.as_deref()));
+        }
+        true
+    }
+
+    #[inline(always)]
+    fn take_record(input: &mut &[u8]) -> Option<Self> {
+        let (header, body) = take_fixed_part(input)?.split_first_chunk::<HEADER_LENGTH>()?;
+        let [flags, terms, ..] = *header;
+        let (request_id, action) = match flags & WIDE_IDS_FLAG {
+            0 => read_body::<4>(body, flags, terms)?,
+            _ => read_body::<8>(body, flags, terms)?,
+        };
+        let mut command = Self {
+            instrument: read_integer::<2>(header, 2)? as u32,
+            gateway_epoch: read_integer::<4>(header, 4)? as u32,
+            session: SessionId(read_integer::<4>(header, 8)? as u32),
+            login_token: read_integer::<8>(header, 12)?,
+            request_id,
+            action,
+            previous_order_ids: Box::default(),
+            label: None,
+        };
+        if flags & TAIL_FLAG != 0 {
+            let other_action;
+            ((other_action, command.previous_order_ids, command.label), *input) =
+                split_tail(input, flags)?;
+            command.action = other_action.unwrap_or(action);
+        }
+        Some(command)
+    }
+}
+
+impl Item for EntryHeader {
     #[inline(always)]
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
-        let Self::Request(request @ RequestCommand { label: None, .. }) = self else {
-            return false;
-        };
-        let action = pack_action(&request.action).filter(|_| request.previous_order_ids.is_empty());
-        let Some([code, order_id, new_order_id, price, quantity]) = action else { return false };
-        let fields = [
-            request.session.0.into(),
-            request.login_token,
-            request.gateway_epoch.into(),
-            request.request_id.0,
-            request.instrument.into(),
-            code,
-            order_id,
-            new_order_id,
-            price,
-            quantity,
-        ];
-        append_fields(output, fields);
+        let Self::Commands { timestamp } = self else { return false };
+        let mut bytes = [PACKED_TAG; 9];
+        bytes[1..].copy_from_slice(&timestamp.0.to_le_bytes());
+        output.extend_from_slice(&bytes);
         true
     }
 
     #[inline(always)]
     fn take_packed(input: &mut &[u8]) -> Option<Self> {
-        let [session, login_token, gateway_epoch, request_id, instrument, action @ ..] =
-            take_fields::<10>(input)?;
-        Some(Self::Request(RequestCommand {
-            session: SessionId(session.try_into().ok()?),
-            login_token,
-            gateway_epoch: gateway_epoch.try_into().ok()?,
-            request_id: RequestId(request_id),
-            instrument: instrument.try_into().ok()?,
-            action: unpack_action(action)?,
-            previous_order_ids: Box::default(),
-            label: None,
-        }))
+        Some(Self::Commands { timestamp: Timestamp(read_integer::<8>(input.split_off(..9)?, 1)?) })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn restores_fields_of_every_length_and_refuses_truncated_input() {
-        for bit_count in 0..=64 {
-            let expected = [u64::MAX.unbounded_shr(bit_count), 0, u64::MAX];
-            let mut bytes = Vec::new();
-            append_fields(&mut bytes, expected);
-            assert_eq!(take_fields::<3>(&mut &bytes[..bytes.len() - 1]), None);
-            for suffix_length in [0, 2 * WINDOW_LENGTH] {
-                let bytes = [bytes.clone(), vec![0xaa; suffix_length]].concat();
-                let mut input = bytes.as_slice();
-                assert_eq!((take_fields(&mut input), input.len()), (Some(expected), suffix_length));
-            }
-        }
+impl Item for Command {
+    #[inline]
+    fn append_packed(&self, output: &mut Vec<u8>) -> bool {
+        matches!(self, Self::Request(request) if request.append_record(output))
     }
 
-    #[test]
-    fn refuses_a_field_of_more_than_eight_bytes() {
-        for lengths in 0..=u8::MAX {
-            let bytes = [&[PACKED_TAG, lengths][..], &[0xff; 30]].concat();
-            let is_valid = (lengths >> 4).max(lengths & 15) <= 8;
-            assert_eq!(take_fields::<2>(&mut &bytes[..]).is_some(), is_valid, "{lengths:#x}");
+    #[inline(always)]
+    fn take_packed(input: &mut &[u8]) -> Option<Self> {
+        match input.first() {
+            Some(&PACKED_TAG) => crate::format1::take_request(input).map(Self::Request),
+            _ => RequestCommand::take_record(input).map(Self::Request),
         }
-    }
-
-    #[test]
-    fn restores_every_action_that_it_packs() {
-        for code in 0..2 * (REPLACE_KIND + 1) {
-            let action = unpack_action([code, 1, 2, 3, 4]).unwrap();
-            let fields = pack_action(&action).unwrap();
-            assert_eq!((fields[0], unpack_action(fields)), (code, Some(action)));
-        }
-        assert_eq!(unpack_action([2 * (REPLACE_KIND + 1), 1, 2, 3, 4]), None);
     }
 }

@@ -5,7 +5,6 @@ use lotus_access::Logins;
 use lotus_frames::FrameHeader;
 use lotus_gateway::Gateway;
 use lotus_ledger::Attach;
-use lotus_ledger::encoding::Items;
 use lotus_partition::Partitions;
 use lotus_runtime::Address;
 use lotus_transport::PeerHandler;
@@ -39,14 +38,8 @@ impl Dispatcher {
         match header {
             FrameHeader::Upstream(stream) => {
                 (self.partitions.find_partition(stream.partition)?.applier).call(|applier, _| {
-                    Items::new(body).visit_all(
-                        #[inline(always)]
-                        |item| {
-                            charge_reductions(1);
-                            let admit_login = |attach: &Attach| self.admit_login(attach);
-                            applier.handle_upstream(from, stream.nonce, item, admit_login);
-                        },
-                    )
+                    applier
+                        .handle_frame(from, stream.nonce, body, &|attach| self.admit_login(attach))
                 })
             }
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router)

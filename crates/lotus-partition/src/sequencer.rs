@@ -10,7 +10,8 @@ use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
-use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::encoding::Item;
+use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{Command, EntryHeader};
 use lotus_options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
@@ -39,6 +40,8 @@ pub(super) struct Sequencer {
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
     barriers: Barriers,
+    /// The latest expiry of a barrier.
+    barrier_end: Time,
     pub allowances: Allowances,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
@@ -60,6 +63,7 @@ impl Sequencer {
             queued: QueuedOrders::new(partition.hash_seed),
             mailbox_request_count: 0,
             barriers: Barriers::default(),
+            barrier_end: Time::ZERO,
             allowances: Allowances::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
@@ -93,6 +97,40 @@ impl Sequencer {
         }
     }
 
+    /// Returns how many requests may enter the batch before the next has to wait in a mailbox.
+    #[inline(always)]
+    fn count_direct_slots(&self, now: Time) -> u32 {
+        let options = &self.partition.options;
+        if self.mailbox_request_count > 0 || self.is_window_full(now) {
+            return 0;
+        }
+        let capacity = (options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR) as u32;
+        (capacity.saturating_sub(self.batch_command_count))
+            .min(options.commit_window - self.get_uncommitted_count())
+    }
+
+    /// Returns how many orders, cancels and replaces [`admit_request`](Self::admit_request) would
+    /// sequence at once, whatever their content, if their deadlines are after the estimated commit.
+    #[inline(always)]
+    pub fn count_free_slots(&self, now: Time) -> u32 {
+        match self.has_restrictions(now) || now < self.barrier_end {
+            true => 0,
+            false => self.count_direct_slots(now),
+        }
+    }
+
+    #[inline(always)]
+    pub fn estimate_commit_time(&self, now: Time) -> Time {
+        now + self.window.get_typical_latency()
+    }
+
+    /// Sequences a request into one of the [free slots](Self::count_free_slots).
+    #[inline(always)]
+    pub fn append_record(&mut self, record: RequestRecord, instrument: u16, gateway_epoch: u32) {
+        self.queue_latency.record_interval(Time::ZERO, Time::ZERO);
+        self.append_with(|batch| record.append_to(batch, instrument, gateway_epoch));
+    }
+
     /// Sequences a request, puts it into its owner's mailbox, or refuses it.
     /// `is_live` tells whether the applied state has an order of its session and instrument.
     #[inline(always)]
@@ -118,11 +156,7 @@ impl Sequencer {
                 false => Some(order_id),
             };
         }
-        let direct_capacity = self.partition.options.mailbox_capacity / DIRECT_CAPACITY_DIVISOR;
-        let must_wait = self.mailbox_request_count > 0
-            || self.batch_command_count as usize >= direct_capacity
-            || self.is_window_full(now);
-        if !must_wait && !matches!(action, Action::Protection(_)) {
+        if self.count_direct_slots(now) > 0 && !matches!(action, Action::Protection(_)) {
             return self.sequence_request(submission, now);
         }
         match action.get_created_order_id() {
@@ -155,7 +189,8 @@ impl Sequencer {
         {
             // It may span instruments, so it passes through no owner's mailbox.
             if !options.has_bug(PlantedBug::MassCancelMissesQueuedOrders) {
-                self.barriers.insert(&cancel.command, now, now + options.order_deadline * 2);
+                self.barrier_end = now + options.order_deadline * 2;
+                self.barriers.insert(&cancel.command, now, self.barrier_end);
             }
             return self.sequence_request(cancel, now);
         }
@@ -263,18 +298,22 @@ impl Sequencer {
     }
 
     /// Adds a command to the batch, whatever the state of the window.
-    #[inline(always)]
     pub fn append_command(&mut self, command: &Command) {
+        self.append_with(|batch| command.append_to(batch));
+    }
+
+    #[inline(always)]
+    fn append_with(&mut self, append_command: impl FnOnce(&mut Vec<u8>)) {
         if self.term.is_none() {
             return;
         }
         if self.batch.is_empty() {
             // Taken at the first command, so it precedes the deadline of every command.
             let timestamp = self.partition.get_wall_time();
-            append_encoded(&mut self.batch, &EntryHeader::Commands { timestamp });
+            EntryHeader::Commands { timestamp }.append_to(&mut self.batch);
             self.partition.sequencer.wake();
         }
-        command.append_to(&mut self.batch);
+        append_command(&mut self.batch);
         self.batch_command_count += 1;
         if self.batch.len() >= MAX_BATCH_BYTES {
             self.propose_batch();
@@ -306,6 +345,7 @@ impl Sequencer {
             && (action.is_status_request() || count >= window * (1 + CANCEL_CAPACITY_FACTOR))
     }
 
+    #[inline(always)]
     fn is_window_full(&self, now: Time) -> bool {
         let options = &self.partition.options;
         self.get_uncommitted_count() >= options.commit_window

@@ -5,7 +5,7 @@
 
 use crate::history::Ring;
 use lotus_frames::{
-    Downstream, FrameHeader, MAX_FRAME_BYTES, StreamId, StreamPosition, send_frame,
+    Downstream, FrameBuffers, FrameHeader, StreamId, StreamPosition, append_report,
 };
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, RoutedReport};
@@ -32,15 +32,14 @@ enum StreamState {
 struct Stream {
     nonce: u64,
     state: StreamState,
-    output: Vec<u8>,
+    frame_index: usize,
 }
 
 pub(super) struct Streams {
     partition: PartitionId,
-    peers: Peers,
+    output: FrameBuffers,
     /// Indexed by the gateway's node id, up to the highest that has requested a stream.
     streams: Vec<Stream>,
-    has_output: bool,
     /// The generation in which this replica serves.
     pub generation: u64,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
@@ -51,9 +50,8 @@ impl Streams {
     pub fn new(partition: PartitionId, peers: Peers) -> Self {
         Self {
             partition,
-            peers,
+            output: FrameBuffers::new(peers, FrameHeader::Downstream),
             streams: Vec::new(),
-            has_output: false,
             generation: 0,
             loss_evidence: None,
         }
@@ -68,7 +66,7 @@ impl Streams {
     ) {
         let state = StreamState::Requested { received, is_proposed: false };
         self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
-        self.streams[gateway.get_index()] = Stream { nonce, state, output: Vec::new() };
+        self.streams[gateway.get_index()] = Stream { nonce, state, frame_index: 0 };
     }
 
     pub fn handle_link_change(&mut self, gateway: NodeId) {
@@ -145,48 +143,42 @@ impl Streams {
         self.send(gateway, &Downstream::Opened { position, is_complete });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send_report(&mut self, routed: &RoutedReport) {
-        let RoutedReport { gateway, stream_number, session, .. } = *routed;
-        if self.is_open(gateway) {
-            self.send(
-                gateway,
-                &Downstream::Report { stream_number, session, report: routed.to_labeled_report() },
-            );
+        if self.is_open(routed.gateway) {
+            self.append_report(routed);
         }
     }
 
+    #[inline(never)]
+    fn append_report(&mut self, routed: &RoutedReport) {
+        let RoutedReport { gateway, stream_number, session, ref report, ref labels, .. } = *routed;
+        append_report(self.get_buffer(gateway), stream_number, session, report, labels.as_deref());
+    }
+
+    #[inline(always)]
+    fn get_buffer(&mut self, gateway: NodeId) -> &mut Vec<u8> {
+        let Stream { nonce, frame_index, .. } = &mut self.streams[gateway.get_index()];
+        let id = StreamId { partition: self.partition, nonce: *nonce };
+        self.output.get_buffer(gateway, id, frame_index)
+    }
+
+    #[inline(always)]
     fn is_open(&self, gateway: NodeId) -> bool {
         let stream = self.streams.get(gateway.get_index());
         stream.is_some_and(|stream| matches!(stream.state, StreamState::Open { .. }))
     }
 
     /// Buffers `item` if the gateway's stream is open.
-    #[inline]
     pub fn send(&mut self, gateway: NodeId, item: &Downstream) {
         if self.is_open(gateway) {
-            let output = &mut self.streams[gateway.get_index()].output;
-            item.append_to(output);
-            self.has_output = true;
-            if output.len() >= MAX_FRAME_BYTES {
-                self.flush();
-            }
+            item.append_to(self.get_buffer(gateway));
         }
     }
 
+    #[inline]
     pub fn flush(&mut self) {
-        if !std::mem::take(&mut self.has_output) {
-            return;
-        }
-        for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
-            if !stream.output.is_empty() {
-                let id = StreamId { partition: self.partition, nonce: stream.nonce };
-                send_frame(&self.peers, gateway, FrameHeader::Downstream(id), |frame| {
-                    frame.extend_from_slice(&stream.output);
-                });
-                stream.output.clear();
-            }
-        }
+        self.output.flush();
     }
 
     /// Tells the gateway that its stream has ended, if it is open.
@@ -211,11 +203,11 @@ impl Streams {
 
     /// Ends every stream, including the requested ones, because this process is exiting.
     pub fn abort_all(&mut self) {
+        // A panic may have left a partial item.
+        self.output.clear();
         for gateway in (0..self.streams.len() as u16).map(NodeId) {
             let stream = &mut self.streams[gateway.get_index()];
             if !matches!(stream.state, StreamState::Closed) {
-                // A panic may have left a partial item.
-                stream.output.clear();
                 stream.state = StreamState::Open { gateway_epoch: 0 };
                 self.close(gateway);
             }

@@ -93,6 +93,12 @@ macro_rules! define_codec {
             /// [`MAX_PARTITION_COUNT`](crate::MAX_PARTITION_COUNT) entries or overflows the frame.
             #[inline]
             pub fn encode(&self, output: &mut Vec<u8>) {
+                self.encode_inlined(output);
+            }
+
+            /// A caller that knows the variant gets only its code.
+            #[inline(always)]
+            pub(crate) fn encode_inlined(&self, output: &mut Vec<u8>) {
                 match self {$(
                     $($value)+ => {
                         const BLOCK_LENGTH: usize = 0 $(+ <$type>::LENGTH)*;

@@ -30,7 +30,7 @@ pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
 };
-pub use report_frame::ReportFrame;
+pub use report_frame::{ReportFrame, encode_report};
 
 /// The `protocol_version` that this crate sends at login, and the `version` of its schema.
 pub const PROTOCOL_VERSION: u16 = 2;

@@ -1,7 +1,16 @@
-//! Reads what a gateway needs from an encoded report, which it then copies to the member.
+//! A report as the leader encodes it once, and as a gateway then copies it to the member.
 
+use crate::ServerMessage;
 use crate::frame::{Frame, HEADER_LENGTH};
-use lotus_types::RequestId;
+use lotus_types::{Report, RequestId};
+use std::mem::ManuallyDrop;
+
+/// Appends the frame of a [`ServerMessage::Report`] to `output`.
+#[inline]
+pub fn encode_report(report: &Report, output: &mut Vec<u8>) {
+    // The variant owns nothing, and a call of the destructor would keep the copy of `report`.
+    ManuallyDrop::new(ServerMessage::Report(*report)).encode_inlined(output);
+}
 
 /// The frame of a [`ServerMessage::Report`](crate::ServerMessage::Report). Its other fields are
 /// neither read nor validated.

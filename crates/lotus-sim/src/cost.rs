@@ -18,6 +18,8 @@ const SEND_INTERVAL: u64 = 50 * MICROSECOND;
 const WARM_UP_DIVISOR: u64 = 4;
 /// A run in which a lower percentage of the requests is journaled has measured refusals, and fails.
 const MIN_JOURNALED_PERCENT: u64 = 99;
+/// Above this rate per gateway, the plan's two firms would be throttled at the default deadline.
+const MIN_FLOOD_RATE: u64 = 100_000;
 
 /// A cluster with default settings and the requests that its sessions send to it.
 #[derive(Clone, Copy, Debug)]
@@ -144,6 +146,9 @@ fn configure_plan(plan: &mut Plan, load: Load) {
     plan.activation_cost = 10;
     plan.fix_garble_percent = load.has_fix_sessions.then_some(0);
     (plan.control, plan.venue, plan.store, plan.replica) = Default::default();
+    if load.rate > MIN_FLOOD_RATE * u64::from(load.node_count) {
+        plan.venue.order_deadline *= 4;
+    }
 }
 
 fn sum_costs(simulation: &Simulation) -> Cost {

@@ -16,7 +16,8 @@ thread_local! {
 /// Adds `count` reductions to the meter of this thread.
 #[inline]
 pub fn charge_reductions(count: usize) {
-    REDUCTION_COUNT.set(REDUCTION_COUNT.get().wrapping_add(count as u64));
+    // `LocalKey::set` is not inlined.
+    REDUCTION_COUNT.with(|total| total.set(total.get().wrapping_add(count as u64)));
 }
 
 /// Charges for copying `byte_count` bytes.

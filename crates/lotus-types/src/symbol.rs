@@ -24,6 +24,7 @@ impl Symbol {
     /// Returns the partition that holds this symbol: the 64-bit FNV-1a hash of its eight bytes,
     /// with the high half XORed into the low half, modulo `partition_count`. A wildcard has its
     /// number in place of the hash.
+    #[inline]
     pub fn get_partition(self, partition_count: u16) -> PartitionId {
         if let Some(PartitionId(number)) = self.get_wildcard_partition() {
             return PartitionId(number % partition_count);
@@ -45,7 +46,12 @@ impl Symbol {
     /// Returns the argument of [`create_wildcard`](Self::create_wildcard), if this is a wildcard.
     #[inline]
     pub fn get_wildcard_partition(self) -> Option<PartitionId> {
-        let digits = str::from_utf8(self.0.strip_prefix(b"*")?).ok()?.trim_end_matches('\0');
+        if self.0[0] == b'*' { self.parse_wildcard() } else { None }
+    }
+
+    #[cold]
+    fn parse_wildcard(self) -> Option<PartitionId> {
+        let digits = str::from_utf8(&self.0[1..]).ok()?.trim_end_matches('\0');
         let partition = PartitionId(digits.parse().ok()?);
         (Self::create_wildcard(partition) == self).then_some(partition)
     }

@@ -1,12 +1,12 @@
-//! Round trips of the three packed items.
+//! Round trips of the packed items.
 
 use super::*;
 use lotus_ledger::encoding::Items;
-use lotus_ledger::{Command, RequestCommand};
+use lotus_ledger::{Command, EntryHeader};
 use lotus_types::{
-    Action, AveragePrice, CancelReason, CancelScope, Liquidity, OrderId, OrderOptions, Price,
-    ProtectionAction, Quantity, RejectReason, Report, ReportKind, Request, RequestId,
-    SelfTradePrevention, Sequence, Side, Symbol, TimeInForce, Timestamp,
+    Action, AveragePrice, BrokenExecution, CancelReason, CancelScope, Liquidity, OrderId,
+    OrderOptions, Price, ProtectionAction, Quantity, RejectReason, RequestId, RequestKind,
+    RequestLabel, SelfTradePrevention, Sequence, Side, Symbol, TimeInForce, Timestamp,
 };
 use std::fmt::Debug;
 
@@ -14,7 +14,6 @@ const SYMBOL: Symbol = Symbol(*b"ABCDEFGH");
 /// Each field is one of these plus its own offset, so that swapped or truncated fields differ.
 const BASES: [u64; 3] = [0, 0x0123_4567_89ab_cd00, u64::MAX - 20];
 
-/// Returns the six kinds of action that a command packs, and then six that it does not.
 fn list_actions(base: u64, side: Side) -> Vec<Action> {
     let (order_id, new_order_id) = (OrderId(base), OrderId(base + 1));
     let (price, quantity) = (Price(base + 2), Quantity(base + 3));
@@ -56,6 +55,16 @@ fn list_actions(base: u64, side: Side) -> Vec<Action> {
         }),
         Action::Protection(ProtectionAction::KillSwitch { is_engaged: side == Side::Buy }),
     ]);
+    use SelfTradePrevention::{CancelBoth, CancelIncoming, CancelResting};
+    actions.extend([CancelIncoming, CancelResting, CancelBoth].map(|prevention| {
+        let self_trade_prevention = Some(prevention);
+        let options = OrderOptions { display_quantity: 0, self_trade_prevention, ..options };
+        create_order(Some(price), TimeInForce::Day, options)
+    }));
+    let (price, quantity) = (Price(u32::MAX.into()), Quantity(7));
+    actions.push(Action::Replace { order_id, new_order_id, side, price, quantity });
+    let (price, time_in_force, options) = (Some(price), TimeInForce::Day, OrderOptions::NONE);
+    actions.push(Action::New { order_id, side, price, quantity, time_in_force, options });
     actions
 }
 
@@ -116,56 +125,113 @@ fn assert_round_trip<T: Item + Debug>(
     }
 }
 
+/// Returns each action without a tail, with previous order ids, and with a label.
+fn list_requests(base: u64, side: Side) -> Vec<RequestCommand> {
+    let label = RequestLabel {
+        kind: RequestKind::Cancel,
+        message_number: 3,
+        side: Some(side),
+        client_order_id: "A".parse().unwrap(),
+        original_client_order_id: "B".parse().unwrap(),
+        account: "C".parse().unwrap(),
+    };
+    let create_requests = |action| {
+        [(0, None), (256, None), (0, Some(label))].map(|(id_count, label)| RequestCommand {
+            session: SessionId(base as u32 + 10),
+            login_token: base + 11,
+            gateway_epoch: base as u32 + 12,
+            request_id: RequestId(base + 13),
+            instrument: (base as u16 + 20).into(),
+            action,
+            previous_order_ids: vec![OrderId(base); id_count].into(),
+            label: label.map(Box::new),
+        })
+    };
+    list_actions(base, side).into_iter().flat_map(create_requests).collect()
+}
+
 #[test]
 fn restores_commands_with_every_kind_of_action() {
-    assert_round_trip(6, |base, side| {
-        let create_items = |action| {
-            [vec![], vec![OrderId(base)]].map(|previous_order_ids| {
-                Command::Request(RequestCommand {
-                    session: SessionId(base as u32 + 10),
-                    login_token: base + 11,
-                    gateway_epoch: base as u32 + 12,
-                    request_id: RequestId(base + 13),
-                    instrument: base as u32 + 20,
-                    action,
-                    previous_order_ids: previous_order_ids.into(),
-                    label: None,
-                })
-            })
-        };
-        list_actions(base, side).into_iter().flat_map(create_items).collect()
+    assert_round_trip(51, |base, side| {
+        let mut requests = list_requests(base, side);
+        requests.push(RequestCommand { instrument: 1 << 16, ..requests[0].clone() });
+        requests.into_iter().map(Command::Request).collect()
     });
 }
 
 #[test]
-fn restores_forwarded_requests_with_every_kind_of_action() {
-    assert_round_trip(24, |base, side| {
-        let create_items = |action| {
-            [vec![], vec![OrderId(base), OrderId(1)], vec![OrderId(1); 256]].map(
-                |previous_order_ids| {
-                    Upstream::Request(ForwardedRequest {
-                        session: SessionId(base as u32 + 10),
-                        login_token: base + 11,
-                        firm: FirmId(base as u32 + 12),
-                        deadline: base + 20,
-                        request: Request {
-                            request_id: RequestId(base + 13),
-                            symbol: SYMBOL,
-                            action,
-                        },
-                        previous_order_ids: previous_order_ids.into(),
-                        label: None,
-                    })
-                },
-            )
-        };
-        list_actions(base, side).into_iter().flat_map(create_items).collect()
+fn restores_the_header_of_an_entry() {
+    assert_round_trip(1, |base, _| vec![EntryHeader::Commands { timestamp: Timestamp(base) }]);
+}
+
+#[test]
+fn logs_a_forwarded_record_with_the_fields_that_the_leader_sets() {
+    for expected in BASES.into_iter().flat_map(|base| list_requests(base, Side::Sell)) {
+        let envelope =
+            RequestEnvelope { firm: FirmId(1 << 30), symbol: SYMBOL, deadline: BASES[1] };
+        let (mut frame, mut entry) = (Vec::new(), Vec::new());
+        let command = RequestCommand { instrument: 0, gateway_epoch: 0, ..expected.clone() };
+        envelope.append_request(&command, &mut frame);
+
+        let mut items = &frame[..];
+        let (received, record) = RequestEnvelope::take_request(&mut items).unwrap();
+        record.append_to(&mut entry, expected.instrument as u16, expected.gateway_epoch);
+
+        let actual = Command::take_from(&mut &entry[..]).unwrap();
+        assert_eq!(format!("{actual:?}"), format!("{:?}", Command::Request(expected)));
+        assert_eq!((received, items.len()), (envelope, 0));
+        for length in 0..frame.len() {
+            assert!(RequestEnvelope::take_request(&mut &frame[..length]).is_err());
+        }
+    }
+}
+
+#[test]
+fn decodes_every_record_that_a_leader_accepts() {
+    let accepted_records = (0..=u16::MAX).filter(|flags_and_terms| {
+        let bytes = [&flags_and_terms.to_le_bytes()[..], &[0; 62]].concat();
+        let mut rest = &bytes[..];
+        let is_accepted = RequestRecord::take_from(&mut rest).is_some();
+        let mut decoded_rest = &bytes[..];
+        assert!(
+            !is_accepted || (Command::take_from(&mut decoded_rest).is_ok() && decoded_rest == rest)
+        );
+        is_accepted
     });
+    assert_eq!(accepted_records.count(), 28 * 256);
+}
+
+#[test]
+fn keeps_a_gateway_from_copying_a_labeled_report_or_a_broken_trade() {
+    let broken = ReportKind::TradeBroken(BrokenExecution {
+        trade_sequence: Sequence(1),
+        execution_number: 2,
+        order_id: OrderId(3),
+        side: Side::Sell,
+        price: Price(4),
+        quantity: Quantity(5),
+        remaining_quantity: Quantity(6),
+        is_canceled: true,
+        executed_quantity: Quantity(7),
+        average_price: AveragePrice(8),
+    });
+    for (kind, labels) in
+        [(broken, None), (list_report_kinds(0, Side::Buy)[0], Some(Box::default()))]
+    {
+        let report = Report { number: 7, timestamp: Timestamp(8), symbol: SYMBOL, kind };
+        let report = LabeledReport { report, labels };
+        let (item, mut bytes) =
+            (Downstream::Report { stream_number: 1, session: SessionId(2), report }, Vec::new());
+        item.append_to(&mut bytes);
+
+        assert!(PackedReport::split_first(&bytes).is_none());
+        assert_round_trip(1, |_, _| vec![item.clone(), Downstream::Closed]);
+    }
 }
 
 #[test]
 fn restores_every_kind_of_report() {
-    assert_round_trip(14, |base, side| {
+    assert_round_trip(18, |base, side| {
         let create_items = |kind| {
             let report =
                 Report { number: base + 10, timestamp: Timestamp(base + 11), symbol: SYMBOL, kind };

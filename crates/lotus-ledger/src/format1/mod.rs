@@ -12,6 +12,7 @@ mod attach;
 mod checkpoints;
 mod itch;
 mod labels;
+mod packing;
 mod protection;
 mod sessions;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod tests;
 mod trading_day;
 
 pub use attach::Format1Attach;
+pub(crate) use packing::take_request;
 
 use crate::CommandPosition;
 use lotus_types::{Instrument, Timestamp};

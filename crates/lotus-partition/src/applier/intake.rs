@@ -3,20 +3,92 @@
 use super::Applier;
 use crate::admission::Submission;
 use crate::replays::ReplayQuery;
+use crate::sequencer::Sequencer;
 use lotus_frames::{
-    DeclineReason, Downstream, ForwardedRequest, StreamId, Upstream, send_downstream,
+    DeclineReason, Downstream, RequestEnvelope, StreamId, Upstream, send_downstream,
 };
+use lotus_ledger::encoding::Item;
+use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{
     Attach, AttachBatch, AttachError, Command, RequestCommand, create_wildcard_index,
 };
 use lotus_runtime::Time;
-use lotus_types::{Action, NodeId, ProtectionAction, RejectReason};
+use lotus_types::{Action, NodeId, ProtectionAction, RejectReason, charge_reductions};
 
 impl Applier {
-    /// Handles one item of the stream that `gateway` names with `nonce`. `admit_login` returns
-    /// false for a login that is revoked.
+    /// Handles a frame of the stream that `gateway` names with `nonce`. `admit_login` returns false
+    /// for a login that is revoked.
+    #[inline(never)]
+    pub fn handle_frame(
+        &mut self,
+        gateway: NodeId,
+        nonce: u64,
+        mut items: &[u8],
+        admit_login: &dyn Fn(&Attach) -> bool,
+    ) -> postcard::Result<()> {
+        while !items.is_empty() {
+            if !RequestEnvelope::is_first(items) {
+                charge_reductions(1);
+                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?, admit_login);
+            } else if let Some(gateway_epoch) = self.streams.get_gateway_epoch(gateway, nonce) {
+                let result = self.call_sequencer(|sequencer| {
+                    self.submit_requests(sequencer, items, (gateway, nonce), gateway_epoch)
+                });
+                items = result.unwrap_or(Ok(&[]))?;
+            } else {
+                self.send_at_once(gateway, nonce, &Downstream::Closed);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Submits the requests at the start of `items`, and returns the rest. While nothing restricts
+    /// admission, a request enters the log undecoded.
     #[inline(always)]
-    pub fn handle_upstream(
+    fn submit_requests<'a>(
+        &self,
+        sequencer: &mut Sequencer,
+        mut items: &'a [u8],
+        origin: (NodeId, u64),
+        gateway_epoch: u32,
+    ) -> postcard::Result<&'a [u8]> {
+        let (now, peers) = (self.partition.system.get_time(), &self.partition.peers);
+        let ledger = self.get_ledger().filter(|ledger| !ledger.has_debts());
+        // `safe_deadline` is the earliest that has been converted, and leaves time for a commit.
+        let (mut free_count, mut safe_deadline) = (0, u64::MAX);
+        while RequestEnvelope::is_first(items) {
+            charge_reductions(1);
+            let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
+            if free_count == 0 {
+                free_count = sequencer.count_free_slots(now);
+            }
+            if envelope.deadline < safe_deadline
+                && peers.convert_time(origin.0, Time(envelope.deadline))
+                    > sequencer.estimate_commit_time(now)
+            {
+                safe_deadline = envelope.deadline;
+            }
+            if free_count > 0
+                && envelope.deadline >= safe_deadline
+                && record.has_ordinary_action()
+                && let Some(ledger) = ledger
+                && let Some(index) = ledger.find_instrument(envelope.symbol)
+                && !ledger.is_delisted(index)
+                && let Ok(instrument) = index.try_into()
+            {
+                sequencer.append_record(record, instrument, gateway_epoch);
+                free_count -= 1;
+            } else {
+                self.submit_request(sequencer, (envelope, record), origin, gateway_epoch);
+                free_count = 0;
+            }
+        }
+        Ok(items)
+    }
+
+    #[inline(never)]
+    fn handle_upstream(
         &mut self,
         gateway: NodeId,
         nonce: u64,
@@ -29,9 +101,6 @@ impl Applier {
                 self.propose_fences();
             }
             (_, None) => self.send_at_once(gateway, nonce, &Downstream::Closed),
-            (Upstream::Request(request), Some(gateway_epoch)) => {
-                self.submit_request(request, (gateway, nonce), gateway_epoch);
-            }
             (Upstream::Attach(batch), Some(_)) => self.submit_attaches(gateway, batch, admit_login),
             (Upstream::CheckClaim(claim), Some(_)) => {
                 let is_valid = self.get_state().is_some_and(|state| {
@@ -64,7 +133,7 @@ impl Applier {
         mut batch: AttachBatch,
         admit_login: impl Fn(&Attach) -> bool,
     ) {
-        lotus_types::charge_reductions(2 * batch.attaches.len());
+        charge_reductions(2 * batch.attaches.len());
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
             let error = match self.get_state() {
                 _ if !admit_login(attach) => AttachError::Revoked,
@@ -79,25 +148,19 @@ impl Applier {
         self.call_sequencer(|sequencer| sequencer.append_command(&Command::Attach(gateway, batch)));
     }
 
-    #[inline(always)]
+    /// Decodes a request, and makes every admission decision for it.
+    #[inline(never)]
     fn submit_request(
         &self,
-        forwarded: ForwardedRequest,
+        sequencer: &mut Sequencer,
+        (RequestEnvelope { firm, symbol, deadline }, record): (RequestEnvelope, RequestRecord),
         origin: (NodeId, u64),
         gateway_epoch: u32,
     ) {
-        let ForwardedRequest {
-            session,
-            login_token,
-            firm,
-            deadline,
-            request,
-            previous_order_ids,
-            label,
-        } = forwarded;
-        let (request_id, action) = (request.request_id, request.action);
+        let command = record.decode();
+        let RequestCommand { session, login_token, request_id, action, .. } = command;
         let instrument = self.get_state().and_then(|state| {
-            let index = state.ledger.find_instrument(request.symbol)?;
+            let index = state.ledger.find_instrument(symbol)?;
             let is_order = || matches!(action, Action::New { .. } | Action::Replace { .. });
             (!state.ledger.is_delisted(index) || !is_order()).then_some(index)
         });
@@ -107,7 +170,7 @@ impl Applier {
                 action,
                 Action::Protection(MassCancel { .. } | KillSwitch { .. } | MassStatus { .. })
             );
-            let id = request.symbol.get_wildcard_partition()?;
+            let id = symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
         });
         let decline_request = |reason| {
@@ -122,37 +185,21 @@ impl Applier {
         {
             return decline_request(DeclineReason::Throttled(debt));
         }
-        let command = RequestCommand {
-            session,
-            login_token,
-            gateway_epoch,
-            request_id,
-            instrument,
-            action,
-            previous_order_ids,
-            label,
-        };
-        let deadline = self.partition.peers.convert_time(origin.0, Time(deadline));
         let now = self.partition.system.get_time();
-        self.call_sequencer(|sequencer| {
-            sequencer.admit_request(
-                Submission {
-                    command,
-                    firm,
-                    origin,
-                    deadline,
-                    enqueue_time: now,
-                    live_target: None,
-                },
-                now,
-                |order_id| {
-                    self.read_book(instrument, |book| book.contains_order(session, order_id))
-                        == Some(true)
-                },
-            );
+        let submission = Submission {
+            command: RequestCommand { gateway_epoch, instrument, ..command },
+            firm,
+            origin,
+            deadline: self.partition.peers.convert_time(origin.0, Time(deadline)),
+            enqueue_time: now,
+            live_target: None,
+        };
+        sequencer.admit_request(submission, now, |order_id| {
+            self.read_book(instrument, |book| book.contains_order(session, order_id)) == Some(true)
         });
     }
 
+    #[inline(never)]
     fn send_at_once(&self, gateway: NodeId, nonce: u64, item: &Downstream) {
         let stream = StreamId { partition: self.partition.id, nonce };
         send_downstream(&self.partition.peers, gateway, stream, item);
