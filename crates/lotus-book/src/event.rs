@@ -85,7 +85,7 @@ pub(crate) enum EventKind {
 
 impl Event {
     /// Returns the change to the visible book.
-    #[inline]
+    #[inline(always)]
     pub fn get_feed_event(&self) -> FeedEvent {
         match self.kind {
             EventKind::Accepted {
@@ -124,7 +124,7 @@ impl Event {
 
     /// Passes the event's reports (at most two, the maker's first) to `deliver` with their
     /// recipients. `request_id` identifies the request that caused the event.
-    #[inline]
+    #[inline(always)]
     pub fn for_each_report(
         &self,
         request_id: RequestId,

@@ -345,8 +345,7 @@ impl Ledger {
         });
         if let Err(reason) = result {
             let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
-            let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
-            step.sink.handle_report(&report);
+            self.send_report(session, symbol, kind, step);
         }
         self.publish_events(symbol, request_id, step);
         if self.events.len() > FREE_EVENT_COUNT {
@@ -423,8 +422,7 @@ impl Ledger {
                             quantity,
                         );
                     }
-                    let report = self.sessions.number_report(session, timestamp, symbol, kind);
-                    step.sink.handle_report(&report);
+                    self.sessions.send_report(session, timestamp, symbol, kind, step.sink);
                 },
             );
             self.feed_number += 1;
@@ -435,8 +433,8 @@ impl Ledger {
                 sequence: event.sequence,
                 event: event.get_feed_event(),
             };
-            self.itch.handle_feed_message(&message, &self.instrument_indexes);
             step.sink.handle_feed_message(&message);
+            self.itch.handle_event(event, timestamp, symbol, &self.instrument_indexes);
         }
     }
 }

@@ -34,6 +34,13 @@ pub trait OutputSink {
     fn handle_protection(&mut self, _timestamp: Timestamp, _event: ProtectionEvent) {}
     /// A report is due to a session.
     fn handle_report(&mut self, _report: &RoutedReport) {}
+    /// Passes `report` to [`handle_report`](Self::handle_report) after `complete` has changed it. A
+    /// sink that keeps reports overrides this, so that each is written once, at its final address.
+    #[inline(always)]
+    fn store_report(&mut self, mut report: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
+        complete(&mut report);
+        self.handle_report(&report);
+    }
     /// The feed has a new message.
     fn handle_feed_message(&mut self, _message: &FeedMessage) {}
     /// A batch of this gateway's logins was attached.

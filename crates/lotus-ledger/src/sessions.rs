@@ -5,7 +5,7 @@ use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
 use super::session_map::{SessionKey, SessionMap};
-use super::{Attach, GatewayState, Login, RequestCommand, RoutedReport};
+use super::{Attach, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_types::{
     DisconnectPolicy, FirmId, NodeId, Quantity, Report, ReportKind, RequestId, SessionId, Symbol,
     Timestamp,
@@ -225,9 +225,11 @@ impl SessionTable {
         self.report_count
     }
 
+    #[inline(always)]
     fn get_gateway_mut(gateways: &mut Vec<GatewayState>, gateway: NodeId) -> &mut GatewayState {
         let index = usize::from(gateway.0);
         if gateways.len() <= index {
+            std::hint::cold_path();
             gateways.resize(index + 1, GatewayState::default());
         }
         &mut gateways[index]
@@ -312,22 +314,20 @@ impl SessionTable {
         Some((record.firm, record.open_order_count))
     }
 
-    /// Numbers a report for a session that has a record.
+    /// Numbers a report for a session that has a record, and passes it to `sink`.
     #[inline(always)]
-    pub(crate) fn number_report(
+    pub(crate) fn send_report(
         &mut self,
         session: SessionId,
         timestamp: Timestamp,
         symbol: Symbol,
         kind: ReportKind,
-    ) -> RoutedReport {
+        sink: &mut impl OutputSink,
+    ) {
         let record = self.records.get_mut(session).expect("the session has a record");
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
         gateway.stream_number += 1;
         record.last_report_number += 1;
-        if record.is_auxiliary {
-            self.exempt_orders.handle_report(record, symbol, &kind);
-        }
         match kind {
             ReportKind::Accepted { .. } => {
                 record.open_order_count += 1;
@@ -340,18 +340,27 @@ impl SessionTable {
             _ => {}
         }
         self.report_count += 1;
-        let report = Report { number: record.last_report_number, timestamp, symbol, kind };
-        RoutedReport {
+        let position = self.report_count;
+        let routed = RoutedReport {
             session,
             gateway: record.gateway,
             stream_number: gateway.stream_number,
-            position: self.report_count,
-            previous_position: std::mem::replace(
-                &mut record.last_report_position,
-                self.report_count,
-            ),
-            labels: self.labels.handle_report(session, &report),
-            report,
-        }
+            position,
+            previous_position: std::mem::replace(&mut record.last_report_position, position),
+            labels: None,
+            report: Report { number: record.last_report_number, timestamp, symbol, kind },
+        };
+        // A reference to `routed` itself would put it on the stack, and copying it from there waits
+        // for every earlier store, including those that miss the cache.
+        sink.store_report(
+            routed,
+            #[inline(always)]
+            |routed| {
+                if record.is_auxiliary {
+                    self.exempt_orders.handle_report(record, symbol, &routed.report.kind);
+                }
+                self.labels.handle_report(routed);
+            },
+        );
     }
 }

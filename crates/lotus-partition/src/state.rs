@@ -138,14 +138,19 @@ impl OutputSink for LiveSink<'_> {
         self.meter.handle_request(request);
     }
 
-    #[inline(always)]
     fn handle_report(&mut self, routed: &RoutedReport) {
+        self.store_report(routed.clone(), |_| {});
+    }
+
+    #[inline(always)]
+    fn store_report(&mut self, routed: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
         self.meter.handle_report(routed.session, &routed.report.kind);
-        self.reports.push(routed.position, routed.clone());
+        let routed = self.reports.push(routed.position, routed);
+        complete(routed);
         self.streams.send_report(routed);
     }
 
-    #[inline]
+    #[inline(always)]
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.feed_messages.push(*message);
     }

@@ -17,9 +17,9 @@ pub use translation::ItchChannel;
 
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, PlainBooks, Step};
 use identifiers::{BLOCK_ALIGNMENT, Identifiers};
-use lotus_book::{BookRef, RestingOrder};
+use lotus_book::{BookRef, Event, RestingOrder};
 use lotus_itch::Message;
-use lotus_types::{FeedEvent, FeedMessage, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
+use lotus_types::{FeedEvent, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
 use recorder::Recorder;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -68,26 +68,31 @@ impl ItchState {
     }
 
     #[inline(always)]
-    pub(super) fn handle_feed_message(
+    pub(super) fn handle_event(
         &mut self,
-        message: &FeedMessage,
+        event: &Event,
+        timestamp: Timestamp,
+        symbol: Symbol,
         indexes: &FxHashMap<Symbol, InstrumentIndex>,
     ) {
-        let is_visible = has_message(&message.event) & !message.symbol.is_reserved();
-        if self.recorder.is_none() && !message.sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
+        let is_visible = has_message(&event.get_feed_event()) & !symbol.is_reserved();
+        if self.recorder.is_none() && !event.sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
             self.message_count += u64::from(is_visible);
         } else {
-            self.translate_feed_message(message, indexes, is_visible);
+            self.translate_event(event, timestamp, symbol, indexes, is_visible);
         }
     }
 
     #[inline(never)]
-    fn translate_feed_message(
+    fn translate_event(
         &mut self,
-        &FeedMessage { timestamp, symbol, sequence, event, .. }: &FeedMessage,
+        event: &Event,
+        timestamp: Timestamp,
+        symbol: Symbol,
         indexes: &FxHashMap<Symbol, InstrumentIndex>,
         is_visible: bool,
     ) {
+        let (sequence, event) = (event.sequence, event.get_feed_event());
         let index = indexes[&symbol] as usize;
         if sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
             self.identifiers.extend_blocks(index, sequence);

@@ -2,7 +2,7 @@
 
 mod recent_orders;
 
-use crate::RequestCommand;
+use crate::{RequestCommand, RoutedReport};
 use lotus_types::{
     Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestKind,
     RequestLabel, SessionId, Symbol, TargetState,
@@ -66,22 +66,19 @@ impl LabelTable {
         });
     }
 
-    /// Follows `report`'s change to its order, and returns its labels.
-    #[inline]
-    pub fn handle_report(
-        &mut self,
-        session: SessionId,
-        report: &Report,
-    ) -> Option<Box<ReportLabels>> {
-        let (index, bit) = Self::get_filter_position(session);
-        if self.has_format_2_rules {
-            self.session_filter.get(index).filter(|&word| word & bit != 0)?;
+    /// Follows a report's change to its order, and sets its labels.
+    #[inline(always)]
+    pub fn handle_report(&mut self, routed: &mut RoutedReport) {
+        let (index, bit) = Self::get_filter_position(routed.session);
+        let has_labels = self.session_filter.get(index).is_some_and(|&word| word & bit != 0);
+        if has_labels || !self.has_format_2_rules {
+            self.set_labels(routed);
         }
-        self.find_labels(session, report)
     }
 
     #[inline(never)]
-    fn find_labels(&mut self, session: SessionId, report: &Report) -> Option<Box<ReportLabels>> {
+    fn set_labels(&mut self, routed: &mut RoutedReport) {
+        let (session, report) = (routed.session, &routed.report);
         let pending =
             self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
         // Every report of a mass status repeats the request's label.
@@ -114,7 +111,8 @@ impl LabelTable {
             }
             _ => self.recent_orders.handle_report(session, report, order.as_ref()),
         }
-        (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels))
+        routed.labels =
+            (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels));
     }
 
     /// Returns the live label or else the state of the first of `order_ids` that has named an order.

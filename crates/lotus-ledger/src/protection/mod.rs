@@ -307,15 +307,15 @@ impl Ledger {
         self.start_sweep(filter, requester);
     }
 
-    fn send_report(
+    #[inline(never)]
+    pub(super) fn send_report(
         &mut self,
         session: SessionId,
         symbol: Symbol,
         kind: ReportKind,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        let report = self.sessions.number_report(session, step.timestamp, symbol, kind);
-        step.sink.handle_report(&report);
+        self.sessions.send_report(session, step.timestamp, symbol, kind, step.sink);
     }
 
     fn get_instrument_range(&self) -> Range<InstrumentIndex> {

@@ -1,9 +1,23 @@
 //! Breaks a trade. The ledger keeps no trades, so the command carries what a replay has found.
 
-use crate::{ApplyError, Books, Ledger, OutputSink, Step};
+use crate::{ApplyError, Books, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
-    BookControl, BreakCommand, BrokenSide, ProtectionEvent, ReportKind, ReportLabels,
+    BookControl, BreakCommand, BrokenSide, OrderLabel, ProtectionEvent, ReportKind, ReportLabels,
 };
+
+/// Gives a report the label of an order that may have left the ledger.
+struct LabelingSink<'a, S> {
+    label: Option<OrderLabel>,
+    sink: &'a mut S,
+}
+
+impl<S: OutputSink> OutputSink for LabelingSink<'_, S> {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        let labels =
+            self.label.map(|_| Box::new(ReportLabels { order: self.label, ..Default::default() }));
+        self.sink.handle_report(&RoutedReport { labels, ..*routed });
+    }
+}
 
 impl Ledger {
     pub(super) fn break_trade(
@@ -24,10 +38,8 @@ impl Ledger {
                 ProtectionEvent::BrokenSide(symbol, session, execution),
             );
             let kind = ReportKind::TradeBroken(execution);
-            let mut report = self.sessions.number_report(session, step.timestamp, symbol, kind);
-            report.labels =
-                label.map(|_| Box::new(ReportLabels { order: label, ..Default::default() }));
-            step.sink.handle_report(&report);
+            let mut sink = LabelingSink { label, sink: step.sink };
+            self.sessions.send_report(session, step.timestamp, symbol, kind, &mut sink);
         }
         Ok(())
     }

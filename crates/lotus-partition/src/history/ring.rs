@@ -1,9 +1,12 @@
 //! The most recent items of a numbered stream.
 
+use std::ops::Range;
+
 /// Keeps the last `capacity` items. Overflow drops the oldest, which can be recomputed from the log.
 pub struct Ring<T> {
     /// The item numbered `n` is at index `n % slots.len()`, which is a power of two.
     slots: Box<[Option<T>]>,
+    /// The number of the first item since the last reset.
     first_number: u64,
     next_number: u64,
 }
@@ -24,21 +27,25 @@ impl<T: Clone> Ring<T> {
         (self.first_number, self.next_number) = (next_number, next_number);
     }
 
+    /// Appends `item` and returns it.
     #[inline(always)]
-    pub fn push(&mut self, number: u64, item: T) {
-        assert_eq!(number, self.next_number, "items must be numbered without gaps");
-        self.slots[self.get_slot_index(number)] = Some(item);
-        self.next_number += 1;
+    pub fn push(&mut self, number: u64, item: T) -> &mut T {
+        assert!(number == self.next_number, "items must be numbered without gaps");
+        self.next_number = number + 1;
         // The ring is far larger than the cache, and a push reads the item that it drops.
         lotus_types::prefetch(&self.slots[self.get_slot_index(number.wrapping_add(4))]);
-        if self.next_number - self.first_number > self.slots.len() as u64 {
-            self.first_number += 1;
-        }
+        self.slots[self.get_slot_index(number)].insert(item)
+    }
+
+    #[inline]
+    fn get_numbers(&self) -> Range<u64> {
+        let oldest_number = self.next_number.saturating_sub(self.slots.len() as u64);
+        self.first_number.max(oldest_number)..self.next_number
     }
 
     #[inline]
     pub fn get(&self, number: u64) -> Option<&T> {
-        let is_present = (self.first_number..self.next_number).contains(&number);
+        let is_present = self.get_numbers().contains(&number);
         self.slots[self.get_slot_index(number)].as_ref().filter(|_| is_present)
     }
 
@@ -47,7 +54,7 @@ impl<T: Clone> Ring<T> {
     }
 
     pub fn iterate_newest_first(&self) -> impl Iterator<Item = &T> {
-        (self.first_number..self.next_number).rev().filter_map(|number| self.get(number))
+        self.get_numbers().rev().filter_map(|number| self.get(number))
     }
 }
 
@@ -59,7 +66,7 @@ mod tests {
     fn keeps_only_the_newest_items() {
         let mut ring = Ring::new(4);
         ring.reset(10);
-        (10..16).for_each(|number| ring.push(number, number * 2));
+        (10..16).for_each(|number| _ = ring.push(number, number * 2));
 
         assert_eq!(ring.get(11), None);
         assert_eq!(ring.get(12), Some(&24));
