@@ -188,17 +188,19 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
-        self.start_action(origin, action, events)?;
+        self.start_action(&origin, action, events)?;
         while self.has_paused_match() {
             self.continue_match(events);
         }
         Ok(())
     }
 
-    /// Like [`apply`](Self::apply), but a long match pauses.
-    pub(crate) fn start_action(
+    /// Like [`apply`](Self::apply), but an order pauses after
+    /// [`MATCH_STEP_LENGTH`](crate::MATCH_STEP_LENGTH) events. Its match must then be continued or
+    /// abandoned before any other change.
+    pub fn start_action(
         &mut self,
-        origin: Origin,
+        origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
@@ -228,7 +230,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(never)]
     fn apply_other_action(
         &mut self,
-        origin: Origin,
+        origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
@@ -241,7 +243,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(always)]
     fn apply_action(
         &mut self,
-        origin: Origin,
+        origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
@@ -364,7 +366,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(always)]
     fn enter_order(
         &mut self,
-        origin: Origin,
+        origin: &Origin,
         key: OrderKey,
         mut order: RestingOrder,
         limit: Option<Price>,
@@ -375,7 +377,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             limit.is_some() && time_in_force.can_rest() && !self.is_marketable(side, limit);
         let quantity = order.open_quantity;
         let is_killed = time_in_force == TimeInForce::FillOrKill
-            && !self.can_fill(FillQuery { origin, side, limit, quantity, options });
+            && !self.can_fill(FillQuery { origin: *origin, side, limit, quantity, options });
         order.refresh_display();
         let kind = EventKind::Accepted {
             session,
@@ -409,7 +411,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
 
     fn replace_order(
         &mut self,
-        origin: Origin,
+        origin: &Origin,
         slot: u32,
         order_id: OrderId,
         (side, price, total_quantity): (Side, Price, Quantity),

@@ -4,17 +4,14 @@
 use crate::fill_check::FillQuery;
 use crate::{Book, BookHead, Event, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder};
 use lotus_types::{
-    Action, BookControl, CancelReason, Instrument, Origin, RejectReason, Side, TimeInForce,
-    TradingPhase, charge_reductions,
+    Action, BookControl, CancelReason, Instrument, Origin, Side, TimeInForce, TradingPhase,
+    charge_reductions,
 };
 use std::ops::DerefMut;
 
-/// One change of a book.
+/// One change of a book, other than the start of a member's action ([`Book::start_action`]).
 #[derive(Debug)]
 pub enum BookCommand<'a> {
-    /// Applies a member's action. An order pauses after [`MATCH_STEP_LENGTH`](crate::MATCH_STEP_LENGTH)
-    /// events. Its match must then be continued or abandoned before any other change.
-    Apply(&'a Origin, &'a Action),
     /// Trades the paused order until it is complete or pauses again.
     ContinueMatch,
     /// Cancels the remainder of the paused order.
@@ -66,8 +63,6 @@ pub enum BookReply {
     Complete,
     /// The operation needs another step.
     Paused,
-    /// The action changed nothing.
-    Rejected(RejectReason),
 }
 
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
@@ -76,12 +71,6 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     pub fn handle_command(&mut self, command: BookCommand, events: &mut Vec<Event>) -> BookReply {
         let mut is_complete = true;
         match command {
-            BookCommand::Apply(origin, action) => {
-                if let Err(reason) = self.start_action(*origin, action, events) {
-                    return BookReply::Rejected(reason);
-                }
-                is_complete = !self.has_paused_match();
-            }
             BookCommand::ContinueMatch => {
                 self.continue_match(events);
                 is_complete = !self.has_paused_match();

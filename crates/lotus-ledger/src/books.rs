@@ -2,7 +2,7 @@
 
 use crate::InstrumentIndex;
 use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
-use lotus_types::Instrument;
+use lotus_types::{Action, Instrument, Origin, RejectReason};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// The books of one partition, by [`InstrumentIndex`].
@@ -26,6 +26,15 @@ pub trait Books {
         command: BookCommand,
         events: &mut Vec<Event>,
     ) -> Option<BookReply>;
+
+    /// Like [`send_command`](Self::send_command), for [`Book::start_action`].
+    fn send_action(
+        &mut self,
+        index: InstrumentIndex,
+        origin: &Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Option<Result<(), RejectReason>>;
 }
 
 /// Books that no process owns.
@@ -76,5 +85,17 @@ impl Books for PlainBooks {
     ) -> Option<BookReply> {
         let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
         catch_unwind(AssertUnwindSafe(|| book.handle_command(command, events))).ok()
+    }
+
+    #[inline(always)]
+    fn send_action(
+        &mut self,
+        index: InstrumentIndex,
+        origin: &Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Option<Result<(), RejectReason>> {
+        let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
+        catch_unwind(AssertUnwindSafe(|| book.start_action(origin, action, events))).ok()
     }
 }

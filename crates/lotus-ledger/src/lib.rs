@@ -55,8 +55,9 @@ use continuation::Continuation;
 use event_allowance::{EventAccounts, FREE_EVENT_COUNT};
 use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
-    Action, AppliedRequest, FeedMessage, FirmId, Instrument, Origin, RejectReason, ReportKind,
-    Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase, charge_reductions,
+    Action, AppliedRequest, FeedMessage, FirmId, Instrument, OrderId, Origin, RejectReason,
+    ReportKind, Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
+    charge_reductions,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -177,7 +178,7 @@ impl Ledger {
         self.skipped.contains(&position).then_some(()).ok_or(ApplyError::SkipMissed(position))
     }
 
-    #[inline]
+    #[inline(never)]
     fn apply_command(
         &mut self,
         command: &Command,
@@ -255,6 +256,7 @@ impl Ledger {
         Ok(())
     }
 
+    #[inline(never)]
     fn apply_request(
         &mut self,
         command: &RequestCommand,
@@ -273,7 +275,7 @@ impl Ledger {
     }
 
     /// Applies an admitted order, cancel or replace.
-    #[inline]
+    #[inline(always)]
     fn apply_action(
         &mut self,
         command: &RequestCommand,
@@ -281,11 +283,12 @@ impl Ledger {
         open_order_count: u32,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let RequestCommand { session, request_id, instrument, mut action, .. } = *command;
+        let RequestCommand { session, request_id, instrument, .. } = *command;
         let symbol = self.get_symbol(instrument, step.position)?;
         let origin = Origin { session, firm, timestamp: step.timestamp };
-        if Preparation::is_required(&action)
-            && !self.prepare_book(instrument, &Preparation::Action(origin, action), step)?
+        let mut action = &command.action;
+        if Preparation::is_required(action)
+            && !self.prepare_book(instrument, &Preparation::Action(origin, *action), step)?
         {
             let command = command.clone();
             self.set_continuation(Continuation::UnpreparedRequest(command, firm, open_order_count));
@@ -297,49 +300,38 @@ impl Ledger {
             RequestKind::Replace(terms) => Some(terms),
             _ => None,
         });
-        let has_risk_rules = !action.is_cancel() && self.protection.risk.has_rules();
+        let resolved_cancel;
         let mut result = Ok(());
         if is_skipped {
             result = Err(RejectReason::InternalError);
-        } else if has_risk_rules
-            || restated_terms.is_some()
-            || !command.previous_order_ids.is_empty()
+        } else if !command.previous_order_ids.is_empty()
+            && let Action::Cancel { order_id, side } = *action
         {
+            let order_id = step.find_live_id(command)?.unwrap_or(order_id);
+            resolved_cancel = Action::Cancel { order_id, side };
+            action = &resolved_cancel;
+        } else if self.protection.risk.has_rules() && !action.is_cancel() {
             result = step.read_book(instrument, |book| {
-                if let Action::Cancel { order_id, .. } = &mut action
-                    && !command.previous_order_ids.is_empty()
-                {
-                    let mut candidates = std::iter::once(*order_id)
-                        .chain(command.previous_order_ids.iter().copied());
-                    *order_id = candidates
-                        .find(|&candidate| book.contains_order(session, candidate))
-                        .unwrap_or(*order_id);
-                    charge_reductions(command.previous_order_ids.len());
-                }
-                if has_risk_rules {
-                    self.protection.risk.check_order(origin, open_order_count, &action, book)?;
-                }
-                if let Some(terms) = restated_terms
-                    && let Some(order) = book.get_order(session, action.get_order_id())
-                    && terms.changes_order(order.time_in_force, order.options)
-                {
-                    return Err(RejectReason::InvalidOptions);
-                }
-                Ok(())
+                self.protection.risk.check_order(origin, open_order_count, action, book)
             })?;
         }
-        self.events.clear();
-        if result.is_ok()
-            && let BookReply::Rejected(reason) =
-                self.send_command(instrument, BookCommand::Apply(&origin, &action), step)?
+        if let (Some(terms), Ok(())) = (restated_terms, result)
+            && let Some(order) =
+                step.read_book(instrument, |book| book.get_order(session, action.get_order_id()))?
+            && terms.changes_order(order.time_in_force, order.options)
         {
-            result = Err(reason);
+            result = Err(RejectReason::InvalidOptions);
+        }
+        self.events.clear();
+        if result.is_ok() {
+            result = (step.books.send_action(instrument, &origin, action, &mut self.events))
+                .ok_or(ApplyError::BookFailed(step.position))?;
         }
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,
             session,
             firm,
-            request: Request { request_id, symbol, action },
+            request: Request { request_id, symbol, action: *action },
             restated_terms,
             outcome: result.map(|()| self.events[0].sequence),
         });
@@ -448,6 +440,17 @@ struct Step<'a, B, S> {
 }
 
 impl<B: Books, S> Step<'_, B, S> {
+    /// Returns the first of a cancel's ids that names a live order.
+    #[cold]
+    fn find_live_id(&self, command: &RequestCommand) -> Result<Option<OrderId>, ApplyError> {
+        charge_reductions(command.previous_order_ids.len());
+        let mut candidates = std::iter::once(command.action.get_order_id())
+            .chain(command.previous_order_ids.iter().copied());
+        self.read_book(command.instrument, |book| {
+            candidates.find(|&candidate| book.contains_order(command.session, candidate))
+        })
+    }
+
     #[inline]
     fn read_book<R>(
         &self,

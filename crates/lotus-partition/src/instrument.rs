@@ -12,7 +12,7 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions, Restart, Supervisor,
 };
-use lotus_types::{Instrument, charge_reductions};
+use lotus_types::{Action, Instrument, Origin, RejectReason, charge_reductions};
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
@@ -36,6 +36,17 @@ impl InstrumentOwner {
         events: &mut Vec<Event>,
     ) -> Option<BookReply> {
         Some(Book::open(self.book.as_mut()?, pool).handle_command(command, events))
+    }
+
+    #[inline(always)]
+    fn handle_action(
+        &mut self,
+        origin: &Origin,
+        action: &Action,
+        pool: &mut OrderPool,
+        events: &mut Vec<Event>,
+    ) -> Option<Result<(), RejectReason>> {
+        Some(Book::open(self.book.as_mut()?, pool).start_action(origin, action, events))
     }
 
     fn handle_install(&mut self, book: BookHead, context: &mut Context<Self>) {
@@ -189,5 +200,17 @@ impl Books for OwnedBooks<'_> {
     ) -> Option<BookReply> {
         let owner = self.partition.owners.get(index);
         owner.call(|owner, _| owner.handle_command(command, self.pool, events)).ok()?
+    }
+
+    #[inline(always)]
+    fn send_action(
+        &mut self,
+        index: InstrumentIndex,
+        origin: &Origin,
+        action: &Action,
+        events: &mut Vec<Event>,
+    ) -> Option<Result<(), RejectReason>> {
+        let owner = self.partition.owners.get(index);
+        owner.call(|owner, _| owner.handle_action(origin, action, self.pool, events)).ok()?
     }
 }
