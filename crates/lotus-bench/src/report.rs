@@ -1,4 +1,4 @@
-//! The result of a run. `docs/internals/benchmarking.md` defines every key.
+//! The result of a run. `docs/internals/benchmarking.md` defines the main keys.
 
 use crate::statistics::{Counts, IntervalReport, RequestReport, Summary};
 use lotus_runtime::LongestActivations;

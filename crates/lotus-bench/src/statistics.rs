@@ -191,7 +191,7 @@ pub(crate) struct Statistics {
     series: [Latencies; Series::Lag as usize + 1],
 }
 
-/// The part of the report that comes from samples. `docs/internals/benchmarking.md` defines the keys.
+/// The part of the report that comes from samples.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct RequestReport {
     #[serde(flatten)]

@@ -1,6 +1,6 @@
 //! Times handshakes and records in memory, without system calls.
 //!
-//! Run it with `cargo bench -p lotus-tls`. `docs/operators/security.md` shows how to count its instructions.
+//! Run it with `cargo bench -p lotus-tls`.
 
 use lotus_tls::{Authority, TlsClient, TlsOptions, TlsServer, TlsSession};
 use std::time::{Duration, Instant};
