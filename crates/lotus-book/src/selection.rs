@@ -7,8 +7,8 @@ use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// How many orders of a group are prefetched before their turn.
-const PREFETCH_DISTANCE: u8 = 6;
+/// The orders of a group that are prefetched together, so that their page walks overlap.
+const PREFETCH_COUNT: u8 = 16;
 
 /// Which of an owner's orders to select.
 #[derive(Clone, Debug)]
@@ -38,9 +38,9 @@ struct Run {
     slot: u32,
     /// Whether the rest of the order's group is selected too.
     is_group: bool,
-    /// The link to the group's first order that is not prefetched, and its distance from `slot`.
+    /// The link to the group's first order that is not prefetched, and the prefetched ones after `slot`.
     prefetch_link: u32,
-    prefetch_distance: u8,
+    prefetched_count: u8,
 }
 
 impl Run {
@@ -48,21 +48,20 @@ impl Run {
     fn new(pool: &OrderPool, slot: u32, is_group: bool) -> Self {
         let order = &pool.orders[slot];
         let (book, reference, prefetch_link) = (order.book, order.reference, order.owner_next);
-        Self { book, reference, slot, is_group, prefetch_link, prefetch_distance: 1 }
+        Self { book, reference, slot, is_group, prefetch_link, prefetched_count: 0 }
     }
 
     /// Returns the run that continues at `slot`, the next order of the group.
     #[inline]
     fn advance_to(mut self, pool: &OrderPool, slot: u32) -> Self {
-        let step_count = 1 + u8::from(self.prefetch_distance < PREFETCH_DISTANCE);
-        self.prefetch_distance += step_count - 1;
-        for _ in 0..step_count {
-            if self.prefetch_link < LIST_TAG {
+        if self.prefetched_count <= PREFETCH_COUNT / 4 {
+            while self.prefetched_count < PREFETCH_COUNT && self.prefetch_link < LIST_TAG {
                 pool.prefetch_removal(self.prefetch_link);
                 self.prefetch_link = pool.orders[self.prefetch_link].owner_next;
-                pool.orders.prefetch_slot(self.prefetch_link);
+                self.prefetched_count += 1;
             }
         }
+        self.prefetched_count -= 1;
         Self { reference: pool.orders[slot].reference, slot, ..self }
     }
 }
