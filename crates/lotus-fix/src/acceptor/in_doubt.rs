@@ -12,6 +12,8 @@ use std::ops::Range;
 const MAX_WAITING_COUNT: usize = 8192;
 /// Only a member that ignores `TestRequest` gets this far ahead of its confirmed position.
 const MAX_JOURNALED_COUNT: usize = 1 << 18;
+/// The waiting requests that one activation answers.
+const BATCH_LENGTH: usize = 128;
 
 /// Includes the id, because message numbers repeat after a reset.
 pub(super) type RequestKey = (u32, OrderId);
@@ -29,6 +31,8 @@ pub(super) struct InDoubt {
     pub is_incomplete: bool,
     /// Resent requests, in order, each with the partition that it waits for, or `None` for all.
     waiting: Vec<(Option<PartitionId>, RequestLabel)>,
+    /// When to continue, if more of them may be resolvable than one batch.
+    pub resume_time: Option<u64>,
 }
 
 impl InDoubt {
@@ -53,12 +57,16 @@ impl InDoubt {
         self.waiting.push((partition, label));
     }
 
+    /// It takes one batch, and sets `resume_time`.
     pub fn take_waiting(
         &mut self,
+        now: u64,
         is_replayed: impl Fn(Option<PartitionId>) -> bool,
     ) -> Vec<RequestLabel> {
         let resolved = self.waiting.extract_if(.., |&mut (partition, _)| is_replayed(partition));
-        resolved.map(|(_, label)| label).collect()
+        let labels = Vec::from_iter(resolved.take(BATCH_LENGTH).map(|(_, label)| label));
+        self.resume_time = (labels.len() == BATCH_LENGTH).then_some(now + 1);
+        labels
     }
 
     pub fn get_oldest_number(&self) -> Option<u32> {

@@ -120,7 +120,8 @@ impl Acceptor {
 
     /// Returns whether [`handle_message`](Self::handle_message) may be called.
     pub fn can_read(&self) -> bool {
-        self.is_logged_on && !self.application.in_doubt.is_full()
+        let in_doubt = &self.application.in_doubt;
+        self.is_logged_on && !in_doubt.is_full() && in_doubt.resume_time.is_none()
     }
 
     /// Returns a checkpoint to store, if one is due and the previous one is stored.
@@ -187,15 +188,22 @@ impl Acceptor {
         if !self.is_logged_on {
             return Ok(u64::MAX);
         }
+        if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
+            self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
+        }
         let resend_time = self.application.poll_resends(&mut context.create_sender(&mut self.link));
         self.application.failure.clone().map_or(Ok(()), Err)?;
         let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
-        let Application { logout_deadline, confirmation, .. } = &self.application;
+        let Application { logout_deadline, confirmation, in_doubt, .. } = &self.application;
         let now = context.output.now;
         if logout_deadline.is_some_and(|time| now >= time || confirmation.is_complete()) {
             return Err(Disconnect::Requested);
         }
-        let deadline = deadline.min(resend_time).min(logout_deadline.unwrap_or(u64::MAX));
+        let deadline = logout_deadline
+            .iter()
+            .chain(&in_doubt.resume_time)
+            .copied()
+            .fold(deadline.min(resend_time), u64::min);
         Ok(deadline.min(self.link.check_timers(&mut context.output)?))
     }
 

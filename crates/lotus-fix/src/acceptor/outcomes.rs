@@ -139,21 +139,27 @@ impl Acceptor {
     ) {
         let (application, sender) =
             (&mut self.application, &mut context.create_sender(&mut self.link));
-        let Application { partitions, in_doubt, report_numbers, .. } = application;
+        let Application { partitions, report_numbers, .. } = application;
         let index = usize::from(partition.0);
         partitions[index] =
             PartitionProgress { highest_number: last_report_number, is_replayed: true };
         report_numbers[index] = last_report_number;
-        for label in in_doubt.take_waiting(|partition| is_replayed(partitions, partition)) {
-            application.resolve_in_doubt(sender, &label);
-        }
-        if application.is_replay_awaited && application.is_replayed(None) {
-            sender.send_heartbeat(REPLAY_COMPLETE_ID);
-        }
+        application.resolve_waiting_requests(sender);
     }
 }
 
 impl Application {
+    /// Answers one batch of the requests in doubt whose partitions are replayed.
+    pub fn resolve_waiting_requests(&mut self, sender: &mut Sender) {
+        let is_resolvable = |partition| is_replayed(&self.partitions, partition);
+        for label in self.in_doubt.take_waiting(sender.output.now, is_resolvable) {
+            self.resolve_in_doubt(sender, &label);
+        }
+        if self.is_replay_awaited && self.in_doubt.resume_time.is_none() && self.is_replayed(None) {
+            sender.send_heartbeat(REPLAY_COMPLETE_ID);
+        }
+    }
+
     fn send_report(
         &mut self,
         sender: &mut Sender,

@@ -5,8 +5,9 @@ const CAPACITY: u64 = 16 << 20;
 const BLOCK_LENGTH: u64 = 64 << 10;
 /// The position and number of the previous message, and the frame's length.
 const HEADER_LENGTH: usize = 8 + 4 + 2;
-/// Bounds the time that one resend takes on the scheduler.
+/// These bound the time that one resend takes on the scheduler.
 const MAX_RESEND_COUNT: usize = 1024;
+const MAX_RESEND_BYTES: usize = 512 << 10;
 
 /// The newest message of a list. Each message links to the one before it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,15 +58,19 @@ impl MessageStore {
         link: &mut StoreLink,
         first_number: u32,
     ) -> (Vec<StoredMessage<'_>>, Option<u32>) {
-        let mut messages = Vec::new();
+        let (mut messages, mut byte_count) = (Vec::new(), 0);
         while link.number >= first_number.max(1) {
-            if link.position + CAPACITY < self.end_position || messages.len() == MAX_RESEND_COUNT {
+            if link.position + CAPACITY < self.end_position
+                || messages.len() == MAX_RESEND_COUNT
+                || byte_count >= MAX_RESEND_BYTES
+            {
                 return (messages, Some(link.number));
             }
             let (index, start) = split_position(link.position);
             let record = &self.blocks[index][start..];
             let frame_length = u16::from_le_bytes(get_array(record, 12));
             let frame = &record[HEADER_LENGTH..][..frame_length.into()];
+            byte_count += frame.len();
             messages.push(StoredMessage { number: link.number, frame });
             link.position = u64::from_le_bytes(get_array(record, 0));
             link.number = u32::from_le_bytes(get_array(record, 8));

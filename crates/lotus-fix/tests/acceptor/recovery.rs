@@ -48,6 +48,27 @@ fn answers_resent_orders_from_the_replay_and_never_executes_them() {
 }
 
 #[test]
+fn answers_many_resent_orders_in_batches_before_it_reads_again() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.log_on("34=304");
+    gateway.resend("35=4|34=3|123=Y|36=4");
+    (4..304).for_each(|number| gateway.resend(&create_order(number, &format!("o{number}"))));
+    gateway.send("35=1|34=305|112=ReplayComplete");
+    gateway.take_messages();
+
+    gateway.complete_replay(1);
+    let actual = [(); 3].map(|()| {
+        let messages = gateway.take_messages();
+        let count_messages = |field| messages.iter().filter(|text| text.contains(field)).count();
+        let can_read = gateway.acceptor.as_ref().unwrap().can_read();
+        gateway.advance_time(1);
+        (count_messages("|35=j|"), count_messages("|112=ReplayComplete|"), can_read)
+    });
+
+    assert_eq!(actual, [(128, 0, false), (128, 0, false), (44, 1, true)]);
+}
+
+#[test]
 fn confirms_no_position_while_an_earlier_request_is_unanswered() {
     let mut gateway = Gateway::start();
     gateway.send(&create_order(2, "a"));

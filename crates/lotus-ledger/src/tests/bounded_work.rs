@@ -137,6 +137,32 @@ fn pauses_the_first_auction_price_of_a_deep_book() {
 }
 
 #[test]
+fn pauses_the_check_of_the_offers_below_an_auction_price() {
+    let mut replay = create_venue(1);
+    let bid =
+        create_new(1, (Side::Buy, 101, ORDER_COUNT + 1), TimeInForce::Day, OrderOptions::NONE);
+    let setup = [Command::Market(MarketCommand::SetRules(TradingRules::default()))]
+        .into_iter()
+        .chain(create_phase_change(TradingPhase::OpeningAuction))
+        .chain(create_offers(20, 0..ORDER_COUNT + 1, |id| 100 + id / ORDER_COUNT))
+        .chain([create_request(10, 0, bid)]);
+    apply_commands(&mut replay, setup);
+    let (index, data) = create_entry(&replay, create_phase_change(TradingPhase::Continuous));
+    let (Replay { ledger, books, .. }, mut output) = (&mut replay, Output::default());
+
+    let mut slice_count = 0;
+    while output.reports.is_empty() {
+        let end = get_reduction_count() + SLICE_REDUCTIONS;
+        ledger
+            .apply_entry_slice(index, &data, books, &mut output, || get_reduction_count() >= end)
+            .unwrap();
+        slice_count += 1;
+    }
+
+    assert!(slice_count >= ORDER_COUNT / (2 * SLICE_REDUCTIONS), "{slice_count} slices");
+}
+
+#[test]
 fn pauses_new_rules_for_many_instruments() {
     let (mut replay, rules) = (create_venue(10_000), TradingRules::default());
     measure_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules))]);
