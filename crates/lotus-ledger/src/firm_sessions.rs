@@ -1,6 +1,8 @@
 //! Which of a partition's sessions belong to each firm.
 
-use lotus_types::{FirmId, SessionId};
+use crate::sessions::SessionTable;
+use lotus_types::{FirmId, SessionId, charge_reductions};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -80,6 +82,68 @@ impl FirmSessions {
     }
 }
 
+/// Computes [`SessionTable::count_firm_reports`] in steps, between which the firm gets more reports.
+pub struct FirmReportCounter {
+    firm: FirmId,
+    /// The first sessions of the firm's list.
+    counted_sessions: FxHashSet<SessionId>,
+    /// The sum of their last report numbers, modulo 2^64.
+    sum: u64,
+}
+
+impl FirmReportCounter {
+    /// Creates a counter that has visited no session.
+    pub fn new(firm: FirmId) -> Self {
+        Self { firm, counted_sessions: FxHashSet::default(), sum: 0 }
+    }
+
+    /// Returns the firm whose reports are counted.
+    pub fn get_firm(&self) -> FirmId {
+        self.firm
+    }
+
+    /// Must be called for each report of the partition between two steps.
+    pub fn handle_report(&mut self, session: SessionId) {
+        self.sum = self.sum.wrapping_add(self.counted_sessions.contains(&session).into());
+    }
+
+    /// Returns the number of the firm's last drop copy, unless `should_yield` ends the step first.
+    pub fn run_step(
+        &mut self,
+        table: &SessionTable,
+        should_yield: impl Fn() -> bool,
+    ) -> Option<u64> {
+        let get_last_number = |session| table.get_last_report_number(session);
+        Some(self.add_sessions(&table.firms, get_last_number, should_yield)?.max(table.generation))
+    }
+
+    fn add_sessions(
+        &mut self,
+        firms: &FirmSessions,
+        get_last_number: impl Fn(SessionId) -> u64,
+        should_yield: impl Fn() -> bool,
+    ) -> Option<u64> {
+        let Some(Firm { sessions, report_offset, .. }) = firms.0.get(&self.firm) else {
+            return Some(0);
+        };
+        let is_counted =
+            |index| sessions.get(index).is_some_and(|id| self.counted_sessions.contains(id));
+        let has_lost_session = !self.counted_sessions.len().checked_sub(1).is_none_or(is_counted);
+        // Growing the set would not yield.
+        if has_lost_session || sessions.len() > self.counted_sessions.capacity() {
+            *self = Self::new(self.firm);
+            self.counted_sessions.reserve(sessions.len() + sessions.len() / 2);
+        }
+        for &session in &sessions[self.counted_sessions.len()..] {
+            (!should_yield()).then_some(())?;
+            charge_reductions(2);
+            self.counted_sessions.insert(session);
+            self.sum = self.sum.wrapping_add(get_last_number(session));
+        }
+        Some(self.sum.wrapping_add(*report_offset))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -93,5 +157,33 @@ mod tests {
 
         assert_eq!([1, 2, 3].map(|firm| firms.count_reports(FirmId(firm), |_| 8)), [5, 3, 0]);
         assert_eq!(firms.get_sessions(FirmId(1)), []);
+    }
+
+    #[test]
+    fn counts_in_steps_while_sessions_get_reports_join_and_leave() {
+        let (mut firms, firm, mut numbers) = (FirmSessions::default(), FirmId(1), [0; 200]);
+        (0..100).for_each(|id| firms.insert(firm, SessionId(id), 0, 0));
+        let mut counter = FirmReportCounter::new(firm);
+
+        let result = (0..100_u32).find_map(|step| {
+            for id in (0..200).step_by(step as usize + 1) {
+                numbers[id] += 1;
+                counter.handle_report(SessionId(id as u32));
+            }
+            let get_last_number = |session: SessionId| numbers[session.0 as usize];
+            let new_session = SessionId(100 + step);
+            firms.insert(firm, new_session, get_last_number(new_session), 0);
+            // The first has been counted, and the second has not.
+            if let Some((_, id)) = [(3, 5), (6, 95)].into_iter().find(|removal| removal.0 == step) {
+                firms.remove(firm, SessionId(id), get_last_number(SessionId(id)));
+            }
+            let slice_end = lotus_types::get_reduction_count() + 20;
+            let should_yield = || lotus_types::get_reduction_count() >= slice_end;
+            let actual = counter.add_sessions(&firms, get_last_number, should_yield)?;
+            Some((step, actual, firms.count_reports(firm, get_last_number)))
+        });
+
+        let (step, actual, expected) = result.expect("the count ends");
+        assert_eq!((step, actual), (14, expected));
     }
 }

@@ -40,6 +40,7 @@ pub use command::{
     Command, CommandPosition, EntryHeader, InstrumentIndex, Listing, Login, RequestCommand,
 };
 pub use entries::SliceEnd;
+pub use firm_sessions::FirmReportCounter;
 pub use format1::Format1Attach;
 pub use generation::{Amendments, GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};

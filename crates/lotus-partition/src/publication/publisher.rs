@@ -4,7 +4,7 @@ use super::{FeedItem, Interests, Numbering};
 use crate::Partition;
 use crate::history::Ring;
 use crate::state::PartitionState;
-use lotus_ledger::{Ledger, NumberedStream, RoutedReport};
+use lotus_ledger::{FirmReportCounter, Ledger, NumberedStream, RoutedReport};
 use lotus_types::{FeedMessage, FirmId, charge_reductions};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -50,6 +50,8 @@ pub(crate) struct Publisher {
     has_itch_readers: bool,
     /// The number of the last drop copy of each firm whose reports are published.
     copy_numbers: FxHashMap<FirmId, u64>,
+    /// Computes that number for the firm whose publication is starting.
+    counter: Option<FirmReportCounter>,
     /// The position of the first report that was not examined.
     next_report_position: u64,
 }
@@ -72,7 +74,8 @@ impl Publisher {
         let items = messages.iter().copied().map(FeedItem::Message);
         let is_complete = self.version.is_some()
             && partition.feed_queue.append_items(partition.id, messages.len(), items)
-            && (self.copy_numbers.is_empty() || self.append_copies(partition, ledger, reports))
+            && ((self.copy_numbers.is_empty() && self.counter.is_none())
+                || self.append_copies(partition, ledger, reports))
             && self.append_itch_and_numberings(partition, ledger);
         if !is_complete {
             self.version = None;
@@ -92,6 +95,10 @@ impl Publisher {
         if max_count > 0 && reports.get(positions.start).is_none() {
             // One slice has overrun the ring.
             return false;
+        }
+        if let Some(counter) = &mut self.counter {
+            let new_reports = positions.clone().filter_map(|position| reports.get(position));
+            new_reports.for_each(|routed| counter.handle_report(routed.session));
         }
         let copies = positions.filter_map(|position| {
             let routed = reports.get(position)?;
@@ -170,12 +177,16 @@ impl Publisher {
         self.copy_numbers.retain(|&firm, _| {
             interests.firms.contains(&firm) || append_item(FeedItem::CopiesStopped(firm)).is_none()
         });
-        for &firm in &interests.firms {
+        self.counter.take_if(|counter| !interests.firms.contains(&counter.get_firm()));
+        let starting_firm = self.counter.as_ref().map(FirmReportCounter::get_firm);
+        for &firm in starting_firm.iter().chain(&interests.firms) {
             if let Entry::Vacant(entry) = self.copy_numbers.entry(firm) {
                 (!system.should_yield()).then_some(())?;
-                charge_reductions(4 + ledger.sessions.firms.get_sessions(firm).len());
-                let last_number = ledger.sessions.count_firm_reports(firm);
+                charge_reductions(4);
+                let counter = self.counter.get_or_insert_with(|| FirmReportCounter::new(firm));
+                let last_number = counter.run_step(&ledger.sessions, || system.should_yield())?;
                 append_item(describe_stream(ledger, NumberedStream::DropCopy(firm), last_number))?;
+                self.counter = None;
                 entry.insert(last_number);
             }
         }
