@@ -15,7 +15,7 @@ Only the chosen design was built, so the costs of the others are estimates.
 |---|---|---|
 | Hand-over | Immutable chunks allocated by the scheduler: a slice has about four events, so each pays a share of an allocation, a free on another thread and two locked instructions. A ring under a mutex: a preempted reader holds it. A single-producer queue (`rtrb`): one copy for each event and one release store for each slice | The queue. The shared chunks hold encoded bytes and live on the feed thread |
 | Threads | Several with `SO_REUSEPORT`: a second node on the same port would no longer fail to start, and the limits for each session and firm and the shared snapshots would need locks. One for each node | One. A larger machine runs more nodes |
-| Wakeups | An `eventfd` write for each turn. Spinning. A timer while events flow, and the `eventfd` after 1 ms without any | The timer: 200 µs, plus 10 µs for each woken reader, up to 600 µs |
+| Wakeups | An `eventfd` write for each turn. Spinning. A timer while events flow, and the `eventfd` after a pause | The timer, at first of 200 µs plus 10 µs for each woken reader, up to 600 µs |
 | Logins | A round trip to the scheduler for each. A copy-on-write table in the scheduler's report | The table |
 | ITCH | Translate on the feed thread, with a copy of the identifier tables. Translate in the ledger, only while there is a reader | The ledger, because the numbering is replicated state. Only the encoding moved |
 
@@ -52,6 +52,34 @@ No run had a leader change or a refusal, with `order_deadline` at 500 ms.
 - `--retransmission-loop` still had 128 rejections in 9 s, and the late reports were a wrong guess at their cause. The
   replication fast path renewed no evidence of being current. With that fixed, there were none in 20 s. The simulator does not reproduce it.
 
-## Remaining
+## Where the time goes
 
-When a firm's drop copy starts, the scheduler sums the report numbers of that firm's sessions in one step.
+`--subscribers 350` had a feed p99 of 8 to 26 ms, and 350 snapshots took 2.0 s. These figures are again CPU times of
+three nodes on a busy host, one run each.
+
+At 44 connections, its share of the 350 subscribers, a feed thread used 36% of a core, and 83% of that in the kernel.
+Sixteen need 5.8 cores, and the readers' process most of another. But 16 schedulers, 8 generators, the recording subscriber
+and the disk have 26 of the 32 CPUs. The feed threads were queueing for the other six. The snapshots had the same six CPUs,
+for 2.5 s of computing (80 ms for each partition), 0.9 s of sending and 2.7 s in the readers.
+
+| Change | Before | After |
+|---|---|---|
+| Only a channel with a cursor wakes the thread. Other output is taken every 20 ms, or when it fills a sixteenth of the queue | no reader: 6.1% of a core, 3,450 wakeups/s | 0.5%, 57 wakeups/s |
+| The timer is 400 µs plus 25 µs for each reader, up to 1 ms. The mean delay grows by 0.1 to 0.2 ms | one reader: 9.9%, 3,340 wakeups/s; 44 readers: 1,340 wakeups/s | 7.6%, 1,940 wakeups/s; 820 wakeups/s |
+| With feed readers, the benchmark starts half as many generators | 6 CPUs for the feed threads | 10 |
+| Its readers skip a snapshot's orders by their headers, and parse in one buffer | 2.7 s of CPU | 0.8 s |
+
+A wakeup costs 18 µs on this virtual machine, so the interval is the only large lever for a thread that has a reader.
+An attempt to reproduce the shortage by confining three feed threads to one CPU showed nothing, because the busy host had
+already made the log entries larger and fewer. The effect on the p99 was therefore not measured here.
+
+In 20 s, `--slow-snapshots` raised a node's memory from 295 to 457 MB, and `--retransmission-loop` reached 281 MB. With these, and with
+440 connections for each node, no activation of a scheduler exceeded 1,156 reductions. The activation of 234 ms in
+[send-order.md](send-order.md) did not recur. Durations include preemption, and each reader process had a heap thread that could run on a
+scheduler's CPU. That is fixed, but not shown to be the cause.
+
+## Starting a drop copy
+
+A firm's copy number is the sum of its sessions' report numbers, which the scheduler computed in one step. A counter for each
+firm would cost every report a cache miss, and a background job would replay the log. The sum now yields, and a set of the
+sessions already counted says which of the reports in between must be added.

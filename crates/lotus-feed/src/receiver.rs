@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// The polling interval grows with the number of sends that a poll causes. A wakeup costs about
-/// 25 µs and a send 8 µs (`journal/feed-thread.md`).
+/// 20 µs and a send 7 µs (`journal/feed-thread.md`).
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(400);
 const POLL_INTERVAL_PER_READER: Duration = Duration::from_micros(25);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1);
