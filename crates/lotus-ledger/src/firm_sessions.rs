@@ -82,7 +82,7 @@ impl FirmSessions {
     }
 }
 
-/// Computes [`SessionTable::count_firm_reports`] in steps, between which the firm gets more reports.
+/// Computes `SessionTable::count_firm_reports` in steps, between which the firm gets more reports.
 pub struct FirmReportCounter {
     firm: FirmId,
     /// The first sessions of the firm's list.

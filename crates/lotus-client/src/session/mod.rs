@@ -53,7 +53,7 @@ enum Phase {
 /// One order session, across any number of connections and gateways.
 ///
 /// Every request that [`send`](Self::send) accepts gets exactly one outcome event, and every
-/// report is passed on exactly once. Drive it through [`StateMachine`].
+/// report is passed on exactly once. Drive it through [`StateMachine`](crate::StateMachine).
 #[derive(Debug)]
 pub struct SessionState {
     options: SessionOptions,
@@ -130,7 +130,7 @@ impl SessionState {
 
     /// Shares the gateways' addresses and health with the other sessions that have `directory`, and
     /// that must use the same clock. Another session's findings can then make the
-    /// [next deadline](StateMachine::get_next_deadline) earlier; if the driver does not notice, an
+    /// [next deadline](crate::StateMachine::get_next_deadline) earlier; if the driver does not notice, an
     /// idle session leaves a silent gateway with its next heartbeat.
     pub fn set_directory(&mut self, directory: GatewayDirectory) {
         self.selector.set_directory(directory);
