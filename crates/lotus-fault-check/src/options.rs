@@ -51,7 +51,7 @@ pub struct Options {
     /// How far a host's wall clock may differ from this machine's
     #[arg(long, default_value_t = 0, value_name = "MS", requires = "hosts")]
     pub(crate) clock_tolerance_ms: u32,
-    /// Keeps every record in [`Summary::recordings`], so memory grows with the run.
+    /// Keeps every record in `Summary::recordings`, so memory grows with the run.
     #[arg(skip)]
     pub retains_records: bool,
 }
