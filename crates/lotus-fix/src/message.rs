@@ -2,7 +2,7 @@
 
 use crate::{ParseValue, tag};
 use ironfix_tagvalue::checksum::parse_checksum;
-use ironfix_tagvalue::{Decoder, SOH, calculate_checksum};
+use ironfix_tagvalue::{Decoder, SOH};
 use smallvec::SmallVec;
 
 /// The highest accepted `BodyLength`.
@@ -14,6 +14,17 @@ const MAX_PREFIX_LENGTH: usize = 32;
 const TRAILER_LENGTH: usize = 7;
 /// How much of a message above [`MAX_BODY_LENGTH`] is searched for its `MsgSeqNum`.
 const MAX_HEADER_LENGTH: usize = 512;
+/// The lowest tag that gives the length of a data field, whose value may contain the delimiter.
+const MIN_LENGTH_TAG: u32 = 90;
+/// The tags below this, which include all that an order needs, are found without a search.
+const INDEXED_TAG_COUNT: usize = 128;
+/// Marks a tag that is repeated, or whose position does not fit.
+const UNKNOWN_POSITION: u8 = u8::MAX;
+
+/// Unlike the library's function, it is vectorized although overflows are checked.
+pub(crate) fn compute_checksum(bytes: &[u8]) -> u8 {
+    bytes.iter().fold(0, |sum, &byte| sum.wrapping_add(byte))
+}
 
 /// What a byte stream starts with.
 #[derive(Debug)]
@@ -60,7 +71,7 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     }
     // Skipping the whole frame keeps the work linear when frames are nested.
     let (content, trailer) = frame.split_at(trailer_start);
-    match parse_checksum(&trailer[3..6]) == Some(calculate_checksum(content)) {
+    match parse_checksum(&trailer[3..6]) == Some(compute_checksum(content)) {
         true => Frame::Message(Message::decode(frame, content)),
         false => Frame::Garbled(frame.len()),
     }
@@ -158,6 +169,8 @@ pub struct FieldError {
 pub struct Message<'a> {
     bytes: &'a [u8],
     fields: SmallVec<[(u32, &'a [u8]); 32]>,
+    /// Indexed by tag: the position in `fields`, starting at 1, or 0 if the tag is absent.
+    positions: [u8; INDEXED_TAG_COUNT],
     message_type: &'a str,
     syntax_error: Option<FieldError>,
 }
@@ -168,25 +181,51 @@ fn split_field(field: &[u8]) -> Option<(u32, &[u8])> {
     Some((u32::parse_value(&field[..index]).ok()?, &field[index + 1..]))
 }
 
+/// Splits off the first field if its tag is below [`MIN_LENGTH_TAG`], in a third of the time that the
+/// library's decoder takes.
+#[inline(always)]
+fn split_short_field(bytes: &[u8]) -> Option<(u32, &[u8], &[u8])> {
+    let (tens, units, rest) = match *bytes {
+        [tens @ b'0'..=b'9', units @ b'0'..=b'9', b'=', ref rest @ ..] => (tens, units, rest),
+        [units @ b'0'..=b'9', b'=', ref rest @ ..] => (b'0', units, rest),
+        _ => return None,
+    };
+    let tag = u32::from(tens & 15) * 10 + u32::from(units & 15);
+    let length = rest.iter().position(|&byte| byte == SOH).filter(|_| tag < MIN_LENGTH_TAG)?;
+    Some((tag, &rest[..length], &rest[length + 1..]))
+}
+
 impl<'a> Message<'a> {
     /// `content` is `bytes` without the checksum.
-    fn decode(bytes: &'a [u8], content: &'a [u8]) -> Self {
-        let mut message =
-            Self { bytes, fields: SmallVec::new(), message_type: "", syntax_error: None };
+    fn decode(bytes: &'a [u8], mut content: &'a [u8]) -> Self {
+        let (fields, positions) = (SmallVec::new(), [0; _]);
+        let mut message = Self { bytes, fields, positions, message_type: "", syntax_error: None };
+        while let Some((tag, value, rest)) = split_short_field(content) {
+            message.push_field((tag, value));
+            content = rest;
+        }
         let mut decoder = Decoder::new(content);
-        loop {
-            let remainder = decoder.remaining();
-            match decoder.next_field() {
-                Ok(Some(field)) => message.fields.push((field.tag, field.value)),
-                Ok(None) => break,
-                Err(_) => break message.decode_malformed_remainder(remainder),
-            }
+        while let remainder @ [_, ..] = decoder.remaining() {
+            let Ok(Some(field)) = decoder.next_field() else {
+                message.decode_malformed_remainder(remainder);
+                break;
+            };
+            message.push_field((field.tag, field.value));
         }
         match message.get_field(tag::MSG_TYPE) {
             Ok(message_type) => message.message_type = message_type,
             Err(error) => _ = message.syntax_error.get_or_insert(error),
         }
         message
+    }
+
+    #[inline(always)]
+    fn push_field(&mut self, field: (u32, &'a [u8])) {
+        self.fields.push(field);
+        if let Some(position) = self.positions.get_mut(field.0 as usize) {
+            let count = u8::try_from(self.fields.len()).ok();
+            *position = count.filter(|_| *position == 0).unwrap_or(UNKNOWN_POSITION);
+        }
     }
 
     /// Records why the first field of `remainder` is malformed, and finds the later fields that a
@@ -205,8 +244,10 @@ impl<'a> Message<'a> {
             None => FieldError { tag: previous_tag, problem: FieldProblem::InvalidNextTag },
         });
         for tag in [tag::MSG_SEQ_NUM, tag::SENDER_COMP_ID] {
-            if self.find_bytes(tag) == Ok(None) {
-                self.fields.extend(fields.clone().flatten().find(|field| field.0 == tag));
+            if self.find_bytes(tag) == Ok(None)
+                && let Some(field) = fields.clone().flatten().find(|field| field.0 == tag)
+            {
+                self.push_field(field);
             }
         }
     }
@@ -231,7 +272,20 @@ impl<'a> Message<'a> {
         self.fields.iter().copied()
     }
 
+    #[inline]
     fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {
+        match self.positions.get(tag as usize) {
+            Some(0) => Ok(None),
+            None | Some(&UNKNOWN_POSITION) => self.search_fields(tag),
+            Some(&position) => match self.fields[usize::from(position - 1)].1 {
+                [] => Err(FieldProblem::Empty),
+                value => Ok(Some(value)),
+            },
+        }
+    }
+
+    #[inline(never)]
+    fn search_fields(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {
         let mut fields = self.iterate_fields().filter(|field| field.0 == tag);
         match (fields.next(), fields.next()) {
             (_, Some(_)) => Err(FieldProblem::Repeated),
@@ -254,5 +308,25 @@ impl<'a> Message<'a> {
     /// Reads a Boolean field that is `N` by default.
     pub fn get_flag(&self, tag: u32) -> Result<bool, FieldError> {
         Ok(self.find_field(tag)?.unwrap_or(false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_same_fields_by_position_as_by_search() {
+        for filler_count in [0, 250, 251, 300] {
+            let filler = "448=A|".repeat(filler_count);
+            let content = format!("35=D|1=|54=1|{filler}11=B|54=2|95=4|96=|5=1|38=7|");
+            let content = content.replace('|', "\x01");
+
+            let message = Message::decode(b"", content.as_bytes());
+
+            assert_eq!((message.get_field(11), message.find_bytes(5)), (Ok("B"), Ok(None)));
+            assert_eq!(message.find_bytes(54), Err(FieldProblem::Repeated));
+            assert!((0..500).all(|tag| message.find_bytes(tag) == message.search_fields(tag)));
+        }
     }
 }

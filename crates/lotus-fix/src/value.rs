@@ -22,11 +22,13 @@ pub trait FormatValue {
     fn format_value(&self, buffer: &mut ValueBuffer);
 }
 
+#[inline(always)]
 fn append_bytes(buffer: &mut ValueBuffer, bytes: &[u8]) {
     buffer.try_extend_from_slice(bytes).expect("every formatted value fits the buffer");
 }
 
 /// Appends the last `width` digits of `number`, with leading zeros.
+#[inline(always)]
 fn append_digits(buffer: &mut ValueBuffer, mut number: u64, width: usize) {
     let mut digits = [0; 8];
     for digit in digits[..width].iter_mut().rev() {
@@ -131,6 +133,8 @@ impl FormatValue for ReportId {
     }
 }
 
+/// Inlined, so that `scale` is a constant.
+#[inline(always)]
 fn parse_fixed_point(bytes: &[u8], scale: u64) -> Result<u64, FieldProblem> {
     let (whole, fraction) = split_at_byte(bytes, b'.').unwrap_or((bytes, b""));
     let digit_count = scale.ilog10() as usize;

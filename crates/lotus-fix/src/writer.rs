@@ -1,38 +1,68 @@
 //! Builds messages in a reused buffer.
 
+use crate::message::compute_checksum;
 use crate::{FormatValue, MILLISECOND, ValueBuffer, tag};
 use arrayvec::ArrayString;
-use ironfix_tagvalue::Encoder;
+use ironfix_tagvalue::SOH;
 use lotus_types::Timestamp;
 use std::fmt::{Display, Write};
 
 const MAX_TEXT_LENGTH: usize = 512;
+const FRAME_START: &[u8] = b"8=FIX.4.4\x019=";
+/// The bytes reserved for `BeginString` and `BodyLength`.
+const PREFIX_CAPACITY: usize = 24;
+const CHECKSUM_TAG: u32 = 10;
+
+fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
+    match u8::try_from(tag) {
+        Ok(tag @ 10..100) => bytes.extend_from_slice(&[b'0' + tag / 10, b'0' + tag % 10, b'=']),
+        _ => {
+            bytes.extend_from_slice(itoa::Buffer::new().format(tag).as_bytes());
+            bytes.push(b'=');
+        }
+    }
+    let is_valid = !value.is_empty() && value.iter().all(|&byte| byte != SOH);
+    assert!(is_valid, "the value of tag {tag} is empty or contains the delimiter");
+    bytes.extend_from_slice(value);
+    bytes.push(SOH);
+}
 
 /// The message that is being built.
 #[derive(Debug, Default)]
 pub struct Writer {
-    /// Its default `BeginString` is `FIX.4.4`.
-    encoder: Encoder,
+    /// The body starts at `PREFIX_CAPACITY`.
+    bytes: Vec<u8>,
     /// The last timestamp written, in milliseconds and as text.
     cached_time: (Option<u64>, ValueBuffer),
 }
 
 impl Writer {
     pub(crate) fn start_message(&mut self, message_type: &str) -> &mut Self {
-        self.encoder.clear();
+        self.bytes.clear();
+        self.bytes.extend_from_slice(&[SOH; PREFIX_CAPACITY]);
         self.put_text(tag::MSG_TYPE, message_type)
     }
 
     /// Adds the length and checksum, and returns the frame.
     pub(crate) fn finish_message(&mut self) -> &[u8] {
-        self.encoder.finish().expect("values are not empty and contain no delimiter")
+        let mut buffer = itoa::Buffer::new();
+        let body_length = buffer.format(self.bytes.len() - PREFIX_CAPACITY).as_bytes();
+        let length_start = PREFIX_CAPACITY - 1 - body_length.len();
+        let start = length_start - FRAME_START.len();
+        self.bytes[start..length_start].copy_from_slice(FRAME_START);
+        self.bytes[length_start..][..body_length.len()].copy_from_slice(body_length);
+        let checksum = compute_checksum(&self.bytes[start..]);
+        let digits = [checksum / 100, checksum / 10 % 10, checksum % 10].map(|digit| b'0' + digit);
+        append_field(&mut self.bytes, CHECKSUM_TAG, &digits);
+        &self.bytes[start..]
     }
 
     /// Appends a field.
+    #[inline]
     pub fn put_value(&mut self, tag: u32, value: impl FormatValue) -> &mut Self {
         let mut buffer = ValueBuffer::new();
         value.format_value(&mut buffer);
-        self.put_text(tag, buffer)
+        self.put_text(tag, buffer.as_slice())
     }
 
     /// Appends a field, unless `value` is `None`.
@@ -45,7 +75,7 @@ impl Writer {
 
     /// Appends a field. `text` must not be empty or contain the delimiter.
     pub fn put_text(&mut self, tag: u32, text: impl AsRef<[u8]>) -> &mut Self {
-        self.encoder.put_raw(tag, text.as_ref());
+        append_field(&mut self.bytes, tag, text.as_ref());
         self
     }
 
@@ -63,7 +93,26 @@ impl Writer {
             text.clear();
             time.format_value(text);
         }
-        self.encoder.put_raw(tag, text);
+        append_field(&mut self.bytes, tag, text);
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_the_same_frames_as_the_library_encoder() {
+        let mut writer = Writer::default();
+        for (tag, length) in [(1, 1), (11, 90), (99, 91), (151, 1000), (5001, 20_000)] {
+            let (mut encoder, value) = (ironfix_tagvalue::Encoder::default(), "z".repeat(length));
+            encoder.put_raw(tag::MSG_TYPE, b"8");
+            encoder.put_raw(tag, value.as_bytes());
+
+            let actual = writer.start_message("8").put_text(tag, value).finish_message();
+
+            assert_eq!(actual, encoder.finish().unwrap());
+        }
     }
 }
