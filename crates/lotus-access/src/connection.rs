@@ -175,17 +175,21 @@ impl Connection {
         let consumed_count = self.socket.read_with(|bytes| {
             let mut offset = 0;
             for _ in 0..max_count {
-                result = match ClientMessage::decode(&bytes[offset..]) {
-                    Ok(Some((message, length))) => {
+                let outcome = ClientMessage::visit_frame(
+                    &bytes[offset..],
+                    #[inline(always)]
+                    |message, length| {
                         offset += length;
-                        handle(message, self.socket.get_arrival_time_at(offset - 1)).map(|()| true)
-                    }
+                        handle(message, self.socket.get_arrival_time_at(offset - 1))
+                    },
+                );
+                result = match outcome {
+                    Ok(Some(Ok(()))) if get_reduction_count() < slice_end => continue,
+                    Ok(Some(result)) => result.map(|()| true),
                     Ok(None) => Ok(false),
                     Err(error) => Err(Logout::with_text(LogoutReason::ProtocolError, error)),
                 };
-                if !matches!(result, Ok(true)) || get_reduction_count() >= slice_end {
-                    break;
-                }
+                break;
             }
             offset
         });

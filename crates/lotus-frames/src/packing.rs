@@ -2,9 +2,8 @@
 //! frame, the envelope of the request and its report. Integers are little-endian.
 
 use crate::{Downstream, FrameHeader, StreamId};
-use lotus_ledger::RequestCommand;
 use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
-use lotus_ledger::packing::RequestRecord;
+use lotus_ledger::packing::{RecordFields, RequestRecord};
 use lotus_protocol::{ReportFrame, ServerMessage, encode_report};
 use lotus_types::{
     FirmId, LabeledReport, PartitionId, Report, ReportKind, ReportLabels, SessionId, Symbol,
@@ -58,15 +57,15 @@ impl RequestEnvelope {
         items.first() == Some(&PACKED_TAG)
     }
 
-    /// Appends the envelope and the record of `command`, whose instrument must be 0.
+    /// Appends the envelope and the record.
     #[inline(always)]
-    pub fn append_request(self, command: &RequestCommand, output: &mut Vec<u8>) {
+    pub fn append_request(self, fields: RecordFields, output: &mut Vec<u8>) {
         let mut bytes = [PACKED_TAG; 21];
         bytes[1..5].copy_from_slice(&self.firm.0.to_le_bytes());
         bytes[5..13].copy_from_slice(&self.symbol.0);
         bytes[13..].copy_from_slice(&self.deadline.to_le_bytes());
         output.extend_from_slice(&bytes);
-        assert!(command.append_record(output), "instrument of a forwarded request is not 0");
+        fields.append_to(output);
     }
 
     /// Checks the request at the start of `input`, and advances `input`.

@@ -45,7 +45,7 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
                     Downstream::take_from(&mut items)?.append_to(&mut bytes);
                 } else if RequestEnvelope::is_first(items) {
                     let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
-                    envelope.append_request(&record.decode(), &mut bytes);
+                    envelope.append_request((&record.decode()).into(), &mut bytes);
                 } else {
                     Upstream::take_from(&mut items)?.append_to(&mut bytes);
                 }
@@ -88,7 +88,8 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             previous_order_ids: vec![OrderId(3); id_count].into(),
             label: None,
         };
-        RequestEnvelope { firm, symbol, deadline: 9 }.append_request(&command, &mut upstream);
+        RequestEnvelope { firm, symbol, deadline: 9 }
+            .append_request((&command).into(), &mut upstream);
     }
     let kind =
         ReportKind::Rejected { request_id, order_id: OrderId(3), reason: RejectReason::Halted };

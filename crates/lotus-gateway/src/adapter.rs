@@ -36,8 +36,8 @@ pub(super) struct Adapter {
 }
 
 impl Adapter {
-    pub fn get_label(&self, request_id: RequestId) -> Option<Box<RequestLabel>> {
-        self.labels.get(&request_id).map(|&(_, label)| Box::new(label))
+    pub fn get_label(&self, request_id: RequestId) -> Option<&RequestLabel> {
+        self.labels.get(&request_id).map(|(_, label)| label)
     }
 
     #[inline(never)]
@@ -115,7 +115,7 @@ impl Member {
         let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
         let request_id = min_request_id.max(RequestId(last_id.0.saturating_add(1)));
         self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, label));
-        self.handle_request(Request { request_id, symbol, action }, arrival_time, Some(expiry));
+        self.handle_request(&Request { request_id, symbol, action }, arrival_time, expiry);
     }
 
     /// Records a request that the front end has refused. It takes no request id of its own:

@@ -18,15 +18,16 @@ const GATHER_DURATION: Duration = Duration::from_micros(10);
 
 impl Gateway {
     pub(crate) fn send_upstream(&self, partition: PartitionId, stream: Stream, item: &Upstream) {
-        self.send_item(partition, stream, &|output| item.append_to(output));
+        self.send_item(partition, stream, |output| item.append_to(output));
     }
 
     /// Sends what `append_item` encodes, behind every earlier item of `stream`.
+    #[inline]
     pub(crate) fn send_item(
         &self,
         partition: PartitionId,
         Stream { leader, nonce }: Stream,
-        append_item: &dyn Fn(&mut Vec<u8>),
+        append_item: impl FnOnce(&mut Vec<u8>),
     ) {
         let (id, now) = (StreamId { partition, nonce }, self.system.get_time());
         if now >= self.gather_end.get() {

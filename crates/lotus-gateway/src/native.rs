@@ -19,7 +19,15 @@ impl Session {
         let result = self.connection.clone().read_messages(
             context.get_time(),
             if self.member.is_some() { MESSAGES_PER_ACTIVATION } else { 1 },
-            |message, arrival_time| self.handle_client_message(message, arrival_time, context),
+            #[inline(always)]
+            |message, arrival_time| match (&mut self.member, message) {
+                (Some(member), ClientMessage::Request { request, expiry }) => {
+                    let expiry = if expiry == 0 { Time::MAX } else { Time(expiry) };
+                    member.handle_request(&request, arrival_time, expiry);
+                    Ok(())
+                }
+                (_, message) => self.handle_session_message(message, context),
+            },
         );
         if self.has_answered_probe != had_answered_probe && self.member.is_none() {
             self.connection.restart_login(context.get_time());
@@ -27,17 +35,13 @@ impl Session {
         result
     }
 
-    #[inline]
-    fn handle_client_message(
+    #[cold]
+    fn handle_session_message(
         &mut self,
         message: ClientMessage,
-        arrival_time: Time,
         context: &mut Context<Self>,
     ) -> Result<(), Logout> {
         match (&mut self.member, message) {
-            (Some(member), ClientMessage::Request { request, expiry }) => {
-                member.handle_request(request, arrival_time, (expiry != 0).then_some(Time(expiry)));
-            }
             (Some(member), ClientMessage::Heartbeat { client_time }) => {
                 let gateway_time = context.get_time().0;
                 member.send(&ServerMessage::Heartbeat { client_time, gateway_time });

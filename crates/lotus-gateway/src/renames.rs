@@ -24,6 +24,8 @@ pub(super) struct Renames {
     /// The new ids of the same renames. No list is empty.
     by_previous_id: HashMap<(Symbol, OrderId), SmallVec<[OrderId; 2]>, FixedState>,
     failed: VecDeque<(Symbol, OrderId, RequestId)>,
+    /// No rename has had a higher id, so a member whose ids increase needs no lookup for an order.
+    highest_order_id: OrderId,
 }
 
 impl Renames {
@@ -33,15 +35,29 @@ impl Renames {
             by_new_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             by_previous_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             failed: VecDeque::new(),
+            highest_order_id: OrderId(0),
         }
     }
 
     /// Records a request that has arrived from the client.
     #[inline]
     pub fn handle_request(&mut self, request: &Request) {
+        if let Some(created) = request.action.get_created_order_id()
+            && (self.may_contain(created) || matches!(request.action, Action::Replace { .. }))
+        {
+            self.record_creation(request, created);
+        }
+    }
+
+    #[inline(always)]
+    fn may_contain(&self, order_id: OrderId) -> bool {
+        order_id <= self.highest_order_id && !self.by_new_id.is_empty()
+    }
+
+    #[inline(never)]
+    fn record_creation(&mut self, request: &Request, created: OrderId) {
         let Request { request_id, symbol, action } = *request;
-        let Some(created) = action.get_created_order_id() else { return };
-        if !self.by_new_id.is_empty() {
+        if self.may_contain(created) {
             // The id names a different order from now on, so no chain may lead to it.
             self.remove(symbol, created);
             for new_id in self.by_previous_id.remove(&(symbol, created)).into_iter().flatten() {
@@ -54,6 +70,7 @@ impl Renames {
             let failed = self.by_new_id.get(&(symbol, order_id)).filter(|rename| rename.has_failed);
             let previous = failed.map_or(order_id, |rename| rename.previous);
             if previous != created {
+                self.highest_order_id = self.highest_order_id.max(previous).max(created);
                 let rename = Rename { previous, request_id, has_failed: false };
                 self.by_new_id.insert((symbol, created), rename);
                 self.by_previous_id.entry((symbol, previous)).or_default().push(created);
@@ -64,7 +81,13 @@ impl Renames {
     /// Records the outcome of a request.
     #[inline]
     pub fn handle_outcome(&mut self, request: &Request, has_failed: bool) {
-        let Action::Replace { new_order_id, .. } = request.action else { return };
+        if let Action::Replace { new_order_id, .. } = request.action {
+            self.record_outcome(request, new_order_id, has_failed);
+        }
+    }
+
+    #[inline(never)]
+    fn record_outcome(&mut self, request: &Request, new_order_id: OrderId, has_failed: bool) {
         let key = (request.symbol, new_order_id);
         let Some(rename) = self.by_new_id.get_mut(&key) else { return };
         if rename.request_id != request.request_id {
@@ -85,10 +108,15 @@ impl Renames {
 
     /// Returns the ids that the target of a cancel may still have, newest first.
     #[inline]
-    pub fn get_previous_order_ids(&self, request: &Request) -> Box<[OrderId]> {
-        if !request.action.is_cancel() || self.by_new_id.is_empty() {
-            return Box::default();
+    pub fn get_previous_order_ids(&self, request: &Request) -> Vec<OrderId> {
+        match request.action.is_cancel() && self.may_contain(request.action.get_order_id()) {
+            true => self.follow_chain(request),
+            false => Vec::new(),
         }
+    }
+
+    #[inline(never)]
+    fn follow_chain(&self, request: &Request) -> Vec<OrderId> {
         let get_previous = |order_id: &OrderId| {
             let rename = self.by_new_id.get(&(request.symbol, *order_id))?;
             (rename.request_id < request.request_id).then_some(rename.previous)

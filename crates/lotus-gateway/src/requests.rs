@@ -6,7 +6,7 @@ use super::moves::MovePhase;
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
-use lotus_ledger::RequestCommand;
+use lotus_ledger::packing::RecordFields;
 use lotus_options::PlantedBug;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
@@ -52,14 +52,15 @@ pub(super) struct InFlight {
 }
 
 impl Member {
-    #[inline]
-    pub fn handle_request(&mut self, request: Request, arrival_time: Time, expiry: Option<Time>) {
+    /// `expiry` is the member's own deadline for an order.
+    #[inline(never)]
+    pub fn handle_request(&mut self, request: &Request, arrival_time: Time, expiry: Time) {
         let partition = request.symbol.get_partition(self.gateway.get_partition_count());
         let request_id = request.request_id;
         charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
         if request_id <= self.last_request_id.max(self.get_attachment(partition).highest_request_id)
-            && !self.can_repeat_last_id(partition, &request)
+            && !self.can_repeat_last_id(partition, request)
         {
             return self.send(&ServerMessage::Invalid {
                 request_id,
@@ -67,40 +68,44 @@ impl Member {
             });
         }
         self.last_request_id = request_id;
-        self.renames.handle_request(&request);
+        self.renames.handle_request(request);
         let (options, now) = (&self.gateway.options, self.get_time());
-        let pending_time = arrival_time + options.order_deadline * 2;
+        let order_deadline = arrival_time + options.order_deadline;
+        let pending_time = order_deadline + options.order_deadline;
         let deadline = match request.action.is_cancel() {
             true => arrival_time + options.cancel_deadline,
-            false => (arrival_time + options.order_deadline).min(expiry.unwrap_or(Time::MAX)),
+            false => order_deadline.min(expiry),
         };
         if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
-            return self.decline(&request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
+            return self.decline(request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
         }
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
-            return self.refuse(&request, RefuseReason::Unavailable, Duration::ZERO);
+            return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
         if let Some(Err(delay)) =
             self.throttle.as_ref().map(|throttle| throttle.admit(&request.action, now))
         {
-            return self.refuse(&request, RefuseReason::Throttled, delay);
+            return self.refuse(request, RefuseReason::Throttled, delay);
         }
         let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
         let oldest_send_time = oldest.and_then(|entry| entry.sent).map(|(_, time)| time);
         let Some(permit) =
             self.windows.try_acquire(partition, &request.action, oldest_send_time, now)
         else {
-            return self.decline(&request, DeclineReason::Refused(RefuseReason::Overloaded));
+            return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
-        if attachment.in_flight.capacity() == 0 {
-            attachment.in_flight = self.gateway.spare_queues.borrow_mut().pop().unwrap_or_default();
+        if attachment.in_flight.capacity() == 0
+            && let Some(queue) = self.gateway.spare_queues.borrow_mut().pop()
+        {
+            // The old queue owns nothing.
+            std::mem::forget(std::mem::replace(&mut attachment.in_flight, queue));
         }
         let stream = route.get_stream().filter(|&stream| attachment.is_ready(stream));
         let sent = stream.map(|stream| (stream.nonce, now));
         attachment.in_flight.push_back(InFlight {
-            request,
+            request: *request,
             arrival_time,
             deadline,
             sent,
@@ -109,7 +114,7 @@ impl Member {
             permit,
         });
         if let Some(stream) = stream {
-            self.forward_request(partition, stream, &request, deadline);
+            self.forward_request(partition, stream, request, deadline);
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
@@ -138,21 +143,23 @@ impl Member {
         request: &Request,
         deadline: Time,
     ) {
-        self.gateway.send_item(partition, stream, &|output| {
-            let Request { request_id, symbol, action } = *request;
-            let command = RequestCommand {
-                session: self.session,
-                login_token: self.login.token,
-                gateway_epoch: 0,
-                request_id,
-                instrument: 0,
-                action,
-                previous_order_ids: self.renames.get_previous_order_ids(request),
-                label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id)),
-            };
-            RequestEnvelope { firm: self.firm, symbol, deadline: deadline.0 }
-                .append_request(&command, output);
-        });
+        self.gateway
+            .send_item(partition, stream, |output| self.append_request(request, deadline, output));
+    }
+
+    #[inline(never)]
+    fn append_request(&self, request: &Request, deadline: Time, output: &mut Vec<u8>) {
+        let Request { request_id, symbol, ref action } = *request;
+        let fields = RecordFields {
+            session: self.session,
+            login_token: self.login.token,
+            request_id,
+            action,
+            previous_order_ids: &self.renames.get_previous_order_ids(request),
+            label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id)),
+        };
+        RequestEnvelope { firm: self.firm, symbol, deadline: deadline.0 }
+            .append_request(fields, output);
     }
 
     /// Sends the requests that are held, or that an earlier stream carried without effect, and
@@ -243,6 +250,17 @@ impl Member {
     pub fn check_request_timeouts(&mut self, partition: PartitionId) {
         let (now, options) = (self.get_time(), self.gateway.options);
         let open_nonce = self.get_route(partition).get_stream().map(|stream| stream.nonce);
+        let attachment = self.get_attachment(partition);
+        // If every request is on the open stream, the oldest has the first timeout.
+        if let Some(oldest) = attachment.in_flight.front()
+            && open_nonce.is_some()
+            && attachment.settled_nonce == open_nonce
+            && oldest.request.request_id > attachment.initial_request_id
+            && let pending_time = oldest.arrival_time + options.order_deadline * 2
+            && now < pending_time
+        {
+            return self.request_timer(pending_time.max(now + MIN_CHECK_INTERVAL));
+        }
         let mut next_check_time = Time::MAX;
         let has_gap = self.get_attachment(partition).has_gap();
         self.retain_requests(partition, 0, |member, entry| {
@@ -328,20 +346,20 @@ impl Member {
         request_id: Option<RequestId>,
         is_rejected: bool,
     ) {
-        let Some((request, arrival_time)) =
-            request_id.and_then(|id| self.take_request(partition, id))
-        else {
+        let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) else {
             return;
         };
+        let (now, attachment) = (self.get_time(), &mut self.attachments[usize::from(partition.0)]);
+        let InFlight { request, arrival_time, .. } = &attachment.in_flight[index];
         self.gateway.metrics.count_report(is_rejected);
-        self.gateway.metrics.response_latency.record_interval(arrival_time, self.get_time());
-        let attachment = self.get_attachment(partition);
+        self.gateway.metrics.response_latency.record_interval(*arrival_time, now);
         let highest_id = match request.action.is_cancel() {
             true => &mut attachment.highest_cancel_id,
             false => &mut attachment.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
-        self.renames.handle_outcome(&request, is_rejected);
+        self.renames.handle_outcome(request, is_rejected);
+        self.remove_request(partition, index);
     }
 
     pub fn handle_decline(
@@ -352,37 +370,46 @@ impl Member {
         reason: DeclineReason,
     ) {
         if login_token == self.login.token
-            && let Some((request, _)) = self.take_request(partition, request_id)
+            && let Some(index) = self.find_sent_request(partition, request_id)
         {
+            let request = self.get_attachment(partition).in_flight[index].request;
+            self.remove_request(partition, index);
             self.decline(&request, reason);
         }
     }
 
-    /// Removes a request that was sent, and returns it with its arrival time.
+    /// Returns the index in the partition's queue. It is 0 unless the leader has reordered requests.
     #[inline(always)]
-    fn take_request(
-        &mut self,
-        partition: PartitionId,
-        request_id: RequestId,
-    ) -> Option<(Request, Time)> {
+    fn find_sent_request(&self, partition: PartitionId, request_id: RequestId) -> Option<usize> {
+        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
+        let oldest = in_flight.front()?;
+        if oldest.request.request_id == request_id {
+            return oldest.sent.map(|_| 0);
+        }
+        let index = in_flight.binary_search_by_key(&request_id, |entry| entry.request.request_id);
+        index.ok().filter(|&index| in_flight[index].sent.is_some())
+    }
+
+    #[inline(always)]
+    fn remove_request(&mut self, partition: PartitionId, index: usize) {
         let in_flight = &mut self.get_attachment(partition).in_flight;
-        let index = match in_flight.front()?.request.request_id == request_id {
-            true => 0,
-            false => in_flight
-                .binary_search_by_key(&request_id, |entry| entry.request.request_id)
-                .ok()?,
+        let take_permit = |entry: InFlight| entry.sent.map(|(_, time)| (entry.permit, time));
+        let removed = match index {
+            0 => in_flight.pop_front().and_then(take_permit),
+            _ => in_flight.remove(index).and_then(take_permit),
         };
-        let (_, send_time) = in_flight[index].sent?;
-        let entry = if index == 0 { in_flight.pop_front() } else { in_flight.remove(index) }?;
-        entry.permit.release(send_time, self.get_time());
+        if let Some((permit, send_time)) = removed {
+            permit.release(send_time, self.get_time());
+        }
         self.recycle_queue(partition);
-        Some((entry.request, entry.arrival_time))
     }
 
     #[inline]
     fn recycle_queue(&mut self, partition: PartitionId) {
         let in_flight = &mut self.attachments[usize::from(partition.0)].in_flight;
         if in_flight.is_empty() && in_flight.capacity() > 0 {
+            // This rewinds it to its first slot, which is the one in the cache.
+            in_flight.clear();
             let (queue, mut spare_queues) =
                 (std::mem::take(in_flight), self.gateway.spare_queues.borrow_mut());
             if spare_queues.len() < MAX_SPARE_QUEUE_COUNT {

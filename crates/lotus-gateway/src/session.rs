@@ -54,17 +54,35 @@ impl Session {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn finish_activation(
+        &mut self,
+        result: Result<(), Logout>,
+        context: &mut Context<Self>,
+    ) -> Outcome {
+        if result.is_err() || self.fix.is_some() || self.connection.check_limits().is_err() {
+            return self.poll_or_close(result, context);
+        }
+        self.set_requested_timer(context);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn set_requested_timer(&mut self, context: &mut Context<Self>) {
+        if let Some(deadline) = self.member.as_mut().and_then(Member::take_timer_request) {
+            context.set_timer(deadline);
+        }
+    }
+
+    #[inline(never)]
+    fn poll_or_close(
         &mut self,
         result: Result<(), Logout>,
         context: &mut Context<Self>,
     ) -> Outcome {
         let is_fix = self.fix.is_some();
         let result = result.and_then(|()| if is_fix { self.poll_fix(context) } else { Ok(()) });
-        if let Some(deadline) = self.member.as_mut().and_then(Member::take_timer_request) {
-            context.set_timer(deadline);
-        }
+        self.set_requested_timer(context);
         let result = result.and_then(|()| self.connection.check_limits());
         if let (Err(logout), Some(member)) = (&result, &mut self.member) {
             member.record_end(Some(logout.reason));

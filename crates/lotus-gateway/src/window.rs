@@ -70,7 +70,7 @@ impl Window {
 /// One firm's windows, two per partition. The second is for status requests, so that polling
 /// neither fills nor shrinks the window of orders and cancels.
 #[derive(Clone)]
-pub(super) struct FirmWindows(Rc<[Window]>);
+pub(super) struct FirmWindows(Rc<[Rc<Window>]>);
 
 impl FirmWindows {
     pub fn new(partition_count: u16, options: &VenueOptions) -> Self {
@@ -81,7 +81,7 @@ impl FirmWindows {
             offer_end_ns: Cell::new(0),
             order_deadline_ns: options.order_deadline.as_nanos() as u64,
         };
-        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).collect())
+        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).map(Rc::new).collect())
     }
 
     /// Takes a slot, unless the window is full. `oldest_send_time` is that of an earlier request in
@@ -107,15 +107,14 @@ impl FirmWindows {
         }
         (load < window.scaled_limit.get() / SCALE).then(|| {
             window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
-            Permit { windows: self.clone(), window_index, is_cancel, is_slow: false }
+            Permit { window: window.clone(), is_cancel, is_slow: false }
         })
     }
 }
 
 /// A slot in a window. Dropping it frees the slot, also when its session crashes.
 pub(super) struct Permit {
-    windows: FirmWindows,
-    window_index: u32,
+    window: Rc<Window>,
     is_cancel: bool,
     is_slow: bool,
 }
@@ -124,14 +123,14 @@ impl Permit {
     /// Frees the slot of a request whose response has arrived.
     #[inline]
     pub fn release(mut self, send_time: Time, now: Time) {
-        self.is_slow = self.windows.0[self.window_index as usize].is_slow(send_time, now);
+        self.is_slow = self.window.is_slow(send_time, now);
     }
 }
 
 impl Drop for Permit {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
-        let window = &self.windows.0[self.window_index as usize];
+        let window = &self.window;
         let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
         if !self.is_slow {
             window.scaled_limit.set((limit + 1).min(max_limit * SCALE));

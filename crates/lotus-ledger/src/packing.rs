@@ -78,6 +78,12 @@ fn split_tail(input: &[u8], flags: u8) -> Option<(Tail, &[u8])> {
     (tail.0.is_some() == (flags & KIND_MASK == OTHER_KIND)).then_some((tail, rest))
 }
 
+#[inline(always)]
+fn set_leader_fields(record: &mut [u8], instrument: u16, gateway_epoch: u32) {
+    record[4..8].copy_from_slice(&gateway_epoch.to_le_bytes());
+    record[2..4].copy_from_slice(&instrument.to_le_bytes());
+}
+
 /// The bytes of a record that is known to decode.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestRecord<'a>(&'a [u8]);
@@ -105,9 +111,7 @@ impl<'a> RequestRecord<'a> {
     pub fn append_to(self, entry: &mut Vec<u8>, instrument: u16, gateway_epoch: u32) {
         let start = entry.len();
         entry.extend_from_slice(self.0);
-        let header = &mut entry[start..][..8];
-        header[2..4].copy_from_slice(&instrument.to_le_bytes());
-        header[4..].copy_from_slice(&gateway_epoch.to_le_bytes());
+        set_leader_fields(&mut entry[start..], instrument, gateway_epoch);
     }
 
     /// Decodes every field.
@@ -190,12 +194,31 @@ fn read_body<const N: usize>(body: &[u8], flags: u8, terms: u8) -> Option<(Reque
     Some((request_id, Action::New { order_id, side, price, quantity, time_in_force, options }))
 }
 
-impl RequestCommand {
-    /// Appends the record. Returns false, and appends nothing, if `instrument` exceeds 16 bits.
+/// The fields of a [`RequestCommand`] that a gateway knows.
+#[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "`RequestCommand` describes them")]
+pub struct RecordFields<'a> {
+    pub session: SessionId,
+    pub login_token: u64,
+    pub request_id: RequestId,
+    pub action: &'a Action,
+    pub previous_order_ids: &'a [OrderId],
+    pub label: Option<&'a RequestLabel>,
+}
+
+impl<'a> From<&'a RequestCommand> for RecordFields<'a> {
+    fn from(command: &'a RequestCommand) -> Self {
+        let RequestCommand { session, login_token, request_id, ref action, .. } = *command;
+        let (previous_order_ids, label) = (&*command.previous_order_ids, command.label.as_deref());
+        Self { session, login_token, request_id, action, previous_order_ids, label }
+    }
+}
+
+impl RecordFields<'_> {
+    /// Appends the record, with 0 in the fields that the leader sets.
     #[inline(always)]
-    pub fn append_record(&self, output: &mut Vec<u8>) -> bool {
-        let Ok(instrument) = u16::try_from(self.instrument) else { return false };
-        let (kind, terms, side, [order_id, new_order_id], amounts) = split_action(&self.action)
+    pub fn append_to(self, output: &mut Vec<u8>) {
+        let (kind, terms, side, [order_id, new_order_id], amounts) = split_action(self.action)
             .unwrap_or((OTHER_KIND, 0, Side::Buy, [OrderId(0); 2], [0; 2]));
         let ids = [self.request_id.0, order_id.0, new_order_id.0];
         let has_wide_ids = ids[0] | ids[1] | ids[2] > u32::MAX.into();
@@ -210,8 +233,6 @@ impl RequestCommand {
         output.extend_from_slice(&[0; MAX_FIXED_LENGTH]);
         let (header, body) = output[start..][..MAX_FIXED_LENGTH].split_at_mut(HEADER_LENGTH);
         header[..2].copy_from_slice(&[flags, terms]);
-        header[2..4].copy_from_slice(&instrument.to_le_bytes());
-        header[4..8].copy_from_slice(&self.gateway_epoch.to_le_bytes());
         header[8..12].copy_from_slice(&self.session.0.to_le_bytes());
         header[12..].copy_from_slice(&self.login_token.to_le_bytes());
         match has_wide_ids {
@@ -221,11 +242,12 @@ impl RequestCommand {
         output.truncate(start + get_fixed_length(flags));
         if has_tail {
             let action = (kind == OTHER_KIND).then_some(self.action);
-            append_encoded(output, &(action, &*self.previous_order_ids, self.label.as_deref()));
+            append_encoded(output, &(action, self.previous_order_ids, self.label));
         }
-        true
     }
+}
 
+impl RequestCommand {
     #[inline(always)]
     fn take_record(input: &mut &[u8]) -> Option<Self> {
         let (header, body) = take_fixed_part(input)?.split_first_chunk::<HEADER_LENGTH>()?;
@@ -273,7 +295,12 @@ impl Item for EntryHeader {
 impl Item for Command {
     #[inline]
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
-        matches!(self, Self::Request(request) if request.append_record(output))
+        let Self::Request(request) = self else { return false };
+        let Ok(instrument) = u16::try_from(request.instrument) else { return false };
+        let start = output.len();
+        RecordFields::from(request).append_to(output);
+        set_leader_fields(&mut output[start..], instrument, request.gateway_epoch);
+        true
     }
 
     #[inline(always)]

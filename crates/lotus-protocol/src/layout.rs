@@ -118,8 +118,18 @@ macro_rules! define_codec {
             /// `None` if the frame is incomplete.
             #[inline]
             pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, ProtocolError> {
+                Self::visit_frame(bytes, |message, length| (message, length))
+            }
+
+            /// Like [`decode`](Self::decode), but passes the message and the length to `visit`. Each
+            /// template has its own call, so an inlined `visit` gets the fields without a copy.
+            #[inline(always)]
+            pub fn visit_frame<R>(
+                bytes: &[u8],
+                visit: impl FnOnce(Self, usize) -> R,
+            ) -> Result<Option<R>, ProtocolError> {
                 let Some(frame) = Frame::parse(bytes)? else { return Ok(None) };
-                let message = match frame.template_id {
+                match frame.template_id {
                     $($template_id => {
                         let mut body = Reader { message: stringify!($name), bytes: frame.body };
                         let min_length = 0 $(+ get_required_length!($type $(= $default)?))*;
@@ -130,11 +140,10 @@ macro_rules! define_codec {
                             _ => _block.read::<$type>(stringify!($field))?,
                         };)*
                         $(let $tail = <$tail_type>::read(&mut body, stringify!($tail))?;)?
-                        $($value)+
+                        Ok(Some(visit($($value)+, HEADER_LENGTH + frame.body.len())))
                     })*
-                    undefined => return Err(ProtocolError::TemplateId(undefined)),
-                };
-                Ok(Some((message, HEADER_LENGTH + frame.body.len())))
+                    undefined => Err(ProtocolError::TemplateId(undefined)),
+                }
             }
 
             /// Returns the name of the message in the schema, for error texts.

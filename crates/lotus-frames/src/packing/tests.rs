@@ -2,7 +2,7 @@
 
 use super::*;
 use lotus_ledger::encoding::Items;
-use lotus_ledger::{Command, EntryHeader};
+use lotus_ledger::{Command, EntryHeader, RequestCommand};
 use lotus_types::{
     Action, AveragePrice, BrokenExecution, CancelReason, CancelScope, Liquidity, OrderId,
     OrderOptions, Price, ProtectionAction, Quantity, RejectReason, RequestId, RequestKind,
@@ -170,8 +170,7 @@ fn logs_a_forwarded_record_with_the_fields_that_the_leader_sets() {
         let envelope =
             RequestEnvelope { firm: FirmId(1 << 30), symbol: SYMBOL, deadline: BASES[1] };
         let (mut frame, mut entry) = (Vec::new(), Vec::new());
-        let command = RequestCommand { instrument: 0, gateway_epoch: 0, ..expected.clone() };
-        envelope.append_request(&command, &mut frame);
+        envelope.append_request((&expected).into(), &mut frame);
 
         let mut items = &frame[..];
         let (received, record) = RequestEnvelope::take_request(&mut items).unwrap();
