@@ -10,6 +10,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_types::{
     Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce,
 };
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const INSTRUMENT_COUNT: usize = 4000;
@@ -151,6 +152,25 @@ fn configure_plan(plan: &mut Plan, load: Load) {
     }
 }
 
+/// Logs the sessions in again, evenly. They have all gone to the gateways that were ready first.
+fn spread_sessions(simulation: &mut Simulation, random: &mut Random) -> Verdict {
+    let (node_count, member_count) = (simulation.nodes.len(), simulation.plan.member_count);
+    simulation.run_for(SECOND / 2)?;
+    for index in 0..member_count {
+        let mut options = simulation.plan.create_session_options(index, random);
+        options.first_gateway_index = index % node_count;
+        let (session, _) = simulation.plan.create_session(options);
+        simulation.access_member(index, |member, context| member.replace_session(session, context));
+    }
+    simulation.run_for(100 * MILLISECOND)?;
+    let gateways =
+        simulation.members[..member_count].iter().map(|member| member.get_gateway().ip());
+    match BTreeSet::from_iter(gateways).len() {
+        count if count == node_count.min(member_count) => Ok(()),
+        count => Err(vec![format!("the sessions use only {count} of {node_count} gateways")]),
+    }
+}
+
 fn sum_costs(simulation: &Simulation) -> Cost {
     let get_commit_index = |partition| {
         let leader = &simulation.nodes[simulation.find_leader(partition)?];
@@ -169,6 +189,7 @@ pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
     let adjust_plan = |plan: &mut Plan| configure_plan(plan, load);
     let result = run_simulation(0, adjust_plan, |simulation, mut random| {
         simulation.wait_until_healthy()?;
+        spread_sessions(simulation, &mut random)?;
         for node in &mut simulation.nodes {
             node.turn_cost = load.iteration_time.as_nanos() as u64;
         }

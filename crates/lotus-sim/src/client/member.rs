@@ -71,7 +71,6 @@ impl Member {
         self.session
     }
 
-    #[cfg(test)]
     pub fn get_gateway(&self) -> std::net::SocketAddr {
         self.driver.machine.get_gateway()
     }
@@ -90,7 +89,6 @@ impl Member {
         }
     }
 
-    #[cfg(test)]
     pub fn replace_session(&mut self, mut state: OrderSession, context: &mut ClientContext<'_>) {
         let mut directory = None;
         self.share_directory(&mut directory);
@@ -142,7 +140,6 @@ impl Member {
     }
 
     /// Drops the connection until the next [`reconnect`](Self::reconnect).
-    #[cfg(test)]
     pub fn disconnect(&mut self, context: &mut ClientContext<'_>) {
         self.driver.machine.disconnect();
         context.network.wake_host(self.driver.host, context.now);
