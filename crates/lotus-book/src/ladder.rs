@@ -16,7 +16,7 @@ use crate::pool::{BookIndex, VISITS_PER_STEP};
 use lotus_types::{FirmId, Price, Side, charge_reductions};
 
 /// Set in a link to a level (and in [`NIL`]), clear in a link to a branch.
-const LEVEL_TAG: u32 = INDEX_LIMIT;
+pub const LEVEL_TAG: u32 = INDEX_LIMIT;
 
 /// The orders at one price.
 #[derive(Clone, Copy)]
@@ -201,23 +201,40 @@ impl LevelPool {
         (LEVEL_TAG..NIL).contains(&link).then(|| &self.levels[link ^ LEVEL_TAG])
     }
 
-    /// Moves a `link` to a branch one step towards `price`, and prefetches its new target. Returns
-    /// whether that is another branch.
     #[inline(always)]
-    pub fn prefetch_child(&self, link: &mut u32, side: Side, price: Price) -> bool {
-        if *link < LEVEL_TAG {
-            let branch = &self.branches[*link];
-            *link = branch.children[branch.get_digit(price.0 ^ get_key_mask(side as u64))];
-            self.branches.prefetch_slot(*link);
-            self.levels.prefetch_slot(*link ^ LEVEL_TAG);
-        }
-        *link < LEVEL_TAG
+    fn prefetch_link(&self, link: u32) {
+        self.branches.prefetch_slot(link);
+        self.levels.prefetch_slot(link ^ LEVEL_TAG);
     }
 
+    /// Prefetches the child of `branch` on the way to `price`, and returns the link to it.
     #[inline(always)]
-    pub fn prefetch_level_removal(&self, level: u32) {
-        self.branches.prefetch_slot(self.levels[level].parent);
-        self.index.prefetch_bucket(self.levels[level].hash);
+    pub fn prefetch_child(&self, branch: u32, side: Side, price: Price) -> u32 {
+        let branch = &self.branches[branch];
+        let link = branch.children[branch.get_digit(price.0 ^ get_key_mask(side as u64))];
+        self.prefetch_link(link);
+        link
+    }
+
+    /// Prefetches the index bucket and the parent of `level`, and returns that parent.
+    #[inline(always)]
+    pub fn prefetch_level_removal(&self, level: u32) -> u32 {
+        let Level { parent, hash, .. } = self.levels[level];
+        self.branches.prefetch_slot(parent);
+        self.index.prefetch_bucket(hash);
+        parent
+    }
+
+    /// Prefetches the first two children of `branch`, which can be any number. One of them replaces
+    /// a removed best level, or a branch that has lost its other child.
+    #[inline]
+    pub fn prefetch_first_children(&self, branch: u32) {
+        if (branch as usize) < self.branches.get_slot_count() {
+            let Branch { occupancy, ref children, .. } = self.branches[branch];
+            for digits in [occupancy, occupancy & occupancy.wrapping_sub(1)] {
+                self.prefetch_link(children[digits.trailing_zeros() as usize & 15]);
+            }
+        }
     }
 
     #[inline(always)]

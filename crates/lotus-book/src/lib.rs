@@ -51,6 +51,6 @@ pub use matching::MATCH_STEP_LENGTH;
 pub use order::RestingOrder;
 pub use owners::Owner;
 pub use pool::{BookIndex, OrderPool};
-pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
+pub use prefetch::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 pub use removal::ExpiryCursor;
 pub use selection::{OrderFilter, SelectedOrder, Selection};

@@ -1,39 +1,58 @@
 //! Loads the memory of later actions while the processor would otherwise wait for one.
 //!
 //! A cancel reads the index, then the order, then its neighbours and its level. With thousands of
-//! books each of those misses the cache, and each address depends on the read before it. Running one
-//! stage for a whole batch of actions before the next stage overlaps the misses of the batch.
+//! books each of those misses the cache, and each address depends on the read before it. So every
+//! action takes one step along its chain of addresses in each round, and other work separates the
+//! rounds. The pool may change in between; a stale index then only wastes a prefetch.
 
 use crate::arena::NIL;
-use crate::ladder::Ladder;
+use crate::ladder::{LEVEL_TAG, Ladder};
 use crate::pool::{BookIndex, OrderPool};
 use lotus_types::{Action, Price, SessionId, Side};
 
-/// The number of actions whose stage takes about as long as one read from memory.
-pub const PREFETCH_BATCH_LENGTH: usize = 16;
+/// The number of actions to add in each round.
+pub const PREFETCH_ROUND_LENGTH: usize = 8;
+/// The rounds after which nearly every action's memory is loaded, including the one that adds it.
+pub const PREFETCH_ROUND_COUNT: usize = 5;
 
+/// What the previous round has prefetched for a [`Probe`].
 #[derive(Clone, Copy)]
-struct Insertion {
+enum Target {
+    OrderBucket,
+    Order,
+    /// The level of an order that is alone in it.
+    EmptiedLevel,
+    /// The parent of such a level.
+    ShrunkBranch,
+    LevelBucket,
+    /// The level of a new order, or a link on the way to its position in the trie.
+    Link,
+    /// The level that an incoming order trades with first.
+    MakerLevel,
+    MakerOrder,
+}
+
+/// One chain of dependent addresses.
+#[derive(Clone, Copy)]
+struct Probe {
+    target: Target,
+    /// The target's hash, slot or link.
+    index: u32,
+    /// For a new order: the hash of its session, then its list, and then [`NIL`].
+    list: u32,
     book: BookIndex,
     side: Side,
     price: Price,
-    /// The hash of the level, and then the link to it or to a branch above it.
-    level: u32,
-    /// The hash of the session, and then its list.
-    list: u32,
 }
 
-/// The actions whose memory is being loaded. Separate lists keep the unpredictable kind of each
-/// action out of the later stages.
+/// The actions whose memory is being loaded. It must be used with only one pool.
 #[derive(Default)]
-pub struct PrefetchBatch {
-    /// The hash of each order, and then its slot.
-    removals: Vec<u32>,
-    insertions: Vec<Insertion>,
+pub struct Prefetcher {
+    probes: Vec<Probe>,
 }
 
-impl PrefetchBatch {
-    /// Runs the first stage for an action in an existing `book`.
+impl Prefetcher {
+    /// Takes the first step for an action in an existing `book`.
     #[inline(always)]
     pub fn add_action(
         &mut self,
@@ -43,100 +62,128 @@ impl PrefetchBatch {
         action: &Action,
     ) {
         pool.roots.prefetch_slot(book);
-        if let Action::Cancel { order_id, .. } | Action::Replace { order_id, .. } = *action {
-            let hash = pool.hash_order(book, session, order_id);
-            pool.index.prefetch_bucket(hash);
-            self.removals.push(hash);
+        if let Action::Cancel { order_id, side } | Action::Replace { order_id, side, .. } = *action
+        {
+            let index = pool.hash_order(book, session, order_id);
+            pool.index.prefetch_bucket(index);
+            let target = Target::OrderBucket;
+            self.probes.push(Probe { target, index, list: NIL, book, side, price: Price(0) });
         }
         if let Action::New { order_id, side, price: Some(price), .. }
         | Action::Replace { new_order_id: order_id, side, price, .. } = *action
         {
             pool.index.prefetch_bucket(pool.hash_order(book, session, order_id));
-            let level = pool.levels.prefetch_index(Ladder::create_id(book, side, None), price);
+            let index = pool.levels.prefetch_index(Ladder::create_id(book, side, None), price);
             let list = pool.owners.hash_session(session);
             pool.owners.session_index.prefetch_bucket(list);
-            self.insertions.push(Insertion { book, side, price, level, list });
+            self.probes.push(Probe { target: Target::LevelBucket, index, list, book, side, price });
         }
     }
 
-    /// Runs the other stages, and empties the batch.
+    /// Returns whether every added action has taken its last step.
     #[inline]
-    pub fn finish(&mut self, pool: &OrderPool) {
-        let OrderPool { orders, levels, owners, .. } = pool;
-        for removal in &mut self.removals {
-            *removal = pool.index.guess_slot(*removal);
-            orders.prefetch_slot(*removal);
-        }
-        for Insertion { book, side, level, list, .. } in &mut self.insertions {
-            *level = levels.prefetch_level(&pool.roots[*book].ladders[*side as usize], *level);
-            *list = owners.session_index.guess_slot(*list);
-            owners.lists.prefetch_slot(*list);
-        }
-        let removals = retain_items(
-            &mut self.removals,
-            #[inline(always)]
-            |&mut slot| slot != NIL && pool.prefetch_neighbours(slot),
-        );
-        let mut insertions = retain_items(
-            &mut self.insertions,
-            #[inline(always)]
-            |insertion| {
-                if insertion.list != NIL {
-                    orders.prefetch_slot(owners.lists[insertion.list].tail);
-                }
-                pool.prefetch_path(insertion)
-            },
-        );
-        for &mut slot in removals {
-            levels.prefetch_level_removal(orders[slot].level);
-        }
-        while !insertions.is_empty() {
-            insertions = retain_items(
-                insertions,
+    pub fn is_idle(&self) -> bool {
+        self.probes.is_empty()
+    }
+
+    /// Starts a round: takes the next step for every added action. `visit_maker` receives the owners
+    /// of the orders that are about to trade.
+    #[inline]
+    pub fn start_round(&mut self, pool: &OrderPool, visit_maker: impl Fn(SessionId)) {
+        let (probes, mut length) = (&mut self.probes[..], 0);
+        for position in 0..probes.len() {
+            let probe = probes[position];
+            pool.advance_probe(
+                probe,
+                &visit_maker,
                 #[inline(always)]
-                |insertion| pool.prefetch_path(insertion),
+                |next, is_retained| {
+                    probes[length] = next;
+                    length += usize::from(is_retained);
+                },
             );
         }
-        self.removals.clear();
-        self.insertions.clear();
+        self.probes.truncate(length);
     }
-}
-
-/// Like `Vec::retain_mut`, but without a branch on the unpredictable result of `should_retain`.
-#[inline(always)]
-fn retain_items<T: Copy>(items: &mut [T], should_retain: impl Fn(&mut T) -> bool) -> &mut [T] {
-    let mut length = 0;
-    for index in 0..items.len() {
-        let mut item = items[index];
-        let is_retained = should_retain(&mut item);
-        items[length] = item;
-        length += usize::from(is_retained);
-    }
-    &mut items[..length]
 }
 
 impl OrderPool {
-    /// Prefetches the level and the neighbours of the order in `slot`. Returns whether it is the
-    /// only order of its level.
+    /// Reads the target of `probe` and prefetches what it refers to. `append` receives the next step
+    /// and whether it is needed, because a branch on that would wait for the target.
     #[inline(always)]
-    fn prefetch_neighbours(&self, slot: u32) -> bool {
+    fn advance_probe(
+        &self,
+        probe @ Probe { target, index, list, book, side, price }: Probe,
+        visit_maker: &impl Fn(SessionId),
+        append: impl FnOnce(Probe, bool),
+    ) {
+        let Self { orders, levels, owners, .. } = self;
+        let create_step = |target, index| Probe { target, index, list: NIL, ..probe };
+        match target {
+            Target::OrderBucket => {
+                let slot = self.index.guess_slot(index);
+                orders.prefetch_slot(slot);
+                append(create_step(Target::Order, slot), slot != NIL);
+            }
+            Target::Order => {
+                let order = &orders[index];
+                self.prefetch_neighbours(index);
+                append(
+                    create_step(Target::EmptiedLevel, order.level),
+                    order.previous == order.next,
+                );
+            }
+            Target::EmptiedLevel => {
+                let branch = levels.prefetch_level_removal(index);
+                append(create_step(Target::ShrunkBranch, branch), branch != NIL);
+            }
+            Target::ShrunkBranch => levels.prefetch_first_children(index),
+            Target::LevelBucket => {
+                let ladders = &self.roots[book].ladders;
+                let opposite_ladder = &ladders[side.get_opposite() as usize];
+                if let Some(level) = opposite_ladder.find_crossing_level(Some(price)) {
+                    levels.prefetch_slot(level);
+                    return append(create_step(Target::MakerLevel, level), true);
+                }
+                let link = levels.prefetch_level(&ladders[side as usize], index);
+                let list = owners.session_index.guess_slot(list);
+                owners.lists.prefetch_slot(list);
+                append(Probe { list, ..create_step(Target::Link, link) }, true);
+            }
+            Target::Link => {
+                if list != NIL {
+                    orders.prefetch_slot(owners.lists[list].tail);
+                }
+                if index < LEVEL_TAG {
+                    let link = levels.prefetch_child(index, side, price);
+                    append(create_step(Target::Link, link), link < LEVEL_TAG);
+                } else if let Some(level) = levels.follow_link(index) {
+                    orders.prefetch_slot(level.tail);
+                }
+            }
+            Target::MakerLevel => {
+                let slot = levels.get_level(index).head;
+                orders.prefetch_slot(slot);
+                levels.prefetch_level_removal(index);
+                append(create_step(Target::MakerOrder, slot), slot != NIL);
+            }
+            Target::MakerOrder => {
+                let order = &orders[index];
+                self.prefetch_removal(index);
+                visit_maker(order.session);
+                levels.prefetch_first_children(levels.prefetch_level_removal(order.level));
+            }
+        }
+    }
+
+    /// Prefetches the level and the neighbours of the order in `slot`.
+    #[inline(always)]
+    fn prefetch_neighbours(&self, slot: u32) {
         let order = &self.orders[slot];
         self.levels.prefetch_slot(order.level);
         for link in [order.previous, order.next, order.owner_previous, order.owner_next] {
             self.orders.prefetch_slot(link);
         }
-        order.previous == order.next
-    }
-
-    /// Prefetches the last order of the insertion's level, or else the next branch on the way to
-    /// the missing level. Returns whether that way continues.
-    #[inline(always)]
-    fn prefetch_path(&self, Insertion { side, price, level, .. }: &mut Insertion) -> bool {
-        if let Some(level) = self.levels.follow_link(*level) {
-            self.orders.prefetch_slot(level.tail);
-            return false;
-        }
-        self.levels.prefetch_child(level, *side, *price)
     }
 
     /// Prefetches what the removal of the order in `slot` touches.

@@ -18,6 +18,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MARKET: Shape = Shape { book_count: 4000, depth: 500, tick_range: 200.0 };
 const OPERATION_COUNT: usize = 2_000_000;
 const SESSION_COUNT: u32 = 1000;
+/// The entries in flight at the required steady load. There are more at higher rates.
+const UNCOMMITTED_COUNT: usize = 3;
 const RUN_COUNT: usize = 3;
 
 #[derive(Default)]
@@ -69,8 +71,11 @@ fn encode_operations(operations: &[Operation]) -> Vec<u8> {
 #[inline(never)]
 fn apply_entries(replay: &mut Replay, sink: &mut Sink, entries: &[Vec<u8>]) -> f64 {
     let (Replay { ledger, books, .. }, start) = (replay, Instant::now());
-    for entry in entries {
-        ledger.apply_entry(ledger.applied_index + 1, entry, books, sink).unwrap();
+    let first_index = ledger.applied_index + 1;
+    for count in 1..=entries.len() {
+        let log = &entries[..entries.len().min(count + UNCOMMITTED_COUNT)];
+        let get_entry = |index| log.get((index - first_index) as usize).map(Vec::as_slice);
+        ledger.apply_entries(get_entry, ledger.applied_index + 1, books, sink, || false).unwrap();
     }
     start.elapsed().as_nanos() as f64
 }

@@ -13,6 +13,9 @@ pub trait Books {
     /// Returns the memory that the books share. No book can be changed through it.
     fn get_pool(&mut self) -> &mut OrderPool;
 
+    /// Starts loading what [`prefetch_book`](Self::prefetch_book) reads.
+    fn prefetch_address(&self, _index: InstrumentIndex) {}
+
     /// Starts loading a book's own fields into the CPU cache.
     fn prefetch_book(&self, index: InstrumentIndex);
 

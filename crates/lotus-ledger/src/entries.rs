@@ -1,17 +1,27 @@
 //! Applies log entries, all at once or with pauses between commands and inside long ones.
 
-use super::look_ahead::Batch;
-use super::{ApplyError, Books, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
+use super::look_ahead::LookAhead;
+use super::{ApplyError, Books, Command, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
+use crate::encoding::{Items, decode_sequence};
 use lotus_types::charge_reductions;
 
-/// Where applying continues.
+/// Where applying continues in the entry after `applied_index`.
 #[derive(Default)]
 pub(super) struct LogCursor {
-    batch: Batch,
-    part_index: usize,
-    command_index: usize,
-    /// The next [`CommandPosition::offset`] in the entry after `applied_index`.
+    /// The length of its header and of the commands that have been started.
+    read_length: usize,
+    /// The next [`CommandPosition::offset`].
     offset: u32,
+    look_ahead: LookAhead,
+}
+
+impl EntryHeader {
+    /// Returns the header of a non-empty entry, and its commands.
+    #[inline]
+    pub(super) fn split_entry(data: &[u8]) -> Option<(Self, &[u8])> {
+        let (header, commands) = decode_sequence::<Self, Command>(data).ok()?;
+        Some((header, &data[data.len() - commands.get_remaining_length()..]))
+    }
 }
 
 /// Why [`Ledger::apply_entries`] returned.
@@ -48,7 +58,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
         let get_entry = |next_index| (next_index == index).then_some(data);
-        self.apply_entries(get_entry, books, sink, should_yield).map(drop)
+        self.apply_entries(get_entry, index, books, sink, should_yield).map(drop)
     }
 
     /// Returns whether the entry after `applied_index` is partly applied.
@@ -57,11 +67,12 @@ impl Ledger {
         self.log_cursor.as_ref().is_some_and(|cursor| cursor.offset > 0)
     }
 
-    /// Applies the committed entries that `get_entry` returns by index. It takes at least one step,
-    /// and asks `should_yield` before each further one.
-    pub fn apply_entries<D: AsRef<[u8]>>(
+    /// Applies the entries up to `commit_index` that `get_entry` returns, and prefetches for later
+    /// ones. It takes at least one step, and asks `should_yield` before each further one.
+    pub fn apply_entries<'a>(
         &mut self,
-        mut get_entry: impl FnMut(u64) -> Option<D>,
+        get_entry: impl Fn(u64) -> Option<&'a [u8]>,
+        commit_index: u64,
         books: &mut impl Books,
         sink: &mut impl OutputSink,
         should_yield: impl Fn() -> bool,
@@ -71,33 +82,20 @@ impl Ledger {
         let mut step = Step { position, timestamp: self.log_time, books, sink };
         let mut has_progress = false;
         let slice_end = 'slice: loop {
-            if cursor.part_index == cursor.batch.parts.len() {
-                cursor.batch.decode_entries(step.position.index, &mut get_entry);
-                (cursor.part_index, cursor.command_index) = (0, 0);
-                if cursor.batch.parts.is_empty() {
-                    break SliceEnd::EndOfInput;
-                }
-                self.prefetch_batch(&mut cursor.batch, step.books);
-            }
-            let part = &mut cursor.batch.parts[cursor.part_index];
-            if has_progress && should_yield() {
+            let index = step.position.index;
+            let Some(data) = get_entry(index) else { break SliceEnd::EndOfInput };
+            if index > commit_index {
+                cursor.look_ahead.run_round((index, 0), &get_entry, self, step.books);
+                break SliceEnd::EndOfInput;
+            } else if has_progress && should_yield() {
                 break SliceEnd::BetweenCommands;
-            } else if part.is_malformed {
-                return Err(ApplyError::Malformed(step.position.index));
             }
             self.renumber_if_declared(&mut step)?;
-            match part.header.take() {
-                Some(EntryHeader::Commands { timestamp }) => {
-                    self.log_time = self.log_time.max(timestamp);
-                    step.timestamp = self.log_time;
-                    if self.has_format_2_rules {
-                        self.event_accounts.advance_time(timestamp);
-                    }
-                }
-                Some(EntryHeader::Skip(position)) => self.check_skipped(position)?,
-                None => {}
+            if cursor.read_length == 0 && !data.is_empty() {
+                cursor.read_length = self.apply_header(data, &mut step)?;
             }
-            while self.continuation.is_some() || cursor.command_index < part.end {
+            let mut commands = Items::new(&data[cursor.read_length..]);
+            while self.continuation.is_some() || cursor.read_length < data.len() {
                 if std::mem::replace(&mut has_progress, true) && should_yield() {
                     break 'slice match self.continuation {
                         Some(_) => SliceEnd::InsideCommand,
@@ -107,23 +105,60 @@ impl Ledger {
                 charge_reductions(1);
                 if self.continuation.is_some() {
                     self.continue_command(&mut step, &should_yield)?;
-                } else {
-                    self.apply_command(&cursor.batch.commands[cursor.command_index], &mut step)?;
-                    cursor.command_index += 1;
-                    step.position.offset += 1;
+                    continue;
                 }
+                let offset = (index, cursor.read_length);
+                cursor.look_ahead.prepare_command(offset, &get_entry, self, step.books);
+                self.apply_next_command(&mut commands, &mut step)?;
+                cursor.read_length = data.len() - commands.get_remaining_length();
+                step.position.offset += 1;
             }
-            cursor.part_index += 1;
-            if let Some(length) = part.entry_length {
-                charge_reductions(1);
-                has_progress = true;
-                self.applied_index = step.position.index;
-                self.applied_bytes += length as u64;
-                step.position = CommandPosition { index: self.applied_index + 1, offset: 0 };
-            }
+            charge_reductions(1);
+            (has_progress, cursor.read_length, self.applied_index) = (true, 0, index);
+            self.applied_bytes += data.len() as u64;
+            step.position = CommandPosition { index: index + 1, offset: 0 };
         };
         cursor.offset = step.position.offset;
         self.log_cursor = Some(cursor);
         Ok(slice_end)
+    }
+
+    /// Returns the length of the header of the non-empty entry `data`.
+    #[inline]
+    fn apply_header(
+        &mut self,
+        data: &[u8],
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<usize, ApplyError> {
+        let (header, commands) =
+            EntryHeader::split_entry(data).ok_or(ApplyError::Malformed(step.position.index))?;
+        match header {
+            EntryHeader::Commands { timestamp } => {
+                self.log_time = self.log_time.max(timestamp);
+                step.timestamp = self.log_time;
+                if self.has_format_2_rules {
+                    self.event_accounts.advance_time(timestamp);
+                }
+            }
+            EntryHeader::Skip(position) => self.check_skipped(position)?,
+        }
+        Ok(data.len() - commands.len())
+    }
+
+    #[inline(always)]
+    fn apply_next_command(
+        &mut self,
+        commands: &mut Items<Command>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let mut result = Ok(());
+        let decoding_result = commands.visit_next(
+            #[inline(always)]
+            |command| match command {
+                Command::Request(request) => result = self.apply_request(&request, step),
+                command => result = self.apply_command(&command, step),
+            },
+        );
+        decoding_result.map_or(Err(ApplyError::Malformed(step.position.index)), |_| result)
     }
 }

@@ -1,89 +1,107 @@
-//! Decodes the next commands of the log, across entries, and prefetches their sessions and books.
+//! Prefetches the sessions and books of the next requests in the log.
+//!
+//! It also reads entries that are not committed yet, so even the only request of an entry finds its
+//! memory loaded. Such an entry may be replaced. Nothing here can change an outcome.
 
-use super::{Books, Command, EntryHeader, Ledger};
-use crate::encoding::{Items, decode_sequence};
-use lotus_book::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
+use super::{Books, Command, EntryHeader, InstrumentIndex, Ledger};
+use crate::encoding::Item;
+use lotus_book::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
+use lotus_types::{Action, SessionId, prefetch};
 
-/// Commands that are decoded and not yet all applied.
+/// The number of bytes by which the loading of an entry leads its reading.
+const READ_AHEAD_LENGTH: usize = 512;
+
+/// An entry's index, and a number of bytes from its start.
+pub(super) type LogOffset = (u64, usize);
+
 #[derive(Default)]
-pub(super) struct Batch {
-    pub commands: Vec<Command>,
-    /// One for each consecutive entry.
-    pub parts: Vec<EntryPart>,
-    /// The undecoded length of the last of those entries.
-    remaining_length: usize,
-    prefetch: PrefetchBatch,
+pub(super) struct LookAhead {
+    /// Where each of the last rounds stopped reading, oldest first.
+    round_ends: [LogOffset; PREFETCH_ROUND_COUNT],
+    /// The requests that the last round has read.
+    requests: [(SessionId, InstrumentIndex); PREFETCH_ROUND_LENGTH],
+    request_count: usize,
+    prefetcher: Prefetcher,
 }
 
-/// What a batch has of one entry.
-#[derive(Default)]
-pub(super) struct EntryPart {
-    /// `None` in an empty entry, and once it has been applied.
-    pub header: Option<EntryHeader>,
-    /// The index in [`Batch::commands`] after its last command.
-    pub end: usize,
-    /// The length of the entry, if it ends here.
-    pub entry_length: Option<usize>,
-    pub is_malformed: bool,
-}
-
-impl Batch {
-    /// Replaces the content with the next commands, which start in the entry `index`.
-    #[inline]
-    pub fn decode_entries<D: AsRef<[u8]>>(
+impl LookAhead {
+    /// Runs the rounds that the command at `offset` has not had yet.
+    #[inline(always)]
+    pub fn prepare_command<'a>(
         &mut self,
-        index: u64,
-        get_entry: &mut impl FnMut(u64) -> Option<D>,
+        offset: LogOffset,
+        get_entry: &impl Fn(u64) -> Option<&'a [u8]>,
+        ledger: &Ledger,
+        books: &mut impl Books,
     ) {
-        self.commands.clear();
-        self.parts.clear();
-        while self.commands.len().max(self.parts.len()) < PREFETCH_BATCH_LENGTH
-            && let Some(data) = get_entry(index + self.parts.len() as u64)
+        let mut round_count = 0;
+        while self.round_ends[0] <= offset
+            && round_count < PREFETCH_ROUND_COUNT
+            && self.run_round(offset, get_entry, ledger, books)
         {
-            let part = self.decode_part(data.as_ref());
-            self.parts.push(part.unwrap_or(EntryPart { is_malformed: true, ..Default::default() }));
+            round_count += 1;
         }
     }
 
-    fn decode_part(&mut self, data: &[u8]) -> postcard::Result<EntryPart> {
-        let (mut header, mut items) =
-            (None, Items::new(&data[data.len() - self.remaining_length..]));
-        if std::mem::take(&mut self.remaining_length) == 0 && !data.is_empty() {
-            (header, items) = decode_sequence(data).map(|(header, items)| (Some(header), items))?;
+    /// Takes the next step for the requests that were read, and reads more, from `start` at the
+    /// earliest. Returns whether any of them needs another round.
+    #[inline(never)]
+    pub fn run_round<'a>(
+        &mut self,
+        start: LogOffset,
+        get_entry: &impl Fn(u64) -> Option<&'a [u8]>,
+        Ledger { sessions, instruments, .. }: &Ledger,
+        books: &mut impl Books,
+    ) -> bool {
+        for &(session, instrument) in &self.requests[..self.request_count] {
+            sessions.prefetch(session);
+            books.prefetch_book(instrument);
         }
-        while self.commands.len() < PREFETCH_BATCH_LENGTH
-            && items.visit_next(
-                #[inline(always)]
-                |command| self.commands.push(command),
-            )?
-        {}
-        self.remaining_length = items.get_remaining_length();
-        let entry_length = (self.remaining_length == 0).then_some(data.len());
-        Ok(EntryPart { header, end: self.commands.len(), entry_length, is_malformed: false })
+        self.prefetcher.start_round(books.get_pool(), |maker| sessions.prefetch(maker));
+        let (mut end, mut count) = (start.max(self.round_ends[PREFETCH_ROUND_COUNT - 1]), 0);
+        'reading: while let Some(data) = get_entry(end.0)
+            && let Some(mut input) = find_commands(data, end.1)
+        {
+            while !input.is_empty() {
+                end.1 = data.len() - input.len();
+                if count == PREFETCH_ROUND_LENGTH {
+                    break 'reading;
+                }
+                // Reading continues behind any other command once that has been applied.
+                let Some((session, index, action)) = peek_request(&mut input) else {
+                    break 'reading;
+                };
+                let Some(instrument) = instruments.get(index as usize) else { break 'reading };
+                input.get(READ_AHEAD_LENGTH).map(prefetch);
+                prefetch(&instrument.symbol.0[0]);
+                sessions.records.prefetch_shard(session);
+                books.prefetch_address(index);
+                self.prefetcher.add_action(books.get_pool(), index, session, &action);
+                self.requests[count] = (session, index);
+                count += 1;
+            }
+            end = (end.0 + 1, 0);
+        }
+        self.request_count = count;
+        let is_busy = count > 0 || !self.prefetcher.is_idle();
+        let later_ends = if is_busy { &self.round_ends[1..] } else { &[] };
+        self.round_ends = std::array::from_fn(|index| *later_ends.get(index).unwrap_or(&end));
+        is_busy
     }
 }
 
-impl Ledger {
-    pub(super) fn prefetch_batch(&self, batch: &mut Batch, books: &mut impl Books) {
-        for command in &batch.commands {
-            match command {
-                Command::Request(request)
-                    if (request.instrument as usize) < self.instruments.len() =>
-                {
-                    let (instrument, session) = (request.instrument, request.session);
-                    self.sessions.prefetch(session);
-                    books.prefetch_book(instrument);
-                    lotus_types::prefetch(&self.instruments[instrument as usize].symbol.0[0]);
-                    batch.prefetch.add_action(
-                        books.get_pool(),
-                        instrument,
-                        session,
-                        &request.action,
-                    );
-                }
-                _ => {}
-            }
-        }
-        batch.prefetch.finish(books.get_pool());
+/// Returns the commands of an entry that start at `offset` or later.
+#[inline(always)]
+fn find_commands(data: &[u8], offset: usize) -> Option<&[u8]> {
+    match offset == 0 && !data.is_empty() {
+        true => Some(EntryHeader::split_entry(data)?.1),
+        false => data.get(offset..),
     }
+}
+
+#[inline(always)]
+fn peek_request(input: &mut &[u8]) -> Option<(SessionId, InstrumentIndex, Action)> {
+    input.first().filter(|tag| !tag.is_ascii())?;
+    let Command::Request(request) = Command::take_packed(input)? else { return None };
+    Some((request.session, request.instrument, request.action))
 }

@@ -19,6 +19,7 @@ pub(super) trait SessionKey {
 }
 
 /// Open addressing with linear probing. Nothing is removed, and one slot is always vacant.
+#[repr(align(16))]
 struct Shard<T>(Box<[Option<T>]>);
 
 impl<T: SessionKey> Shard<T> {
@@ -84,6 +85,12 @@ impl<T> Default for SessionMap<T> {
 }
 
 impl<T: SessionKey> SessionMap<T> {
+    /// Starts loading what [`prefetch`](Self::prefetch) reads.
+    #[inline]
+    pub fn prefetch_shard(&self, session: SessionId) {
+        prefetch(&self.shards[get_shard_index(session)]);
+    }
+
     #[inline]
     pub fn prefetch(&self, session: SessionId) {
         let shard = &self.shards[get_shard_index(session)];

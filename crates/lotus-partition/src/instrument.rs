@@ -181,6 +181,11 @@ impl Books for OwnedBooks<'_> {
     }
 
     #[inline]
+    fn prefetch_address(&self, index: InstrumentIndex) {
+        lotus_types::prefetch(&*self.partition.owners.get(index));
+    }
+
+    #[inline]
     fn prefetch_book(&self, index: InstrumentIndex) {
         self.partition.owners.get(index).prefetch_state();
     }

@@ -91,12 +91,11 @@ impl PartitionState {
         let mut sink = LiveSink { partition, streams, reports, feed_messages, meter };
         let Partition { group, system, .. } = &**partition;
         let commit_index = group.get_commit_index();
-        let get_entry = |index| match index <= commit_index {
-            true => group.get_committed_entry(index).map(|entry| entry.data),
-            false => None,
-        };
+        let entries = group.borrow_entries();
+        let (get_entry, should_yield) = (|index| entries.get_data(index), || system.should_yield());
         let slice_end =
-            ledger.apply_entries(get_entry, &mut books, &mut sink, || system.should_yield())?;
+            ledger.apply_entries(get_entry, commit_index, &mut books, &mut sink, should_yield)?;
+        drop(entries);
         let progress = match slice_end {
             SliceEnd::EndOfInput if ledger.applied_index >= commit_index => Progress::CaughtUp,
             SliceEnd::EndOfInput => Progress::Trimmed,

@@ -33,6 +33,17 @@ pub struct Group {
     pub(super) address: Address<ReplicaProcess>,
 }
 
+/// The entries that a replica has in memory.
+pub struct Entries<'a>(Ref<'a, Consensus>);
+
+impl Entries<'_> {
+    /// Returns the data of the entry at `index`. One that is not committed may still be replaced.
+    #[inline]
+    pub fn get_data(&self, index: u64) -> Option<&[u8]> {
+        Some(&self.0.get_log().get_entry(index)?.data)
+    }
+}
+
 impl Group {
     fn get_consensus(&self) -> Ref<'_, Consensus> {
         self.state.consensus.borrow()
@@ -146,6 +157,12 @@ impl Group {
         let consensus = self.get_consensus();
         let log = consensus.get_log();
         log.get_entry(index).filter(|_| index <= log.hard_state.commit).cloned()
+    }
+
+    /// Borrows the entries in memory. Until the borrow ends, the replica can only be read.
+    #[inline]
+    pub fn borrow_entries(&self) -> Entries<'_> {
+        Entries(self.get_consensus())
     }
 
     /// Reports that the application no longer needs the entries up to `index` in memory. Later

@@ -29,7 +29,7 @@ mod witness;
 
 pub use configuration::{create_configuration, list_founded_groups};
 pub use consensus::{detect_data_loss, is_initial_state};
-pub use group::{Group, NotLeader};
+pub use group::{Entries, Group, NotLeader};
 pub use options::ReplicaOptions;
 #[cfg(any(test, feature = "planted-bugs"))]
 pub use planted_bug::PlantedBug;

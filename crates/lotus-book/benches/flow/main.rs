@@ -3,7 +3,9 @@
 
 mod workload;
 
-use lotus_book::{Book, BookHead, Event, OrderPool, PREFETCH_BATCH_LENGTH, PrefetchBatch};
+use lotus_book::{
+    Book, BookHead, Event, OrderPool, PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher,
+};
 use lotus_types::*;
 use std::time::{Duration, Instant};
 use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, create_origin, generate_workload};
@@ -44,11 +46,11 @@ impl Engine for Lotus {
 }
 
 /// The book as a replica runs it, which knows the next commands of a log entry.
-struct PrefetchingLotus(Lotus, PrefetchBatch);
+struct PrefetchingLotus(Lotus, Prefetcher);
 
 impl Engine for PrefetchingLotus {
     fn new(book_count: usize) -> Self {
-        Self(Lotus::new(book_count), PrefetchBatch::default())
+        Self(Lotus::new(book_count), Prefetcher::default())
     }
 
     fn apply_operation(&mut self, operation: &Operation, digest: &mut Digest) {
@@ -56,11 +58,11 @@ impl Engine for PrefetchingLotus {
     }
 
     fn prefetch_batch(&mut self, operations: &[Operation]) {
+        self.1.start_round(&self.0.pool, |_| {});
         for Operation { book, session, action, .. } in operations {
             prefetch(&self.0.books[usize::from(*book)]);
             self.1.add_action(&self.0.pool, (*book).into(), *session, action);
         }
-        self.1.finish(&self.0.pool);
     }
 }
 
@@ -112,8 +114,10 @@ fn time_workload<E: Engine>(shape: Shape, workload: &Workload) -> f64 {
     let (mut engine, mut digest) = (E::new(shape.book_count), Digest::default());
     let [_, duration] = [&workload.preload, &workload.operations].map(|operations| {
         let start = Instant::now();
-        for batch in operations.chunks(PREFETCH_BATCH_LENGTH) {
-            engine.prefetch_batch(batch);
+        let batches = operations.chunks(PREFETCH_ROUND_LENGTH);
+        let mut later_batches = batches.clone().skip(PREFETCH_ROUND_COUNT - 1);
+        for batch in batches {
+            engine.prefetch_batch(later_batches.next().unwrap_or_default());
             batch.iter().for_each(|operation| engine.apply_operation(operation, &mut digest));
         }
         start.elapsed()
