@@ -146,7 +146,7 @@ impl Channel {
             }
             FeedItem::DropCopy(firm, copy) => {
                 change_stream(Encoding::DropCopy(firm))
-                    .append_message(|output| encode_drop_copy(copy, output));
+                    .append_message(|output| encode_drop_copy(*copy, output));
                 self.copy_count.update(|count| count + 1);
                 if self.copy_count.get() == self.capacity {
                     self.discard_old_copies();

@@ -18,6 +18,9 @@ use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reducti
 use std::rc::Rc;
 use std::time::Duration;
 
+/// The processor itself detects a longer sequence of writes to the feed queue.
+const MAX_PREFETCHED_SLOT_COUNT: usize = 32;
+
 pub(super) struct PartitionState {
     pub ledger: Ledger,
     /// The orders of the owners' books.
@@ -26,8 +29,8 @@ pub(super) struct PartitionState {
     pub publisher: Publisher,
     pub snapshotter: Snapshotter,
     meter: Meter,
-    /// The feed messages of the current slice.
-    feed_messages: Vec<FeedMessage>,
+    /// The number of feed messages in the last slice that had any.
+    message_count: usize,
 }
 
 /// How far a slice got.
@@ -53,7 +56,7 @@ impl PartitionState {
             snapshotter,
             meter: Meter::default(),
             publisher: Publisher::new(feed),
-            feed_messages: Vec::new(),
+            message_count: 0,
         }
     }
 
@@ -86,11 +89,22 @@ impl PartitionState {
         partition: &Rc<Partition>,
         streams: &mut Streams,
     ) -> Result<Progress, ApplyError> {
-        let Self { ledger, pool, reports, feed_messages, meter, .. } = self;
+        let Self { ledger, pool, reports, meter, .. } = self;
+        let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
-        let mut sink = LiveSink { partition, streams, reports, feed_messages, meter };
+        let mut sink = LiveSink {
+            partition,
+            streams,
+            reports,
+            feed_messages: &mut messages,
+            meter,
+            trade_count: 0,
+        };
         let Partition { group, system, .. } = &**partition;
         let commit_index = group.get_commit_index();
+        if commit_index > ledger.applied_index {
+            partition.feed_queue.prefetch_slots(self.message_count.min(MAX_PREFETCHED_SLOT_COUNT));
+        }
         let entries = group.borrow_entries();
         let (get_entry, should_yield) = (|index| entries.get_data(index), || system.should_yield());
         let slice_end =
@@ -102,15 +116,17 @@ impl PartitionState {
             SliceEnd::BetweenCommands => Progress::Behind,
             SliceEnd::InsideCommand => Progress::InsideCommand,
         };
+        let trade_count = sink.trade_count;
         streams.flush();
-        self.publisher.publish(partition, ledger, reports, feed_messages);
-        if !feed_messages.is_empty() && partition.group.get_serving_term().is_some() {
-            feed_messages
-                .iter()
-                .filter(|message| message.is_trade())
-                .for_each(|_| partition.trade_count.increment());
+        self.publisher.publish(partition, ledger, reports, &messages);
+        if trade_count > 0 && group.get_serving_term().is_some() {
+            (0..trade_count).for_each(|_| partition.trade_count.increment());
         }
-        feed_messages.clear();
+        if !messages.is_empty() {
+            self.message_count = messages.len();
+        }
+        messages.clear();
+        partition.feed_queue.message_buffer.set(messages);
         partition.group.set_applied_index(ledger.applied_index);
         if !self.meter.charges.is_empty() {
             self.charge_firms(partition);
@@ -125,6 +141,7 @@ struct LiveSink<'a> {
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
     meter: &'a mut Meter,
+    trade_count: usize,
 }
 
 impl OutputSink for LiveSink<'_> {
@@ -151,6 +168,7 @@ impl OutputSink for LiveSink<'_> {
 
     #[inline(always)]
     fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.trade_count += usize::from(message.is_trade());
         self.feed_messages.push(*message);
     }
 

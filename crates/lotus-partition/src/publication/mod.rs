@@ -52,7 +52,7 @@ pub enum FeedItem {
     /// The next ITCH message.
     ItchMessage(lotus_itch::Message),
     /// A firm's next report.
-    DropCopy(FirmId, DropCopy),
+    DropCopy(FirmId, Box<DropCopy>),
     /// All streams are interrupted. After a rebuild, the ring holds the latest native messages.
     Reset(Option<Box<Ring<FeedMessage>>>),
     /// The numbering of the native messages.
@@ -66,6 +66,8 @@ pub enum FeedItem {
     /// The firm's reports are no longer published.
     CopiesStopped(FirmId),
 }
+
+const _: () = assert!(size_of::<(PartitionId, FeedItem)>() <= 80, "every event fills one slot");
 
 /// Wakes the feed thread. While that thread polls, which it does under load, a signal is one load.
 pub struct FeedSignal {
@@ -119,6 +121,8 @@ impl FeedSignal {
 /// The producing end of the queue, which all replicas of a node share.
 pub struct FeedQueue {
     producer: RefCell<Producer<(PartitionId, FeedItem)>>,
+    /// Empty between slices. The replicas share it, so it stays in the cache.
+    pub(crate) message_buffer: Cell<Vec<FeedMessage>>,
     /// At least the number of items since the last attempt to raise the signal.
     unsignaled_count: Cell<usize>,
     max_unsignaled_count: usize,
@@ -146,11 +150,20 @@ impl FeedQueue {
         };
         let queue = Self {
             producer: producer.into(),
+            message_buffer: Cell::default(),
             unsignaled_count: Cell::new(0),
             max_unsignaled_count: capacity / UNWATCHED_DIVISOR,
             signal: Arc::new(signal),
         };
         (queue, consumer)
+    }
+
+    /// Starts loading the next `count` slots into the cache, which is far smaller than the queue.
+    #[inline]
+    pub(crate) fn prefetch_slots(&self, count: usize) {
+        if let Ok(mut chunk) = self.producer.borrow_mut().write_chunk_uninit(count) {
+            chunk.as_mut_slices().0.iter().for_each(lotus_types::prefetch);
+        }
     }
 
     /// Appends `items`, which become visible together, unless `max_count` items would not fit.

@@ -105,7 +105,7 @@ impl Publisher {
             let firm = ledger.sessions.get_firm(routed.session);
             let number = self.copy_numbers.get_mut(&firm)?;
             *number += 1;
-            Some(FeedItem::DropCopy(firm, routed.to_drop_copy(*number)))
+            Some(FeedItem::DropCopy(firm, Box::new(routed.to_drop_copy(*number))))
         });
         partition.feed_queue.append_items(partition.id, max_count, copies)
     }
