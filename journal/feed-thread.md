@@ -72,6 +72,7 @@ for 2.5 s of computing (80 ms for each partition), 0.9 s of sending and 2.7 s in
 A wakeup costs 18 µs on this virtual machine, so the interval is the only large lever for a thread that has a reader.
 An attempt to reproduce the shortage by confining three feed threads to one CPU showed nothing, because the busy host had
 already made the log entries larger and fewer. The effect on the p99 was therefore not measured here.
+On 16 nodes the 350 snapshots now take about 6.3 s of CPU. Populating new heap pages is 2.3 s of that, which the count above had missed.
 
 In 20 s, `--slow-snapshots` raised a node's memory from 295 to 457 MB, and `--retransmission-loop` reached 281 MB. With these, and with
 440 connections for each node, no activation of a scheduler exceeded 1,156 reductions. The activation of 234 ms in
