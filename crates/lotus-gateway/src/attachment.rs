@@ -13,7 +13,6 @@ use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
-use lotus_options::PlantedBug;
 use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
 use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, RequestId, charge_reductions};
 use std::collections::VecDeque;
@@ -352,9 +351,7 @@ impl Member {
     ) {
         let Some(initial_number) = self.get_attachment(partition).initial_number else {
             // Only the reply to the attach shows whether they answer this connection's requests.
-            if !self.gateway.options.has_bug(PlantedBug::ResendBehindUnansweredAttach) {
-                self.get_attachment(partition).require_again();
-            }
+            self.get_attachment(partition).require_again();
             return;
         };
         let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;

@@ -7,7 +7,6 @@
 use crate::Gateway;
 use lotus_frames::Upstream;
 use lotus_ledger::{CheckpointReply, CheckpointRequest, Login, RegisterKind, StoredCheckpoint};
-use lotus_options::PlantedBug;
 use lotus_runtime::Time;
 use lotus_types::{PartitionId, SessionId};
 use smallvec::SmallVec;
@@ -56,12 +55,11 @@ impl Register {
         let stride = (partition_count / COPY_COUNT).max(1);
         let partitions =
             (first..partition_count).chain(0..first).step_by(stride.into()).take(COPY_COUNT.into());
-        let is_minority = gateway.options.has_bug(PlantedBug::CheckpointMinority);
         Self {
             session,
             login,
             kind,
-            quorum_size: if is_minority { 1 } else { partitions.clone().count() / 2 + 1 },
+            quorum_size: partitions.clone().count() / 2 + 1,
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
             revision: 0,
             pending_data: Some(Box::default()),

@@ -7,7 +7,6 @@ use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
 use lotus_ledger::packing::RecordFields;
-use lotus_options::PlantedBug;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
@@ -76,7 +75,7 @@ impl Member {
             true => arrival_time + options.cancel_deadline,
             false => order_deadline.min(expiry),
         };
-        if now >= deadline && !options.has_bug(PlantedBug::IgnoreDeadline) {
+        if now >= deadline {
             return self.decline(request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
         }
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
@@ -190,7 +189,6 @@ impl Member {
     /// Sends the cancels that were never sent, while the other requests wait for missing reports.
     /// Earlier held orders in a cancel's instruments are refused first, or it would miss them.
     pub fn forward_held_cancels(&mut self, partition: PartitionId, stream: Stream) {
-        let has_bug = self.gateway.options.has_bug(PlantedBug::CancelMissesHeldOrders);
         if !self.get_attachment(partition).has_held_cancel {
             return;
         } else if self.gateway.system.should_yield() {
@@ -206,7 +204,7 @@ impl Member {
                 symbols.insert(symbol);
                 selects_all |= symbol.get_wildcard_partition().is_some()
                     || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }));
-            } else if !action.is_status_request() && !has_bug {
+            } else if !action.is_status_request() {
                 entry.is_overtaken |= selects_all || symbols.contains(&symbol);
             }
         }
@@ -267,7 +265,6 @@ impl Member {
             let is_in_doubt = entry.sent.is_some_and(|(nonce, _)| Some(nonce) != open_nonce);
             let timeout = match entry.sent {
                 None => entry.deadline,
-                Some(_) if is_in_doubt && options.has_bug(PlantedBug::RefuseInDoubt) => now,
                 Some(_) if is_in_doubt || has_gap => now + FENCE_AFTER,
                 Some((_, send_time)) => {
                     let fence_time = send_time + FENCE_AFTER.max(options.order_deadline * 4);

@@ -298,7 +298,7 @@ impl SessionTable {
             false => record.has_format_1_epoch(command.login_token),
         };
         let is_current = is_session_current && gateway.epoch == command.gateway_epoch;
-        if !is_current && !gateway.is_admitted_by_bug(command.gateway_epoch, is_session_current) {
+        if !is_current {
             return None;
         }
         if command.request_id > record.highest_request_id {

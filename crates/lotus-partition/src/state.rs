@@ -13,7 +13,6 @@ use lotus_ledger::{
     ApplyError, AttachError, AttachReply, CheckpointReply, GatewayState, Ledger, Login, OutputSink,
     ReportClaim, RequestCommand, RoutedReport, SliceEnd,
 };
-use lotus_options::PlantedBug;
 use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
 use std::rc::Rc;
 use std::time::Duration;
@@ -92,14 +91,8 @@ impl PartitionState {
         let Self { ledger, pool, reports, meter, .. } = self;
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
-        let mut sink = LiveSink {
-            partition,
-            streams,
-            reports,
-            feed_messages: &mut messages,
-            meter,
-            trade_count: 0,
-        };
+        let mut sink =
+            LiveSink { streams, reports, feed_messages: &mut messages, meter, trade_count: 0 };
         let Partition { group, system, .. } = &**partition;
         let commit_index = group.get_commit_index();
         if commit_index > ledger.applied_index {
@@ -136,7 +129,6 @@ impl PartitionState {
 }
 
 struct LiveSink<'a> {
-    partition: &'a Partition,
     streams: &'a mut Streams,
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
@@ -201,12 +193,6 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
-        let is_skipped = self.partition.options.has_bug(PlantedBug::SkipMissedReports);
-        let has_bug = |bug| self.partition.options.has_bug(bug);
-        let state = state.add_bug_flag(
-            has_bug(PlantedBug::IgnoreGatewayEpoch),
-            has_bug(PlantedBug::IgnoreSessionEpoch),
-        );
-        self.streams.handle_fence(gateway, nonce, state, (!is_skipped).then_some(self.reports));
+        self.streams.handle_fence(gateway, nonce, state, Some(self.reports));
     }
 }

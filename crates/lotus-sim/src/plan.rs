@@ -340,8 +340,6 @@ fn generate_store_options(random: &mut Random) -> StoreOptions {
 }
 
 fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOptions {
-    // The options have one more field when planted bugs are compiled in.
-    #[allow(clippy::needless_update)]
     VenueOptions {
         order_deadline: settings.order_deadline,
         cancel_deadline: settings.cancel_deadline,

@@ -14,7 +14,6 @@ use lotus_fix::{
     MIN_ORDER_LIFETIME, Message, Output, split_frame,
 };
 use lotus_frames::DeclineReason;
-use lotus_options::PlantedBug;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
 use lotus_types::{PartitionId, Timestamp};
@@ -70,15 +69,7 @@ impl FixState {
                     Time(request.send_time) + get_order_lifetime(member),
                 ),
                 Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
-                Effect::Attach(partition) => {
-                    if let Self::Open(open) = self
-                        && member.gateway.options.has_bug(PlantedBug::RefuseResentEarly)
-                    {
-                        let last_number = open.1.get_report_numbers()[usize::from(partition.0)];
-                        open.1.handle_replay_complete(shared, partition, last_number);
-                    }
-                    member.require_attachment(partition);
-                }
+                Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
             }
         }

@@ -58,33 +58,25 @@ fn waits_for_an_operator_after_two_replicas_lose_unsynced_data() {
 }
 
 #[test]
-fn catches_a_planted_bug_in_a_run_that_ends_waiting_for_an_operator() {
-    let run = |planted_bug| {
-        let adjust_plan = |plan: &mut Plan| {
-            set_written_durability(plan);
-            plan.venue.planted_bug = planted_bug;
-        };
-        run_script(0, adjust_plan, |simulation, roles| {
-            wait_for_quiet_links(simulation)?;
-            // The order outlives its deadline in the socket of the paused leader.
-            send_action(simulation, create_order(1, Side::Buy, 10))?;
-            let pause = Fault::Pause { nodes: vec![roles.leader] };
-            simulation.start_fault(&pause);
-            send_action(simulation, create_order(2, Side::Buy, 10))?;
-            simulation.end_fault(&pause);
-            simulation.run_for(SECOND)?;
-            // A start syncs the log.
-            run_fault(simulation, &create_kill(&REPLICAS), ROUND_TRIP)?;
-            simulation.run_for(SECOND)?;
-            let fault = Fault::Stop { nodes: REPLICAS.into(), is_power_loss: true, damage: None };
-            run_fault(simulation, &fault, ROUND_TRIP)?;
-            assert!(simulation.check_majority_loss()?);
-            simulation.check_surviving_history()
-        })
-    };
-    assert_eq!(run(None), Vec::<String>::new());
-    let violations = run(Some(lotus_options::PlantedBug::IgnoreDeadline));
-    assert!(violations.iter().any(|text| text.contains("after its expiry")), "{violations:?}");
+fn sequences_no_late_order_in_a_run_that_ends_waiting_for_an_operator() {
+    let violations = run_script(0, set_written_durability, |simulation, roles| {
+        wait_for_quiet_links(simulation)?;
+        // The order outlives its deadline in the socket of the paused leader.
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        let pause = Fault::Pause { nodes: vec![roles.leader] };
+        simulation.start_fault(&pause);
+        send_action(simulation, create_order(2, Side::Buy, 10))?;
+        simulation.end_fault(&pause);
+        simulation.run_for(SECOND)?;
+        // A start syncs the log.
+        run_fault(simulation, &create_kill(&REPLICAS), ROUND_TRIP)?;
+        simulation.run_for(SECOND)?;
+        let fault = Fault::Stop { nodes: REPLICAS.into(), is_power_loss: true, damage: None };
+        run_fault(simulation, &fault, ROUND_TRIP)?;
+        assert!(simulation.check_majority_loss()?);
+        simulation.check_surviving_history()
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]

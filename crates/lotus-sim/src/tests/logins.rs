@@ -8,7 +8,7 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET, list_probe_symbols};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_options::{PlantedBug, VenueOptions};
+use lotus_options::VenueOptions;
 use lotus_protocol::{
     ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
 };
@@ -120,18 +120,10 @@ impl Connection {
     }
 }
 
-fn run_login_script(
-    seed: u64,
-    planted_bug: Option<PlantedBug>,
-    script: impl FnOnce(&mut Simulation) -> Verdict,
-) -> Vec<String> {
-    run_script_with_options(seed, planted_bug, |_| {}, script)
-}
-
 /// Runs `script` on nine matching nodes, each of which leads one partition, and two gateways.
 fn run_script_with_options(
     seed: u64,
-    planted_bug: Option<PlantedBug>,
+
     adjust_options: fn(&mut VenueOptions),
     script: impl FnOnce(&mut Simulation) -> Verdict,
 ) -> Vec<String> {
@@ -146,7 +138,6 @@ fn run_script_with_options(
         plan.replica.leader_return_delay = Duration::from_millis(100);
         plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);
-        plan.venue.planted_bug = planted_bug;
         adjust_options(&mut plan.venue);
     };
     run_script(seed, adjust_plan, |simulation, _| {
@@ -160,7 +151,11 @@ fn run_script_with_options(
 
 fn run_login_scenario(script: impl Fn(&mut Simulation) -> Verdict) {
     for seed in 0..4 {
-        assert_eq!(run_login_script(seed, None, &script), Vec::<String>::new(), "seed {seed}");
+        assert_eq!(
+            run_script_with_options(seed, |_| {}, &script),
+            Vec::<String>::new(),
+            "seed {seed}"
+        );
     }
 }
 
@@ -329,9 +324,7 @@ fn lose_an_attach(simulation: &mut Simulation, is_reply_lost: bool) -> Verdict {
 #[test]
 fn enters_a_first_order_once_when_its_attach_or_the_answer_is_lost() {
     run_login_scenario(|simulation| lose_an_attach(simulation, false));
-    assert_fails_only_with_bug(PlantedBug::ResendBehindUnansweredAttach, |simulation| {
-        lose_an_attach(simulation, true)
-    });
+    run_login_scenario(|simulation| lose_an_attach(simulation, true));
 }
 
 #[test]
@@ -387,28 +380,30 @@ fn cancel_during_a_replay(
     check_messages(&messages, &["Refused 2001", "ReplayComplete 2000 2000", "Report 2002"])
 }
 
+fn check_cancel_during_a_replay(seed: u64, cancel: Action, has_failover: bool) {
+    let extend_deadline = |venue: &mut VenueOptions| venue.order_deadline = Duration::from_secs(1);
+    let violations = run_script_with_options(seed, extend_deadline, |simulation| {
+        cancel_during_a_replay(simulation, cancel, has_failover)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 #[test]
 fn applies_a_cancel_during_a_replay_and_reports_it_afterwards() {
-    use ProtectionAction::{KillSwitch, MassCancel};
-    let cancels = [
-        Action::Cancel { order_id: OrderId(2001), side: Side::Sell },
-        Action::Protection(MassCancel { scope: CancelScope::Session, side: None }),
-        Action::Protection(KillSwitch { is_engaged: true }),
-    ];
-    let extend_deadline = |venue: &mut VenueOptions| venue.order_deadline = Duration::from_secs(1);
-    for (seed, cancel) in (0..).zip(cancels) {
-        let run = |bug| {
-            run_script_with_options(seed, bug, extend_deadline, |simulation| {
-                cancel_during_a_replay(simulation, cancel, seed == 1)
-            })
-        };
-        assert_eq!(run(None), Vec::<String>::new(), "{cancel:?}");
-        let violations = run(Some(PlantedBug::CancelMissesHeldOrders));
-        assert!(
-            violations.iter().any(|text| text.contains("the client received")),
-            "{violations:?}"
-        );
-    }
+    let cancel = Action::Cancel { order_id: OrderId(2001), side: Side::Sell };
+    check_cancel_during_a_replay(0, cancel, false);
+}
+
+#[test]
+fn applies_a_mass_cancel_during_a_replay_and_reports_it_afterwards() {
+    let action = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
+    check_cancel_during_a_replay(1, Action::Protection(action), true);
+}
+
+#[test]
+fn applies_a_kill_switch_during_a_replay_and_reports_it_afterwards() {
+    let action = ProtectionAction::KillSwitch { is_engaged: true };
+    check_cancel_during_a_replay(2, Action::Protection(action), false);
 }
 
 #[test]
@@ -469,7 +464,7 @@ fn resends_a_full_window_of_cancels_within_the_budget_of_each_activation() {
         (venue.firm_window, venue.mailbox_capacity, venue.commit_window) = (4096, 8192, 8192);
         venue.cancel_deadline = Duration::from_secs(2);
     };
-    let violations = run_script_with_options(0, None, raise_limits, |simulation| {
+    let violations = run_script_with_options(0, raise_limits, |simulation| {
         let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
         connection.receive_messages(simulation, ROUND_TRIP)?;
         let voters =
@@ -556,12 +551,6 @@ fn close_with_a_first_order_in_flight(simulation: &mut Simulation) -> Verdict {
         Connection::log_in(simulation, GATEWAYS[1], 2).receive_messages(simulation, ROUND_TRIP)?;
     simulation.end_fault(&cut);
     check_replay_ends(simulation, &messages)
-}
-
-fn assert_fails_only_with_bug(bug: PlantedBug, script: fn(&mut Simulation) -> Verdict) {
-    run_login_scenario(script);
-    let violations = run_login_script(0, Some(bug), script);
-    assert!(violations.iter().any(|text| text.contains("the client received")), "{violations:?}");
 }
 
 #[test]
