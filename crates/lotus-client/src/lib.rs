@@ -43,6 +43,7 @@
 //! # }
 //! ```
 
+mod attempts;
 mod blocking;
 mod book;
 mod fix;

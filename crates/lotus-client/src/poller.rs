@@ -2,6 +2,7 @@
 
 use crate::{
     Command, ConnectionId, ReconnectPriority, StateMachine,
+    attempts::AttemptWindow,
     gateways::get_abandonment_count,
     machine::convert_to_ns,
     socket::{BufferedSocket, ReadStatus},
@@ -75,6 +76,7 @@ pub struct Poller<M: StateMachine> {
     /// Timers that are due and would each start a TLS handshake or an idle machine's login.
     delayed_timers: BinaryHeap<Reverse<(ReconnectPriority, u64, usize)>>,
     next_idle_reconnect_time: u64,
+    attempts: AttemptWindow,
     abandonment_count: u64,
     /// The machines below this index have yet to be checked since `abandonment_count` changed.
     sweep_index: usize,
@@ -124,6 +126,7 @@ impl<M: StateMachine> Poller<M> {
             timers: BinaryHeap::new(),
             delayed_timers: BinaryHeap::new(),
             next_idle_reconnect_time: 0,
+            attempts: AttemptWindow::default(),
             abandonment_count: get_abandonment_count(),
             sweep_index: 0,
             closed_keys: Vec::new(),
@@ -261,6 +264,7 @@ impl<M: StateMachine> Poller<M> {
         }
         // Starting handshakes faster than they finish would expire their login timeouts.
         if !has_run_handshake
+            && !self.attempts.is_full(now)
             && let Some(&Reverse((priority, time, index))) = self.delayed_timers.peek()
             && (priority == ReconnectPriority::Busy || now >= self.next_idle_reconnect_time)
         {
@@ -298,9 +302,14 @@ impl<M: StateMachine> Poller<M> {
     }
 
     fn wait_for_sockets(&mut self, mut timeout: Duration) -> io::Result<()> {
+        let is_window_full =
+            !self.delayed_timers.is_empty() && self.attempts.is_full(self.get_time());
+        if is_window_full {
+            timeout = timeout.min(Duration::from_millis(1));
+        }
         if !self.readable_keys.is_empty()
             || !self.failed_attempts.is_empty()
-            || !self.delayed_timers.is_empty()
+            || !(self.delayed_timers.is_empty() || is_window_full)
             || !self.closed_keys.is_empty()
             || self.sweep_index > 0
         {
@@ -355,6 +364,9 @@ impl<M: StateMachine> Poller<M> {
         // Both flags keep a closed connection from being read or written until it is removed.
         connection.is_readable = is_readable || is_closed;
         connection.is_closing |= is_closed;
+        if is_closed || input_time.is_some() {
+            self.attempts.end_attempt(key);
+        }
         if is_closed {
             self.closed_keys.push(key);
             slot.connection_keys.retain(|&(other_id, _)| other_id != id);
@@ -388,6 +400,9 @@ impl<M: StateMachine> Poller<M> {
                     self.connection_count,
                 ) {
                     Ok(socket) => {
+                        if self.tls.is_enabled() {
+                            self.attempts.start_attempt(entry.key(), now);
+                        }
                         connection_keys.push((id, entry.key()));
                         entry.insert(Connection {
                             socket,
@@ -422,6 +437,7 @@ impl<M: StateMachine> Poller<M> {
             Command::Close(id) => {
                 if let Some(position) = connection_keys.iter().position(|entry| entry.0 == id) {
                     let (_, key) = connection_keys.swap_remove(position);
+                    self.attempts.end_attempt(key);
                     if self.connections.remove(key).is_readable {
                         self.readable_keys.retain(|&other_key| other_key != key);
                     }

@@ -279,3 +279,28 @@ fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway
 
     poll_until(&mut poller, SESSION_COUNT, gateways[1]);
 }
+
+#[test]
+fn reconnects_with_sixteen_unanswered_tls_connections_per_100_ms() {
+    let (listener, mut streams) = (TcpListener::bind("127.0.0.1:0").unwrap(), Vec::new());
+    listener.set_nonblocking(true).unwrap();
+    let ca_path = format!("{}/attempt-window-ca.pem", env!("CARGO_TARGET_TMPDIR"));
+    std::fs::write(&ca_path, lotus_tls::Authority::generate("test").unwrap().certificate).unwrap();
+    let mut poller = Poller::with_tls(&lotus_tls::TlsOptions::with_ca_file(ca_path)).unwrap();
+    let (_socket, closed_gateway) = bind_without_listening();
+    let start_time = poller.get_time();
+    for _ in 0..48 {
+        let options = create_options(&[closed_gateway, listener.local_addr().unwrap()]);
+        let options = SessionOptions { first_gateway_index: 0, ..options };
+        let index = poller.add(SessionState::new(options, None, start_time, WALL_TIME));
+        poller.get_mut(index).connect(start_time);
+    }
+
+    while streams.len() < 48 {
+        poller.poll(Duration::from_millis(1), |_, _, _| {}).unwrap();
+        streams.extend(listener.accept());
+        let elapsed = Duration::from_nanos(poller.get_time() - start_time);
+        let max_count = 16 * (1 + elapsed.as_millis() as usize / 100);
+        assert!(streams.len() <= max_count && elapsed < TIMEOUT, "{}, {elapsed:?}", streams.len());
+    }
+}
