@@ -7,6 +7,7 @@ import pytest
 
 from lotus_exchange import ConnectionOptions, Credentials, Session, Side, Voided, messages
 from lotus_exchange.codec import encode_message, take_message
+from lotus_exchange.gateways import GatewayDirectory
 
 
 class MockGateway:
@@ -97,3 +98,15 @@ async def test_loses_no_request_in_a_planned_move():
 
         assert await submit_request(sessions[1]) is messages.Invalid
         assert list(gateways[1].writers) == [0]
+
+
+def test_stays_at_a_refusing_gateway_once_most_have_refused_although_they_accept_logins():
+    directory = GatewayDirectory([f"127.0.0.1:{port}" for port in range(1, 6)])
+    decisions = []
+    for gateway in directory.configured_gateways:
+        for _ in range(8):
+            gateway.record_refusal(order_deadline=0)
+        decisions.append(directory.should_leave(gateway))
+        gateway.record_readiness()
+
+    assert decisions == [True, True, False, False, False]

@@ -10,6 +10,8 @@ _AVOIDANCE_SECONDS = 2.0
 _IDLE_LOGIN_INTERVAL = 0.002
 _MIN_REFUSAL_COUNT = 8
 _REFUSAL_DEADLINE_COUNT = 10
+_REFUSAL_INSTABILITY_SECONDS = 15.0
+_MIN_UNSTABLE_COUNT = 3
 
 
 class Silence(IntEnum):
@@ -35,12 +37,17 @@ class Gateway:
         self.silence = Silence.NONE
         self.input_count = 0
         self._failure_time = -float("inf")
+        self._unstable_until = -float("inf")
         self._refusal_count = 0
         self._first_refusal_time = 0.0
 
     def is_candidate(self) -> bool:
         """Returns whether sessions may leave another gateway for this one."""
         return self.is_listed and time.monotonic() > self._failure_time + _AVOIDANCE_SECONDS
+
+    def is_unstable(self) -> bool:
+        """Returns whether it has recently made sessions leave although it was running."""
+        return time.monotonic() < self._unstable_until
 
     def is_healthy(self) -> bool:
         """Returns whether there is no evidence against the gateway."""
@@ -53,6 +60,8 @@ class Gateway:
     def record_input(self) -> None:
         """Ends any silence."""
         self.input_count += 1
+        if self.silence >= Silence.SUSPECTED:
+            self._unstable_until = max(self._unstable_until, time.monotonic() + _AVOIDANCE_SECONDS)
         if self.silence:
             self.silence, self._failure_time = Silence.NONE, -float("inf")
 
@@ -78,8 +87,8 @@ class Gateway:
         self._refusal_count += 1
         if self._refusal_count >= _MIN_REFUSAL_COUNT:
             self.record_failure()
-            duration = now - self._first_refusal_time
-            self.is_refusing |= duration >= _REFUSAL_DEADLINE_COUNT * order_deadline
+            if now - self._first_refusal_time >= _REFUSAL_DEADLINE_COUNT * order_deadline:
+                self.is_refusing, self._unstable_until = True, now + _REFUSAL_INSTABILITY_SECONDS
 
 
 class GatewayDirectory:
@@ -104,9 +113,15 @@ class GatewayDirectory:
             gateway.is_listed = gateway.resolved_address in addresses
 
     def should_leave(self, gateway: Gateway) -> bool:
-        """Returns whether `gateway` has failed, and not together with all the others."""
+        """Returns whether `gateway` has failed, and not together with most of the others."""
         has_failed = gateway.silence >= Silence.SUSPECTED or gateway.is_refusing
-        return has_failed and any(other.is_candidate() for other in self.list_others(gateway))
+        if not has_failed:
+            return False
+        unstable_count = sum(other.is_unstable() for other in self._gateways)
+        is_venue_unstable = unstable_count >= max(_MIN_UNSTABLE_COUNT, len(self._gateways) // 2 + 1)
+        if is_venue_unstable and gateway.silence < Silence.ABANDONED:
+            return False
+        return any(other.is_candidate() for other in self.list_others(gateway))
 
     def list_others(self, gateway: Gateway) -> list[Gateway]:
         """Returns the other gateways in random order, so that moving sessions spread out."""

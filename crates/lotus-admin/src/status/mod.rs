@@ -213,6 +213,7 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
     disk_warning
         .into_iter()
         .chain(reference_warning)
+        .chain(status.membership.deadline_warning.map(|warning| warning.to_string()))
         .chain(files.list_warnings())
         .chain(retention_warning)
         .collect()

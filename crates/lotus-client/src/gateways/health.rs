@@ -14,6 +14,9 @@ const AVOIDANCE_NS: u64 = 2000 * MILLISECOND;
 /// [`REFUSAL_DEADLINE_COUNT`] order deadlines, which is longer than a partition's failover.
 const MIN_REFUSAL_COUNT: u32 = 8;
 const REFUSAL_DEADLINE_COUNT: u64 = 10;
+/// How long a gateway that only refused counts as unstable. Its sessions have left, so it gives no
+/// new evidence until they return.
+const REFUSAL_INSTABILITY_NS: u64 = 15_000 * MILLISECOND;
 
 static ABANDONMENT_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -47,6 +50,9 @@ struct Health {
     first_refusal_time: u64,
     is_refusing: bool,
     failure_time: Option<u64>,
+    /// Until when the gateway counts as unstable, because it made sessions leave although it was
+    /// running: it answered after a suspicion, or it only refused. A login does not erase this.
+    unstable_until: Option<u64>,
     /// The venue's list omits the gateway: it is draining or removed.
     is_unlisted: bool,
 }
@@ -104,6 +110,10 @@ impl Gateway {
         !self.read_evidence(|health| health.is_unlisted || health.has_recent_failure(now))
     }
 
+    pub(super) fn is_unstable(&self, now: u64) -> bool {
+        self.read_evidence(|health| health.unstable_until > Some(now))
+    }
+
     /// Returns `None` for a healthy gateway, and otherwise the time of its last failure.
     pub fn get_rank(&self, now: u64) -> Option<u64> {
         self.read_evidence(|health| {
@@ -119,6 +129,11 @@ impl Gateway {
     #[inline]
     pub fn record_input(&self, now: u64) {
         self.revise_evidence(|health| {
+            if health.silence.is_some_and(|(level, _)| level >= SilenceLevel::Suspected) {
+                health.unstable_until = health.unstable_until.max(Some(now + AVOIDANCE_NS));
+            } else if health.unstable_until <= Some(now) {
+                health.unstable_until = None;
+            }
             if health.silence.take().is_some() || !health.has_recent_failure(now) {
                 health.failure_time = None;
             }
@@ -134,7 +149,8 @@ impl Gateway {
     /// Records that the gateway has accepted a login or a probe.
     pub fn record_readiness(&self) {
         self.revise_evidence(|health| {
-            *health = Health { is_unlisted: health.is_unlisted, ..Health::default() };
+            let Health { is_unlisted, unstable_until, .. } = *health;
+            *health = Health { is_unlisted, unstable_until, ..Health::default() };
         });
     }
 
@@ -156,8 +172,11 @@ impl Gateway {
             health.refusal_count = health.refusal_count.saturating_add(1);
             if health.refusal_count >= MIN_REFUSAL_COUNT {
                 health.failure_time = Some(now);
-                health.is_refusing |= now.saturating_sub(health.first_refusal_time)
-                    >= REFUSAL_DEADLINE_COUNT * order_deadline_ns;
+                let duration_ns = now.saturating_sub(health.first_refusal_time);
+                if duration_ns >= REFUSAL_DEADLINE_COUNT * order_deadline_ns {
+                    health.is_refusing = true;
+                    health.unstable_until = Some(now + REFUSAL_INSTABILITY_NS);
+                }
             }
         });
     }
@@ -218,6 +237,7 @@ impl Gateway {
         let result = update(&mut health);
         let has_evidence = health.silence.is_some()
             || health.failure_time.is_some()
+            || health.unstable_until.is_some()
             || health.refusal_count > 0
             || health.is_refusing
             || health.is_unlisted;

@@ -8,6 +8,9 @@ use rand::Rng;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+/// Fewer unstable gateways than this can be a coincidence, even if they are the majority.
+const MIN_UNSTABLE_COUNT: usize = 3;
+
 /// The directories that this process's pollers use.
 static DIRECTORIES: Mutex<Vec<Weak<DirectoryState>>> = Mutex::new(Vec::new());
 
@@ -84,10 +87,16 @@ impl GatewayDirectory {
     }
 
     /// Returns whether a session gains by leaving `current`. It does not if every gateway is in
-    /// trouble, as when the client's network or the whole venue stalls.
+    /// trouble, as when the client's network or the whole venue stalls. If most of them have
+    /// recently been unstable, as when `order_deadline` is too short for the network, it leaves only
+    /// an abandoned gateway: logins would add to the cause.
     pub(crate) fn has_alternative(&self, current: &Gateway, now: u64) -> bool {
-        (lock_mutex(&self.0.listing).gateways.iter())
-            .any(|gateway| gateway.address != current.address && gateway.is_candidate(now))
+        let gateways = &lock_mutex(&self.0.listing).gateways;
+        let unstable_count = gateways.iter().filter(|gateway| gateway.is_unstable(now)).count();
+        (unstable_count < MIN_UNSTABLE_COUNT.max(gateways.len() / 2 + 1) || current.is_abandoned())
+            && gateways
+                .iter()
+                .any(|gateway| gateway.address != current.address && gateway.is_candidate(now))
     }
 
     /// Returns the gateway other than `current` with the lowest rank. Ties are broken at random, so
@@ -107,4 +116,32 @@ impl GatewayDirectory {
 /// Every state behind these locks is valid after any statement, so poisoning is ignored.
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offers_no_alternative_once_most_gateways_are_unstable_although_they_accept_logins() {
+        let refuse_orders = |gateway: &Gateway| (0..8).for_each(|_| gateway.record_refusal(0, 0));
+        let answer_late = |gateway: &Gateway| {
+            gateway.record_overdue(0);
+            gateway.record_suspicion();
+            gateway.record_input(0);
+        };
+        for cause_departure in [refuse_orders, answer_late] {
+            let addresses = [1, 2, 3, 4, 5].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+            let directory = GatewayDirectory::new(addresses.into());
+
+            let actual = addresses.map(|address| {
+                let gateway = directory.get_gateway(address);
+                cause_departure(&gateway);
+                gateway.record_readiness();
+                directory.has_alternative(&gateway, 0)
+            });
+
+            assert_eq!(actual, [true, true, false, false, false]);
+        }
+    }
 }

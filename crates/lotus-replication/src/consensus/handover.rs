@@ -201,7 +201,9 @@ impl Handover {
 
     /// Returns whether this leader should hand over to `peer` because of its own links.
     fn has_slower_links_than(&self, core: &Core, peer: &Peer) -> bool {
-        self.link_speed == LinkSpeed::Degraded && peer.is_fast(core.env.now)
+        self.link_speed == LinkSpeed::Degraded
+            && peer.view.link_speed == LinkSpeed::Fast
+            && peer.is_fast(core.env.now)
     }
 }
 

@@ -36,7 +36,7 @@ impl PeerView {
             LinkSpeed::Degraded => timeout + options.leader_return_delay,
             _ if self.is_late => timeout * 2,
             LinkSpeed::Slow => timeout / 16,
-            LinkSpeed::Fast => Duration::ZERO,
+            LinkSpeed::Fast | LinkSpeed::Marginal => Duration::ZERO,
         }
     }
 
@@ -122,7 +122,7 @@ impl Peer {
     }
 
     pub fn is_fast(&self, now: Time) -> bool {
-        !self.view.is_late && self.view.link_speed == LinkSpeed::Fast && now >= self.slow_until
+        !self.view.is_late && self.view.link_speed <= LinkSpeed::Marginal && now >= self.slow_until
     }
 
     pub fn record_failure(&mut self) {

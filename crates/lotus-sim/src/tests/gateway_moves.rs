@@ -3,7 +3,7 @@
 use super::administration::restart_nodes;
 use super::scenarios::create_kill;
 use crate::administration::{AdminAction, add_spare_node};
-use crate::fault::{Fault, list_two_way_links};
+use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, Service, get_address};
 use crate::plan::{NodePlan, Plan, list_probe_symbols};
@@ -143,6 +143,65 @@ fn misses_under_one_percent_of_one_second_when_one_of_sixteen_nodes_fails() {
 #[test]
 fn misses_under_three_percent_of_one_second_when_a_zone_fails() {
     check_faults(&Vec::from_iter((0..16).step_by(3)), true, 3.0);
+}
+
+/// Delays every link between nodes by a random time in `delays_us`, which changes every 50 ms.
+/// Returns how often a session changed its gateway.
+fn run_on_slow_network(
+    simulation: &mut Simulation,
+    delays_us: std::ops::Range<u64>,
+    duration: u64,
+) -> Result<usize, Vec<String>> {
+    let nodes = Vec::from_iter(0..simulation.nodes.len());
+    let list_gateways = |simulation: &Simulation| {
+        Vec::from_iter(
+            simulation.members[..SESSION_COUNT].iter().map(|member| member.get_gateway()),
+        )
+    };
+    let (mut random, mut move_count) = (Random::new(simulation.now), 0);
+    for _ in 0..duration / (50 * MILLISECOND) {
+        let faults = Vec::from_iter(nodes.iter().map(|&node| {
+            let delay_us = delays_us.start + random.draw_index(delays_us.clone().count()) as u64;
+            let others = Vec::from_iter(nodes.iter().copied().filter(|&other| other != node));
+            Fault::Delay { links: list_links(&[node], &others), delay: delay_us * MICROSECOND }
+        }));
+        let previous = list_gateways(simulation);
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        count_misses(simulation, 50 * MILLISECOND - MAX_LATENCY)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        let pairs = previous.into_iter().zip(list_gateways(simulation));
+        move_count += pairs.filter(|(previous, current)| previous != current).count();
+    }
+    Ok(move_count)
+}
+
+#[test]
+fn names_the_deadline_and_keeps_leaders_and_sessions_on_a_network_that_is_too_slow() {
+    let list_statuses = |simulation: &Simulation| {
+        Vec::from_iter(simulation.nodes.iter().map(|node| node.get_status().unwrap()))
+    };
+    let sum_terms = |simulation: &Simulation| -> u64 {
+        let partitions = list_statuses(simulation).into_iter().flat_map(|status| status.partitions);
+        partitions.map(|partition| partition.replica.term).sum()
+    };
+    let count_warnings = |simulation: &Simulation| {
+        let statuses = list_statuses(simulation).into_iter();
+        let warnings = statuses.filter_map(|status| status.membership.deadline_warning);
+        warnings.filter(|warning| warning.to_string().contains("order_deadline=5ms")).count()
+    };
+    run_gateways(13, combine_roles, |simulation| {
+        let term_sum = sum_terms(simulation);
+        // Round trips take a third of the deadline, then around half, and then more than all of it.
+        assert_eq!(run_on_slow_network(simulation, 800..900, SECOND)?, 0);
+        assert_eq!(run_on_slow_network(simulation, 700..2500, SECOND)?, 0);
+        run_on_slow_network(simulation, 5000..7000, SECOND)?;
+        assert_eq!(run_on_slow_network(simulation, 5000..7000, 3 * SECOND)?, 0);
+
+        assert_eq!((sum_terms(simulation), count_warnings(simulation)), (term_sum, 16));
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(count_warnings(simulation), 0);
+        Ok(())
+    });
 }
 
 #[test]

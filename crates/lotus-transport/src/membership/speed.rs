@@ -2,11 +2,12 @@
 //!
 //! A node judges itself by its fastest link to a matching node of another zone, of which there must
 //! be two, and states the result in its heartbeats. Leaderships and sessions leave a degraded node
-//! only for a fast one, so a network that is slow everywhere moves nothing.
+//! only for a fast one, so a network that is slow everywhere moves nothing. A fast node has
+//! a margin of a factor of two, so jitter near the limit moves nothing either.
 
 use crate::{NodeId, NodeState, Peers};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 /// Round trips that the node's own load does not explain degrade it after this many ticks and samples.
 const DELAYED_TICK_COUNT: u32 = 2;
@@ -15,17 +16,45 @@ const DELAYED_SAMPLE_COUNT: u32 = 6;
 const OVERLOADED_TICK_COUNT: u32 = 34;
 /// A degraded node stays so for this many ticks after the cause has ended.
 const HOLD_TICK_COUNT: u32 = 8;
+/// The estimate of the median round trip moves by this fraction of itself per tick.
+const MEDIAN_STEP_DIVISOR: u32 = 16;
+/// The operator is told after this many ticks without a margin.
+const WARNING_TICK_COUNT: u32 = 200;
+/// The order deadline to recommend, in median round trips (`journal/separate-machines.md`).
+const RECOMMENDED_ROUND_TRIP_COUNT: u32 = 20;
 
 /// How a node's round trips compare with the order deadline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkSpeed {
-    /// At least one link takes less than half of it.
+    /// At least one link takes less than half of it, and usually less than a quarter.
     #[default]
     Fast,
-    /// Every link has just taken longer.
+    /// The links usually take longer than that quarter. They are below the half, or no peer is fast.
+    /// The node keeps its share of the work, but takes none from a degraded node.
+    Marginal,
+    /// Every link has just taken longer than the half.
     Slow,
     /// That has lasted.
     Degraded,
+}
+
+/// An order deadline that leaves the node's links no margin. `Display` tells the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadlineWarning {
+    order_deadline: Duration,
+    round_trip: Duration,
+}
+
+impl fmt::Display for DeadlineWarning {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { order_deadline, round_trip } = *self;
+        let recommended_ms = (round_trip * RECOMMENDED_ROUND_TRIP_COUNT).as_micros().div_ceil(1000);
+        write!(
+            formatter,
+            "order_deadline={order_deadline:?} is too short for round trips of {round_trip:.1?} \
+             between nodes; unless that is a fault, set order_deadline={recommended_ms}ms or more"
+        )
+    }
 }
 
 /// Counts the consecutive slow ticks.
@@ -34,6 +63,9 @@ pub(super) struct SpeedEstimator {
     delayed_count: u32,
     overloaded_count: u32,
     hold_count: u32,
+    median_round_trip: Duration,
+    /// Rises with each tick without a margin and falls with each other one.
+    warning_count: u32,
 }
 
 impl SpeedEstimator {
@@ -50,13 +82,46 @@ impl SpeedEstimator {
                 && self.delayed_count.saturating_mul(link_count) >= DELAYED_SAMPLE_COUNT);
         self.hold_count =
             if is_degraded { HOLD_TICK_COUNT } else { self.hold_count.saturating_sub(1) };
+        if link_count > 0 {
+            self.update_median(round_trip, deadline);
+        }
+        let has_margin = self.median_round_trip <= deadline / 4;
+        self.update_warning(peers, has_margin);
         let speed = match self.hold_count {
+            _ if !has_margin && !peers.iterate_remote_nodes().any(|node| peers.is_fast(node)) => {
+                LinkSpeed::Marginal
+            }
             1.. => LinkSpeed::Degraded,
             0 if round_trip > deadline / 2 => LinkSpeed::Slow,
-            0 => LinkSpeed::Fast,
+            0 if has_margin => LinkSpeed::Fast,
+            0 => LinkSpeed::Marginal,
         };
         if peers.set_link_speed(peers.get_local_node(), speed) {
             peers.iterate_remote_nodes().for_each(|node| peers.send_heartbeat(node));
+        }
+    }
+
+    /// Moves the estimate one step towards `round_trip`. Values far below `deadline` do not matter.
+    fn update_median(&mut self, round_trip: Duration, deadline: Duration) {
+        let median = match self.median_round_trip {
+            Duration::ZERO => round_trip.min(deadline / 2),
+            median => median,
+        };
+        let step = median / MEDIAN_STEP_DIVISOR;
+        self.median_round_trip = round_trip.clamp(median - step, median + step).max(deadline / 16);
+    }
+
+    fn update_warning(&mut self, peers: &Peers, has_margin: bool) {
+        let change = if has_margin { -1 } else { 1 };
+        self.warning_count =
+            self.warning_count.saturating_add_signed(change).min(WARNING_TICK_COUNT);
+        let current = &mut peers.state.view.borrow_mut().deadline_warning;
+        let order_deadline = peers.state.detector.order_deadline;
+        let warning = DeadlineWarning { order_deadline, round_trip: self.median_round_trip };
+        if self.warning_count == 0 {
+            *current = None;
+        } else if self.warning_count == WARNING_TICK_COUNT && current.replace(warning).is_none() {
+            tracing::warn!("{warning}");
         }
     }
 }
@@ -77,12 +142,15 @@ impl Peers {
     pub fn has_faster_gateway(&self) -> bool {
         let is_faster = |node| {
             self.get_peer(node).borrow().is_gateway
-                && self.get_link_speed(node) == LinkSpeed::Fast
-                && !self.is_suspected(node)
+                && self.is_fast(node)
                 && self.get_placement().get_node_state(node) == NodeState::Active
         };
         self.get_link_speed(self.get_local_node()) == LinkSpeed::Degraded
             && self.iterate_remote_nodes().any(is_faster)
+    }
+
+    fn is_fast(&self, node: NodeId) -> bool {
+        self.get_link_speed(node) == LinkSpeed::Fast && !self.is_suspected(node)
     }
 
     /// Returns whether the speed has changed.

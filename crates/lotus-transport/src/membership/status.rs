@@ -1,5 +1,6 @@
 //! A serializable summary of the links, for operators.
 
+use super::speed::DeadlineWarning;
 use crate::{NodeId, Peers};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ pub struct MembershipStatus {
     pub is_isolated: bool,
     /// Whether its links are too slow for orders, while those of another gateway are not.
     pub is_slow: bool,
+    /// Present while the order deadline is too short for its links.
+    pub deadline_warning: Option<DeadlineWarning>,
     /// How many times a reachable peer became suspected.
     pub suspicion_count: u64,
     /// Why an inbound connection was last refused.
@@ -59,6 +62,7 @@ impl Peers {
             node: self.get_local_node(),
             incarnation: self.state.authenticator.borrow().get_identity().incarnation,
             is_slow: self.has_faster_gateway(),
+            deadline_warning: view.deadline_warning,
             is_isolated: self.is_isolated(),
             suspicion_count: view.suspicion_count,
             last_refusal: view.last_refusal.as_ref().map(ToString::to_string),

@@ -2,6 +2,7 @@
 
 use super::detector::PauseDetector;
 use super::probes::find_monitored_peers;
+use super::speed::DeadlineWarning;
 use crate::handshake::HandshakeError;
 use crate::transport::Peer;
 use crate::wire::Claims;
@@ -18,6 +19,7 @@ pub(crate) struct View {
     /// The nodes whose links are never idle.
     pub(super) monitored_peers: NodeSet,
     pub(super) late_peers: NodeSet,
+    pub(super) deadline_warning: Option<DeadlineWarning>,
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
     /// Indexed by group id.
@@ -35,6 +37,7 @@ impl View {
             last_refusal: None,
             monitored_peers: NodeSet::default(),
             late_peers: NodeSet::default(),
+            deadline_warning: None,
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,
             leaders: Vec::new(),
