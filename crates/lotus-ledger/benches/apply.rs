@@ -55,8 +55,8 @@ fn create_request(session: SessionId, instrument: InstrumentIndex, action: Actio
 }
 
 fn encode_entry(commands: impl IntoIterator<Item = Command>) -> Vec<u8> {
-    let mut data =
-        postcard::to_stdvec(&EntryHeader::Commands { timestamp: Timestamp(1 << 60) }).unwrap();
+    let mut data = Vec::new();
+    EntryHeader::Commands { timestamp: Timestamp(1 << 60) }.append_to(&mut data);
     commands.into_iter().for_each(|command| command.append_to(&mut data));
     data
 }

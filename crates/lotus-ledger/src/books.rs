@@ -2,7 +2,7 @@
 
 use crate::InstrumentIndex;
 use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
-use lotus_types::{Action, Instrument, Origin, RejectReason};
+use lotus_types::{Action, Instrument, Origin, RejectReason, Symbol};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// The books of one partition, by [`InstrumentIndex`].
@@ -30,14 +30,15 @@ pub trait Books {
         events: &mut Vec<Event>,
     ) -> Option<BookReply>;
 
-    /// Like [`send_command`](Self::send_command), for [`Book::start_action`].
+    /// Like [`send_command`](Self::send_command), for [`Book::start_action`]. It also returns the
+    /// book's symbol, which saves the caller a cache miss.
     fn send_action(
         &mut self,
         index: InstrumentIndex,
         origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
-    ) -> Option<Result<(), RejectReason>>;
+    ) -> Option<(Symbol, Result<(), RejectReason>)>;
 }
 
 /// Books that no process owns.
@@ -97,8 +98,9 @@ impl Books for PlainBooks {
         origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
-    ) -> Option<Result<(), RejectReason>> {
+    ) -> Option<(Symbol, Result<(), RejectReason>)> {
         let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
-        catch_unwind(AssertUnwindSafe(|| book.start_action(origin, action, events))).ok()
+        let result = catch_unwind(AssertUnwindSafe(|| book.start_action(origin, action, events)));
+        Some((book.get_instrument().symbol, result.ok()?))
     }
 }

@@ -1,8 +1,11 @@
 //! Applies log entries, all at once or with pauses between commands and inside long ones.
 
 use super::look_ahead::LookAhead;
-use super::{ApplyError, Books, Command, CommandPosition, EntryHeader, Ledger, OutputSink, Step};
-use crate::encoding::{Items, decode_sequence};
+use super::{
+    ApplyError, Books, Command, CommandPosition, EntryHeader, Ledger, OutputSink, RequestCommand,
+    Step,
+};
+use crate::encoding::{Item, Items};
 use lotus_types::charge_reductions;
 
 /// Where applying continues in the entry after `applied_index`.
@@ -13,15 +16,6 @@ pub(super) struct LogCursor {
     /// The next [`CommandPosition::offset`].
     offset: u32,
     look_ahead: LookAhead,
-}
-
-impl EntryHeader {
-    /// Returns the header of a non-empty entry, and its commands.
-    #[inline]
-    pub(super) fn split_entry(data: &[u8]) -> Option<(Self, &[u8])> {
-        let (header, commands) = decode_sequence::<Self, Command>(data).ok()?;
-        Some((header, &data[data.len() - commands.get_remaining_length()..]))
-    }
 }
 
 /// Why [`Ledger::apply_entries`] returned.
@@ -94,7 +88,7 @@ impl Ledger {
             if cursor.read_length == 0 && !data.is_empty() {
                 cursor.read_length = self.apply_header(data, &mut step)?;
             }
-            let mut commands = Items::new(&data[cursor.read_length..]);
+            let mut commands = &data[cursor.read_length..];
             while self.continuation.is_some() || cursor.read_length < data.len() {
                 if std::mem::replace(&mut has_progress, true) && should_yield() {
                     break 'slice match self.continuation {
@@ -110,7 +104,7 @@ impl Ledger {
                 let offset = (index, cursor.read_length);
                 cursor.look_ahead.prepare_command(offset, &get_entry, self, step.books);
                 self.apply_next_command(&mut commands, &mut step)?;
-                cursor.read_length = data.len() - commands.get_remaining_length();
+                cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
             }
             charge_reductions(1);
@@ -130,35 +124,50 @@ impl Ledger {
         data: &[u8],
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<usize, ApplyError> {
-        let (header, commands) =
-            EntryHeader::split_entry(data).ok_or(ApplyError::Malformed(step.position.index))?;
-        match header {
-            EntryHeader::Commands { timestamp } => {
-                self.log_time = self.log_time.max(timestamp);
-                step.timestamp = self.log_time;
-                if self.has_format_2_rules {
-                    self.event_accounts.advance_time(timestamp);
+        let (mut items, mut result) = (Items::new(data), Ok(()));
+        let decoding_result = items.visit_next(
+            #[inline(always)]
+            |header| match header {
+                EntryHeader::Commands { timestamp } => {
+                    self.log_time = self.log_time.max(timestamp);
+                    if self.has_format_2_rules {
+                        self.event_accounts.advance_time(timestamp);
+                    }
                 }
-            }
-            EntryHeader::Skip(position) => self.check_skipped(position)?,
-        }
-        Ok(data.len() - commands.len())
+                EntryHeader::Skip(position) => result = self.check_skipped(position),
+            },
+        );
+        decoding_result.or(Err(ApplyError::Malformed(step.position.index)))?;
+        step.timestamp = self.log_time;
+        result.map(|()| data.len() - items.get_remaining_length())
     }
 
     #[inline(always)]
     fn apply_next_command(
         &mut self,
-        commands: &mut Items<Command>,
+        commands: &mut &[u8],
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let mut result = Ok(());
-        let decoding_result = commands.visit_next(
-            #[inline(always)]
-            |command| match command {
-                Command::Request(request) => result = self.apply_request(&request, step),
-                command => result = self.apply_command(&command, step),
-            },
-        );
-        decoding_result.map_or(Err(ApplyError::Malformed(step.position.index)), |_| result)
+        let start = *commands;
+        let Some((mut request, tail)) = RequestCommand::take_fixed_fields(commands) else {
+            return self.apply_other_command(start, step).map(|rest| *commands = rest);
+        };
+        if let Some(tail) = tail {
+            tail.complete_command(&mut request)
+                .ok_or(ApplyError::Malformed(step.position.index))?;
+        }
+        self.apply_request(&request, step)
+    }
+
+    /// Applies the first of `commands`, which is no request record, and returns the others.
+    #[inline(never)]
+    fn apply_other_command<'a>(
+        &mut self,
+        mut commands: &'a [u8],
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<&'a [u8], ApplyError> {
+        let command = Command::take_from(&mut commands);
+        self.apply_command(&command.or(Err(ApplyError::Malformed(step.position.index)))?, step)?;
+        Ok(commands)
     }
 }

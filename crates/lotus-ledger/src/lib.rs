@@ -285,7 +285,9 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let RequestCommand { session, request_id, instrument, .. } = *command;
-        let symbol = self.get_symbol(instrument, step.position)?;
+        if instrument as usize >= self.instruments.len() {
+            return Err(ApplyError::Malformed(step.position.index));
+        }
         let origin = Origin { session, firm, timestamp: step.timestamp };
         let mut action = &command.action;
         if Preparation::is_required(action)
@@ -324,10 +326,11 @@ impl Ledger {
             result = Err(RejectReason::InvalidOptions);
         }
         self.events.clear();
-        if result.is_ok() {
-            result = (step.books.send_action(instrument, &origin, action, &mut self.events))
-                .ok_or(ApplyError::BookFailed(step.position))?;
-        }
+        let (symbol, result) = match result {
+            Ok(()) => (step.books.send_action(instrument, &origin, action, &mut self.events))
+                .ok_or(ApplyError::BookFailed(step.position))?,
+            Err(_) => (self.get_symbol(instrument, step.position)?, result),
+        };
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,
             session,

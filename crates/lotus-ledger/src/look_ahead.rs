@@ -3,13 +3,13 @@
 //! It also reads entries that are not committed yet, so even the only request of an entry finds its
 //! memory loaded. Such an entry may be replaced. Nothing here can change an outcome.
 
-use super::{Books, Command, EntryHeader, InstrumentIndex, Ledger};
-use crate::encoding::Item;
+use super::{Books, EntryHeader, InstrumentIndex, Ledger, RequestCommand};
+use crate::encoding::{Item, PACKED_TAG};
 use lotus_book::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
-use lotus_types::{Action, SessionId, prefetch};
+use lotus_types::{SessionId, prefetch};
 
-/// The number of bytes by which the loading of an entry leads its reading.
-const READ_AHEAD_LENGTH: usize = 512;
+/// About the bytes that one round reads.
+const ROUND_BYTE_COUNT: usize = 48 * PREFETCH_ROUND_LENGTH;
 
 /// An entry's index, and a number of bytes from its start.
 pub(super) type LogOffset = (u64, usize);
@@ -60,20 +60,25 @@ impl LookAhead {
         self.prefetcher.start_round(books.get_pool(), |maker| sessions.prefetch(maker));
         let (mut end, mut count) = (start.max(self.round_ends[PREFETCH_ROUND_COUNT - 1]), 0);
         'reading: while let Some(data) = get_entry(end.0)
-            && let Some(mut input) = find_commands(data, end.1)
+            && let Some(mut input) = data.get(end.1..)
+            && (end.1 > 0 || data.is_empty() || skip_header(&mut input))
         {
             while !input.is_empty() {
                 end.1 = data.len() - input.len();
                 if count == PREFETCH_ROUND_LENGTH {
+                    prefetch_start(input);
+                    (input.len() < ROUND_BYTE_COUNT)
+                        .then(|| get_entry(end.0 + 1).map(prefetch_start));
                     break 'reading;
                 }
                 // Reading continues behind any other command once that has been applied.
-                let Some((session, index, action)) = peek_request(&mut input) else {
+                let Some((request, _)) = RequestCommand::take_fixed_fields(&mut input) else {
                     break 'reading;
                 };
-                let Some(instrument) = instruments.get(index as usize) else { break 'reading };
-                input.get(READ_AHEAD_LENGTH).map(prefetch);
-                prefetch(&instrument.symbol.0[0]);
+                let RequestCommand { session, instrument: index, action, .. } = request;
+                if index as usize >= instruments.len() {
+                    break 'reading;
+                }
                 sessions.records.prefetch_shard(session);
                 books.prefetch_address(index);
                 self.prefetcher.add_action(books.get_pool(), index, session, &action);
@@ -90,18 +95,12 @@ impl LookAhead {
     }
 }
 
-/// Returns the commands of an entry that start at `offset` or later.
 #[inline(always)]
-fn find_commands(data: &[u8], offset: usize) -> Option<&[u8]> {
-    match offset == 0 && !data.is_empty() {
-        true => Some(EntryHeader::split_entry(data)?.1),
-        false => data.get(offset..),
-    }
+fn skip_header(input: &mut &[u8]) -> bool {
+    input.starts_with(&[PACKED_TAG]) && EntryHeader::take_packed(input).is_some()
 }
 
 #[inline(always)]
-fn peek_request(input: &mut &[u8]) -> Option<(SessionId, InstrumentIndex, Action)> {
-    input.first().filter(|tag| !tag.is_ascii())?;
-    let Command::Request(request) = Command::take_packed(input)? else { return None };
-    Some((request.session, request.instrument, request.action))
+fn prefetch_start(bytes: &[u8]) {
+    bytes[..bytes.len().min(ROUND_BYTE_COUNT)].chunks(64).for_each(|line| prefetch(&line[0]));
 }

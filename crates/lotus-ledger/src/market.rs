@@ -274,7 +274,7 @@ impl Ledger {
 
     /// Moves an instrument to the market phase ahead of its turn, unless that takes an uncross.
     /// Every request calls this first, so no order trades after continuous trading has ended.
-    #[inline]
+    #[inline(always)]
     pub(super) fn follow_market_phase(
         &mut self,
         instrument: InstrumentIndex,

@@ -10,7 +10,7 @@
 //! | 2 × 4 or 8 | Request id and order id |
 //! | 4, 4 | Price and quantity, for a new order or a replace |
 //! | 4 or 8 | New order id, for a replace |
-//! | any | An optional `Tail`, in `postcard` |
+//! | 4, any | Optionally the length of a `Tail`, and that in `postcard` |
 //!
 //! Any bytes after the first are a valid fixed part, so the leader need not decode them.
 
@@ -65,17 +65,41 @@ fn get_fixed_length(flags: u8) -> usize {
     LENGTHS[usize::from(flags & 15)].into()
 }
 
+/// Returns the fixed part and the tail of the record at the start of `input`, and advances `input`.
 #[inline(always)]
-fn take_fixed_part<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+fn take_parts<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<EncodedTail<'a>>)> {
     let flags = *input.first().filter(|&flags| flags & TAG_MASK == RECORD_BIT)?;
-    input.split_off(..get_fixed_length(flags))
+    let fixed_part = input.split_off(..get_fixed_length(flags))?;
+    if flags & TAIL_FLAG == 0 {
+        return Some((fixed_part, None));
+    }
+    let length = read_integer::<4>(input.split_off(..4)?, 0)? as usize;
+    Some((fixed_part, Some(EncodedTail { bytes: input.split_off(..length)?, flags })))
 }
 
-/// Returns the tail of a record whose first byte is `flags`, and the bytes that follow it.
-#[inline(never)]
-fn split_tail(input: &[u8], flags: u8) -> Option<(Tail, &[u8])> {
-    let (tail, rest) = postcard::take_from_bytes::<Tail>(input).ok()?;
-    (tail.0.is_some() == (flags & KIND_MASK == OTHER_KIND)).then_some((tail, rest))
+/// The bytes of a `Tail`, and the first byte of its record.
+#[derive(Clone, Copy)]
+pub(crate) struct EncodedTail<'a> {
+    bytes: &'a [u8],
+    flags: u8,
+}
+
+impl EncodedTail<'_> {
+    #[inline(never)]
+    fn decode(self) -> Option<Tail> {
+        let (tail, rest) = postcard::take_from_bytes::<Tail>(self.bytes).ok()?;
+        let needs_action = self.flags & KIND_MASK == OTHER_KIND;
+        (rest.is_empty() && tail.0.is_some() == needs_action).then_some(tail)
+    }
+
+    /// Adds the tail to `command`, which has the fields of the fixed part.
+    #[inline(never)]
+    pub fn complete_command(self, command: &mut RequestCommand) -> Option<()> {
+        let action;
+        (action, command.previous_order_ids, command.label) = self.decode()?;
+        command.action = action.unwrap_or(command.action);
+        Some(())
+    }
 }
 
 #[inline(always)]
@@ -93,9 +117,8 @@ impl<'a> RequestRecord<'a> {
     #[inline(always)]
     pub fn take_from(input: &mut &'a [u8]) -> Option<Self> {
         let bytes = *input;
-        let flags = take_fixed_part(input).map(|_| bytes[0])?;
-        if flags & TAIL_FLAG != 0 {
-            *input = split_tail(input, flags)?.1;
+        if let (_, Some(tail)) = take_parts(input)? {
+            tail.decode()?;
         }
         Some(Self(&bytes[..bytes.len() - input.len()]))
     }
@@ -242,7 +265,11 @@ impl RecordFields<'_> {
         output.truncate(start + get_fixed_length(flags));
         if has_tail {
             let action = (kind == OTHER_KIND).then_some(self.action);
+            let start = output.len();
+            output.extend_from_slice(&[0; 4]);
             append_encoded(output, &(action, self.previous_order_ids, self.label));
+            let (length, tail) = output[start..].split_at_mut(4);
+            length.copy_from_slice(&(tail.len() as u32).to_le_bytes());
         }
     }
 }
@@ -250,13 +277,26 @@ impl RecordFields<'_> {
 impl RequestCommand {
     #[inline(always)]
     fn take_record(input: &mut &[u8]) -> Option<Self> {
-        let (header, body) = take_fixed_part(input)?.split_first_chunk::<HEADER_LENGTH>()?;
+        let (mut command, tail) = Self::take_fixed_fields(input)?;
+        if let Some(tail) = tail {
+            tail.complete_command(&mut command)?;
+        }
+        Some(command)
+    }
+
+    /// Advances `input` over the record at its start, and decodes all but the tail.
+    #[inline(always)]
+    pub(crate) fn take_fixed_fields<'a>(
+        input: &mut &'a [u8],
+    ) -> Option<(Self, Option<EncodedTail<'a>>)> {
+        let (fixed_part, tail) = take_parts(input)?;
+        let (header, body) = fixed_part.split_first_chunk::<HEADER_LENGTH>()?;
         let [flags, terms, ..] = *header;
         let (request_id, action) = match flags & WIDE_IDS_FLAG {
             0 => read_body::<4>(body, flags, terms)?,
             _ => read_body::<8>(body, flags, terms)?,
         };
-        let mut command = Self {
+        let command = Self {
             instrument: read_integer::<2>(header, 2)? as u32,
             gateway_epoch: read_integer::<4>(header, 4)? as u32,
             session: SessionId(read_integer::<4>(header, 8)? as u32),
@@ -266,13 +306,7 @@ impl RequestCommand {
             previous_order_ids: Box::default(),
             label: None,
         };
-        if flags & TAIL_FLAG != 0 {
-            let other_action;
-            ((other_action, command.previous_order_ids, command.label), *input) =
-                split_tail(input, flags)?;
-            command.action = other_action.unwrap_or(action);
-        }
-        Some(command)
+        Some((command, tail))
     }
 }
 

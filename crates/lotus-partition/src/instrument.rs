@@ -12,7 +12,7 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions, Restart, Supervisor,
 };
-use lotus_types::{Action, Instrument, Origin, RejectReason, charge_reductions};
+use lotus_types::{Action, Instrument, Origin, RejectReason, Symbol, charge_reductions};
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
@@ -45,8 +45,9 @@ impl InstrumentOwner {
         action: &Action,
         pool: &mut OrderPool,
         events: &mut Vec<Event>,
-    ) -> Option<Result<(), RejectReason>> {
-        Some(Book::open(self.book.as_mut()?, pool).start_action(origin, action, events))
+    ) -> Option<(Symbol, Result<(), RejectReason>)> {
+        let head = self.book.as_mut()?;
+        Some((head.get_symbol(), Book::open(head, pool).start_action(origin, action, events)))
     }
 
     fn handle_install(&mut self, book: BookHead, context: &mut Context<Self>) {
@@ -214,7 +215,7 @@ impl Books for OwnedBooks<'_> {
         origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
-    ) -> Option<Result<(), RejectReason>> {
+    ) -> Option<(Symbol, Result<(), RejectReason>)> {
         let owner = self.partition.owners.get(index);
         owner.call(|owner, _| owner.handle_action(origin, action, self.pool, events)).ok()?
     }

@@ -6,7 +6,8 @@ use crate::encoding::Item;
 
 /// Returns crossing orders, cancels, and sometimes a command that is no request.
 fn generate_entry(seed: u64, instrument_count: u32) -> Vec<u8> {
-    let mut data = encode_entry(Timestamp(seed), []);
+    let mut data = Vec::new();
+    EntryHeader::Commands { timestamp: Timestamp(seed) }.append_to(&mut data);
     for number in (0..seed * 7 % 23).map(|position| (seed * 23 + position) * 7919) {
         let side = if number % 11 < 5 { Side::Buy } else { Side::Sell };
         let action = match number % 5 {
