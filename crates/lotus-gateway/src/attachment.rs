@@ -62,6 +62,8 @@ pub(super) struct Attachment {
     pub settled_nonce: Option<u64>,
     /// In order of request id.
     pub in_flight: VecDeque<InFlight>,
+    /// The entries of `in_flight` that have their outcome. The first entry is never one of them.
+    pub answered_count: u8,
 }
 
 impl Attachment {

@@ -22,6 +22,10 @@ const FENCE_AFTER: Duration = Duration::from_millis(500);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// Emptied request queues that a gateway keeps for reuse.
 const MAX_SPARE_QUEUE_COUNT: usize = 1024;
+/// A larger queue is freed. A flooding session would otherwise enlarge every spare one in turn.
+const MAX_SPARE_QUEUE_CAPACITY: usize = 256;
+/// An answered request further than this from both ends of its queue is removed with a batch of others.
+const MAX_SHIFT_COUNT: usize = 32;
 
 /// Examining this many requests in flight costs one reduction.
 const REQUESTS_PER_REDUCTION: usize = 8;
@@ -47,7 +51,35 @@ pub(super) struct InFlight {
     is_pending_sent: bool,
     /// Whether it is held, and a later cancel that is about to be sent may select it.
     is_overtaken: bool,
-    permit: Permit,
+    /// `None` once it has its outcome.
+    permit: Option<Permit>,
+}
+
+impl Attachment {
+    /// Ends the request at `index`, and returns its permit and its `sent`.
+    #[inline(never)]
+    fn remove_out_of_order(&mut self, index: usize) -> Option<(Permit, (u64, Time))> {
+        let removed = self.in_flight[index].permit.take().zip(self.in_flight[index].sent);
+        if index.min(self.in_flight.len() - index) <= MAX_SHIFT_COUNT {
+            self.in_flight.remove(index);
+        } else {
+            self.answered_count += 1;
+        }
+        while self.in_flight.pop_front_if(|entry| entry.permit.is_none()).is_some() {
+            self.answered_count -= 1;
+        }
+        if self.answered_count == u8::MAX {
+            self.remove_answered_requests();
+        }
+        removed
+    }
+
+    fn remove_answered_requests(&mut self) {
+        if std::mem::take(&mut self.answered_count) > 0 {
+            charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
+            self.in_flight.retain(|entry| entry.permit.is_some());
+        }
+    }
 }
 
 impl Member {
@@ -110,7 +142,7 @@ impl Member {
             sent,
             is_pending_sent: false,
             is_overtaken: false,
-            permit,
+            permit: Some(permit),
         });
         if let Some(stream) = stream {
             self.forward_request(partition, stream, request, deadline);
@@ -194,6 +226,7 @@ impl Member {
         } else if self.gateway.system.should_yield() {
             return self.request_timer(self.get_time());
         }
+        self.get_attachment(partition).remove_answered_requests();
         let Attachment { in_flight, first_held_id, .. } = self.get_attachment(partition);
         let start = in_flight.partition_point(|entry| entry.request.request_id < *first_held_id);
         let (mut symbols, mut selects_all) = (BTreeSet::new(), false);
@@ -306,6 +339,7 @@ impl Member {
         start: usize,
         mut decide: impl FnMut(&mut Self, &mut InFlight) -> Option<DeclineReason>,
     ) -> bool {
+        self.get_attachment(partition).remove_answered_requests();
         let mut in_flight = std::mem::take(&mut self.get_attachment(partition).in_flight);
         let initial_request_id = self.get_attachment(partition).initial_request_id;
         let (mut index, mut retained_count) = (start, start);
@@ -384,18 +418,21 @@ impl Member {
             return oldest.sent.map(|_| 0);
         }
         let index = in_flight.binary_search_by_key(&request_id, |entry| entry.request.request_id);
-        index.ok().filter(|&index| in_flight[index].sent.is_some())
+        index
+            .ok()
+            .filter(|&index| in_flight[index].sent.is_some() && in_flight[index].permit.is_some())
     }
 
     #[inline(always)]
     fn remove_request(&mut self, partition: PartitionId, index: usize) {
-        let in_flight = &mut self.get_attachment(partition).in_flight;
-        let take_permit = |entry: InFlight| entry.sent.map(|(_, time)| (entry.permit, time));
-        let removed = match index {
-            0 => in_flight.pop_front().and_then(take_permit),
-            _ => in_flight.remove(index).and_then(take_permit),
+        let attachment = self.get_attachment(partition);
+        let removed = match (index, attachment.answered_count) {
+            (0, 0) => {
+                attachment.in_flight.pop_front().and_then(|entry| entry.permit.zip(entry.sent))
+            }
+            _ => attachment.remove_out_of_order(index),
         };
-        if let Some((permit, send_time)) = removed {
+        if let Some((permit, (_, send_time))) = removed {
             permit.release(send_time, self.get_time());
         }
         self.recycle_queue(partition);
@@ -409,7 +446,9 @@ impl Member {
             in_flight.clear();
             let (queue, mut spare_queues) =
                 (std::mem::take(in_flight), self.gateway.spare_queues.borrow_mut());
-            if spare_queues.len() < MAX_SPARE_QUEUE_COUNT {
+            if spare_queues.len() < MAX_SPARE_QUEUE_COUNT
+                && queue.capacity() <= MAX_SPARE_QUEUE_CAPACITY
+            {
                 spare_queues.push(queue);
             }
         }
@@ -440,5 +479,38 @@ impl Member {
             reason,
             retry_after_us,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::window::FirmWindows;
+
+    #[test]
+    fn removes_answered_requests_from_the_middle_in_batches_and_from_the_front_at_once() {
+        let (windows, mut attachment) =
+            (FirmWindows::new(1, &Default::default()), Attachment::default());
+        let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+        attachment.in_flight.extend((0..1000).map(|id| InFlight {
+            request: Request { request_id: RequestId(id), symbol: "A".parse().unwrap(), action },
+            arrival_time: Time::ZERO,
+            deadline: Time::MAX,
+            sent: Some((id, Time::ZERO)),
+            is_pending_sent: false,
+            is_overtaken: false,
+            permit: windows.try_acquire(PartitionId(0), &action, None, Time::ZERO),
+        }));
+
+        let actual = [100..400, 0..100, 400..1000].map(|ids| {
+            for id in ids {
+                let index =
+                    attachment.in_flight.partition_point(|entry| entry.request.request_id.0 < id);
+                assert_eq!(attachment.remove_out_of_order(index).unwrap().1, (id, Time::ZERO));
+            }
+            (attachment.in_flight.len(), attachment.answered_count)
+        });
+
+        assert_eq!(actual, [(745, 45), (600, 0), (0, 0)]);
     }
 }
