@@ -59,5 +59,5 @@ latencies to mean anything, with `order_deadline` and `failure_timeout` at 500 m
 
 ## What remains
 
-One command still runs to its end, and commands that were sequenced before the charge are applied too. Their total is
-bounded by the resting orders, not by the allowance. The constants come from the arithmetic above, not from a search.
+One command still runs to its end. The accounts of events later [moved into the ledger](pipelined-sweeps.md), so that a debt also stops
+the commands behind it. The constants come from the arithmetic above, not from a search.
