@@ -38,7 +38,9 @@ use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Entry, Error, GroupId, HardState, Identity, LogPosition, Result};
+use crate::{
+    ClusterId, Configuration, Entry, Error, GroupId, HardState, Identity, LogPosition, Result,
+};
 
 /// The version of all formats in this module. Files of every earlier version are read too.
 pub const FORMAT_VERSION: u16 = 2;
@@ -338,6 +340,44 @@ pub struct Record<'a> {
     pub hard_state: Option<HardState>,
     /// Consecutive entries, which supersede those from the first one's index on.
     pub entries: Cow<'a, [Entry]>,
+}
+
+/// Appends the encoding of a [`Record`] with these fields, without collecting its `entries`.
+pub fn encode_record<'a>(
+    group: GroupId,
+    kind: RecordKind,
+    hard_state: Option<HardState>,
+    entries: impl ExactSizeIterator<Item = &'a Entry>,
+    output: &mut Vec<u8>,
+) {
+    let count = entries.len() as u64;
+    match (kind, hard_state) {
+        (RecordKind::Append, Some(HardState { term, vote, commit })) => {
+            append_varints(&[group.0.into(), 0, 1, term, vote, commit, count], output)
+        }
+        _ => encode_value(&(group, kind, hard_state, count), output),
+    }
+    for entry @ Entry { index, term, configuration, data } in entries {
+        let Configuration { voters, nonvoters, forced_range } = *configuration;
+        if let (Ok(voters), 0) = (u64::try_from(voters), nonvoters) {
+            append_varints(&[*index, *term, voters, 0, forced_range.0, data.len() as u64], output);
+            output.extend_from_slice(data);
+        } else {
+            encode_value(entry, output);
+        }
+    }
+}
+
+/// Equals `encode_value` for each of `values`. One copy of the loop saves cache misses.
+#[inline(never)]
+fn append_varints(values: &[u64], output: &mut Vec<u8>) {
+    for mut value in values.iter().copied() {
+        while value >= 0x80 {
+            output.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        output.push(value as u8);
+    }
 }
 
 /// Appends the encoding of `value` to `output`.

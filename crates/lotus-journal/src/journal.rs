@@ -114,13 +114,13 @@ impl Journal {
     /// # Panics
     /// If `entries` starts at or before the base of the group's last checkpoint, or leaves a gap.
     /// After extending the archive from another source than this log, append a checkpoint first.
-    pub fn append(
+    pub fn append<'a>(
         &self,
         group: GroupId,
         hard_state: Option<HardState>,
-        entries: &[Entry],
+        entries: impl IntoIterator<Item = &'a Entry, IntoIter: ExactSizeIterator + Clone>,
     ) -> Ticket {
-        self.add_record(group, |writer| writer.append(group, hard_state, entries))
+        self.add_record(group, |writer| writer.append(group, hard_state, entries.into_iter()))
     }
 
     /// Atomically replaces all earlier records of `group`. The archive must hold `base`, and

@@ -57,7 +57,7 @@ pub struct Configuration {
 /// stores only that index, and so has empty ranges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct ForcedRange(u64);
+pub struct ForcedRange(pub(crate) u64);
 
 impl ForcedRange {
     /// The other 19 bits count 64 MiB of uncommitted entries that take 128 bytes of memory each.
@@ -186,10 +186,11 @@ pub enum Durability {
 }
 
 /// Asserts that the indexes of `entries` are consecutive and positive.
-pub(crate) fn assert_consecutive(entries: &[Entry]) {
-    let Some(first) = entries.first() else { return };
+pub(crate) fn assert_consecutive<'a>(entries: impl IntoIterator<Item = &'a Entry>) {
+    let mut entries = entries.into_iter();
+    let Some(first) = entries.next() else { return };
     assert!(first.index > 0, "entry index is 0");
-    for (entry, expected_index) in entries.iter().zip(first.index..) {
+    for (entry, expected_index) in entries.zip(first.index + 1..) {
         assert_eq!(entry.index, expected_index, "entry indexes are not consecutive");
     }
 }

@@ -87,7 +87,8 @@ impl CheckpointSchedule {
     }
 
     pub fn is_due(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|state| state.is_due)
+        self.turns.len() < self.groups.len()
+            && self.groups.get(&group).is_some_and(|state| state.is_due)
     }
 
     fn get_group(&mut self, group: GroupId) -> &mut GroupState {

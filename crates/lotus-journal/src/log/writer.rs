@@ -6,7 +6,6 @@
 //! - A segment is recycled only when a *synced* frame states a replay position beyond it.
 //! - Each group's entries are consecutive from its last checkpoint.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -16,9 +15,7 @@ use super::checkpoints::CheckpointSchedule;
 use super::manifest::Manifest;
 use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
-use crate::format::{
-    FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, Record, RecordKind, encode_value,
-};
+use crate::format::{FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, RecordKind, encode_record};
 use crate::open_file::OpenFile;
 use crate::types::assert_consecutive;
 use crate::{
@@ -130,9 +127,14 @@ impl LogWriter {
     }
 
     /// Panics on invalid arguments before it changes anything, so the caller's crash is contained.
-    pub fn append(&mut self, group: GroupId, hard_state: Option<HardState>, entries: &[Entry]) {
-        assert_consecutive(entries);
-        if let Some(first) = entries.first() {
+    pub fn append<'a>(
+        &mut self,
+        group: GroupId,
+        hard_state: Option<HardState>,
+        entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
+    ) {
+        assert_consecutive(entries.clone());
+        if let Some(first) = entries.clone().next() {
             let indexes = self.append_indexes.entry(group).or_insert(1..2);
             assert!(
                 indexes.contains(&first.index),
@@ -144,10 +146,7 @@ impl LogWriter {
         let is_first = self.schedule.add_record(group, self.get_last_ticket().0);
         let kind = if is_first { RecordKind::FirstAppend } else { RecordKind::Append };
         let old_length = self.queue.len();
-        encode_value(
-            &Record { group, kind, hard_state, entries: Cow::Borrowed(entries) },
-            &mut self.queue,
-        );
+        encode_record(group, kind, hard_state, entries, &mut self.queue);
         self.queued_append_bytes += self.queue.len() - old_length;
     }
 
@@ -166,10 +165,7 @@ impl LogWriter {
         self.append_indexes.insert(group, first_index..first_index + entries.len() as u64 + 1);
         let start_position = self.get_last_ticket().0;
         let (kind, hard_state) = (RecordKind::Checkpoint(base), Some(hard_state));
-        encode_value(
-            &Record { group, kind, hard_state, entries: Cow::Borrowed(entries) },
-            &mut self.queue,
-        );
+        encode_record(group, kind, hard_state, entries.iter(), &mut self.queue);
         self.schedule.add_checkpoint(group, start_position..self.get_last_ticket().0);
     }
 

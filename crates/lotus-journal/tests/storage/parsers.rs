@@ -131,3 +131,33 @@ fn reports_damage_for_a_manifest_with_impossible_generations() {
         assert!(open(&disk).unwrap().get_group(GROUP).is_damaged);
     }
 }
+
+#[test]
+fn encodes_borrowed_entries_as_the_record_that_holds_them() {
+    use lotus_journal::format::{Record, RecordKind, encode_record, encode_value};
+    use lotus_journal::{Configuration, Entry, ForcedRange, GroupId, HardState, LogPosition};
+
+    let kinds = [
+        RecordKind::Append,
+        RecordKind::FirstAppend,
+        RecordKind::Checkpoint(LogPosition { term: 3, index: 300 }),
+    ];
+    for (shift, kind) in (0..128).flat_map(|shift| kinds.map(|kind| (shift, kind))) {
+        let (group, value) = (GroupId(u16::MAX >> (shift % 16)), 1 << (shift % 64));
+        let hard_state =
+            (shift % 5 > 0).then_some(HardState { term: value, vote: !value, commit: value - 1 });
+        let configuration = Configuration {
+            voters: 1 << shift,
+            nonvoters: u128::from(shift % 7 == 0),
+            forced_range: ForcedRange::new(1, value >> 20),
+        };
+        let entry =
+            Entry { index: value, term: value - 1, configuration, data: vec![7; 3 * shift].into() };
+        let entries = vec![entry; shift % 3];
+
+        let (mut actual, mut expected) = (Vec::new(), Vec::new());
+        encode_record(group, kind, hard_state, entries.iter(), &mut actual);
+        encode_value(&Record { group, kind, hard_state, entries: entries.into() }, &mut expected);
+        assert_eq!(actual, expected, "shift {shift}, {kind:?}");
+    }
+}
