@@ -16,7 +16,7 @@ The simulator sees only loops that charge reductions, and the list of long loops
 
 ## Found by reading
 
-- An uncross's check of the offers' notional limits charged nothing for the offers.
+- A wrong guess: an uncross's check of offers seemed to charge nothing. Its new test passed without the fix, because the book's iterator charges.
 - A FIX session answered up to 8,192 requests in doubt at once, and a resend had no limit in bytes.
 - A cancel's chain of up to 1,024 earlier ids, and the labels of FIX orders, charged nothing.
 - An attach freed all exempt orders of its session, and one batch of reference data could revoke tens of thousands of sessions.
@@ -27,6 +27,7 @@ A temporary build read the thread's CPU clock around each activation, in `lotus 
 
 - A repeated kill switch added an expiry to the sequencer's barriers each time. Growing that queue took activations of 26 and 49 ms.
 - Beside a flood of cancels a node grew by 8 MB a second, to 730 and 800 MB. The gateway recycled request queues of any capacity. Runs of 6 s had not shown it.
+  After 25 s the largest node now has about 285 MB instead of 525.
 - Each refusal that overtook earlier requests shifted the session's queue.
 
 Isolated activations of 4 to 12 ms remain, in any process and with any count of reductions. Where they were traced, they were the first

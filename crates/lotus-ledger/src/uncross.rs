@@ -141,7 +141,6 @@ impl Ledger {
             let mut offers =
                 book.iterate_orders_from(start).take_while(|offer| offer.price < price).fuse();
             let found = (offers.by_ref().take(OFFERS_PER_STEP))
-                .inspect(|_| lotus_types::charge_reductions(1))
                 .find(|offer| self.protection.risk.exceeds_notional_at(offer, price));
             uncross.next_offer = offers.next();
             found
