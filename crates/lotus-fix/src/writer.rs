@@ -21,8 +21,6 @@ fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
             bytes.push(b'=');
         }
     }
-    let is_valid = !value.is_empty() && value.iter().all(|&byte| byte != SOH);
-    assert!(is_valid, "the value of tag {tag} is empty or contains the delimiter");
     bytes.extend_from_slice(value);
     bytes.push(SOH);
 }
@@ -32,8 +30,8 @@ fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
 pub struct Writer {
     /// The body starts at `PREFIX_CAPACITY`.
     bytes: Vec<u8>,
-    /// The last timestamp written, in milliseconds and as text.
-    cached_time: (Option<u64>, ValueBuffer),
+    /// Recent timestamps, in milliseconds and as text. A report has two that usually differ.
+    cached_times: [(Option<u64>, ValueBuffer); 4],
 }
 
 impl Writer {
@@ -62,7 +60,8 @@ impl Writer {
     pub fn put_value(&mut self, tag: u32, value: impl FormatValue) -> &mut Self {
         let mut buffer = ValueBuffer::new();
         value.format_value(&mut buffer);
-        self.put_text(tag, buffer.as_slice())
+        append_field(&mut self.bytes, tag, &buffer);
+        self
     }
 
     /// Appends a field, unless `value` is `None`.
@@ -75,7 +74,10 @@ impl Writer {
 
     /// Appends a field. `text` must not be empty or contain the delimiter.
     pub fn put_text(&mut self, tag: u32, text: impl AsRef<[u8]>) -> &mut Self {
-        append_field(&mut self.bytes, tag, text.as_ref());
+        let text = text.as_ref();
+        let is_valid = !text.is_empty() && text.iter().all(|&byte| byte != SOH);
+        assert!(is_valid, "the value of tag {tag} is empty or contains the delimiter");
+        append_field(&mut self.bytes, tag, text);
         self
     }
 
@@ -88,7 +90,7 @@ impl Writer {
 
     /// Appends a timestamp field.
     pub fn put_time(&mut self, tag: u32, time: Timestamp) -> &mut Self {
-        let (milliseconds, text) = &mut self.cached_time;
+        let (milliseconds, text) = &mut self.cached_times[(time.0 / MILLISECOND % 4) as usize];
         if milliseconds.replace(time.0 / MILLISECOND) != *milliseconds {
             text.clear();
             time.format_value(text);
