@@ -8,6 +8,7 @@ use crate::format::{FileKind, FileLabel};
 use crate::{FileSystem, Identity, Result};
 
 const FILE_NAME: &str = "state";
+const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
 
 /// The state that a node needs before it starts any group. Every method blocks.
@@ -30,6 +31,16 @@ impl StateFile {
         self.0.write_body(FILE_NAME, self.get_label(), bytes)
     }
 
+    /// Returns the changes since an earlier [`write`](Self::write), if any were ever written.
+    pub fn read_changes(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(CHANGES_FILE_NAME, self.get_changes_label())
+    }
+
+    /// Replaces those changes atomically and durably.
+    pub fn write_changes(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(CHANGES_FILE_NAME, self.get_changes_label(), bytes)
+    }
+
     /// Returns the values that were fixed at the cluster's creation, if they were recorded.
     pub fn read_founding_record(&self) -> Result<Option<Vec<u8>>> {
         self.read_file(FOUNDING_FILE_NAME, self.get_founding_label())
@@ -47,6 +58,10 @@ impl StateFile {
     fn read_file(&self, name: &str, label: FileLabel) -> Result<Option<Vec<u8>>> {
         let is_present = self.0.list_names()?.iter().any(|other| other == name);
         is_present.then(|| self.0.read_body(name, label)).transpose()
+    }
+
+    fn get_changes_label(&self) -> FileLabel {
+        FileLabel { index: 2, ..self.get_label() }
     }
 
     fn get_founding_label(&self) -> FileLabel {

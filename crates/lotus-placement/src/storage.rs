@@ -1,4 +1,7 @@
 //! Keeps a node's records in its state file.
+//!
+//! The records include every login, and all nodes save each change at the same moment. So small
+//! changes go to a second file, and only large ones rewrite the first (`journal/planned-operations.md`).
 
 use super::Record;
 use super::message::{decode_value, encode_value};
@@ -10,11 +13,68 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The changes are saved alone while they are at most this fraction of the records.
+const MAX_CHANGE_DIVISOR: usize = 8;
+
+/// The jobs' own copy of the records, so that the scheduler thread never encodes them all.
+struct SavedRecords {
+    records: BTreeMap<String, Record>,
+    /// The highest version in the state file.
+    base_version: u64,
+    /// The records that the state file lacks.
+    changes: BTreeMap<String, Record>,
+}
+
+impl SavedRecords {
+    /// An unreadable file counts as empty, because peers have the records.
+    fn read(file: &StateFile) -> Self {
+        let get_bytes = |result: lotus_journal::Result<Option<Vec<u8>>>| {
+            result.unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot read the control state; it must come from peers");
+                None
+            })
+        };
+        let records: RecordList =
+            get_bytes(file.read()).and_then(|bytes| decode_value(&bytes)).unwrap_or_default();
+        let records = BTreeMap::from_iter(records);
+        let base_version = find_highest_version(&records);
+        let mut saved = Self { records, base_version, changes: BTreeMap::new() };
+        let changes: Option<(u64, RecordList)> =
+            get_bytes(file.read_changes()).and_then(|bytes| decode_value(&bytes));
+        if let Some((_, changes)) = changes.filter(|&(version, _)| version == base_version) {
+            saved.insert_records(&changes);
+        }
+        saved
+    }
+
+    fn insert_records(&mut self, records: &RecordList) {
+        self.records.extend(records.iter().cloned());
+        self.changes.extend(records.iter().cloned());
+    }
+
+    fn encode_records(&self) -> bytes::Bytes {
+        encode_value(&Vec::from_iter(&self.records))
+    }
+
+    fn write(&mut self, file: &StateFile) -> lotus_journal::Result<()> {
+        if self.changes.len() <= self.records.len() / MAX_CHANGE_DIVISOR {
+            let changes = (self.base_version, Vec::from_iter(&self.changes));
+            return file.write_changes(&encode_value(&changes));
+        }
+        file.write(&self.encode_records())?;
+        self.base_version = find_highest_version(&self.records);
+        self.changes.clear();
+        Ok(())
+    }
+}
+
+fn find_highest_version(records: &BTreeMap<String, Record>) -> u64 {
+    records.values().map(|record| record.version).max().unwrap_or(0)
+}
 
 pub(super) struct Storage {
     file: StateFile,
-    /// The jobs' own copy of the records, so that the scheduler thread never encodes them all.
-    saved_records: Arc<Mutex<BTreeMap<String, Record>>>,
+    saved_records: Arc<Mutex<SavedRecords>>,
     unsaved_records: Vec<Arc<RecordList>>,
     job: Option<Job<lotus_journal::Result<()>>>,
     /// When to repeat a write that found the disk full.
@@ -22,14 +82,11 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    /// Reads `file`, blocking. An unreadable file counts as empty, because peers have the records.
+    /// Reads `file`, blocking.
     pub fn load(file: StateFile) -> (Self, RecordList) {
-        let bytes = file.read().unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot read the control state; it must come from peers");
-            None
-        });
-        let records: RecordList = bytes.and_then(|bytes| decode_value(&bytes)).unwrap_or_default();
-        let saved_records = Arc::new(Mutex::new(records.iter().cloned().collect()));
+        let saved = SavedRecords::read(&file);
+        let records = RecordList::from_iter(saved.records.clone());
+        let saved_records = Arc::new(Mutex::new(saved));
         (
             Self {
                 file,
@@ -68,9 +125,8 @@ impl Storage {
             self.retry_time = Time::MAX;
             let (file, new_records) =
                 (self.file.clone(), std::mem::take(&mut self.unsaved_records));
-            self.job = Some(
-                self.spawn_write(system, waker, new_records, move |records| file.write(records)),
-            );
+            self.job =
+                Some(self.spawn_write(system, waker, new_records, move |saved| saved.write(&file)));
         }
     }
 
@@ -81,7 +137,8 @@ impl Storage {
         waker: Waker,
         write: impl FnOnce(&[u8]) -> lotus_journal::Result<()> + Send + 'static,
     ) -> Job<lotus_journal::Result<()>> {
-        self.spawn_write(system, waker, self.unsaved_records.clone(), write)
+        let new_records = self.unsaved_records.clone();
+        self.spawn_write(system, waker, new_records, |saved| write(&saved.encode_records()))
     }
 
     /// The jobs share one queue, so each finds the records of those before it.
@@ -90,13 +147,42 @@ impl Storage {
         system: &System,
         waker: Waker,
         new_records: Vec<Arc<RecordList>>,
-        write: impl FnOnce(&[u8]) -> lotus_journal::Result<()> + Send + 'static,
+        write: impl FnOnce(&mut SavedRecords) -> lotus_journal::Result<()> + Send + 'static,
     ) -> Job<lotus_journal::Result<()>> {
         let saved_records = self.saved_records.clone();
         system.spawn_job(JobQueue::Write, waker, move || {
-            let mut records = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
-            records.extend(new_records.iter().flat_map(|list| list.iter().cloned()));
-            write(&encode_value(&Vec::from_iter(records.iter())))
+            let mut saved = saved_records.lock().unwrap_or_else(PoisonError::into_inner);
+            new_records.iter().for_each(|records| saved.insert_records(records));
+            write(&mut saved)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_journal::{ClusterId, Identity, OsFileSystem};
+
+    #[test]
+    fn rewrites_the_state_file_only_for_large_changes_and_then_ignores_older_ones() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
+        let file = StateFile::new(Arc::new(OsFileSystem), directory.path(), identity);
+        for (version, key_count, expected_base_version) in
+            [(1, 100, 1), (2, 3, 1), (3, 1, 1), (4, 50, 4), (5, 2, 4)]
+        {
+            let mut saved = SavedRecords::read(&file);
+            let record = Record { version, value: vec![version as u8].into() };
+            saved.insert_records(
+                &(0..key_count).map(|index| (index.to_string(), record.clone())).collect(),
+            );
+            saved.write(&file).unwrap();
+
+            let actual = SavedRecords::read(&file);
+            assert_eq!(
+                (actual.base_version, actual.records),
+                (expected_base_version, saved.records)
+            );
+        }
     }
 }
