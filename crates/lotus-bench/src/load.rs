@@ -3,7 +3,7 @@
 use crate::{
     BenchOptions, Interrupt,
     auction::{prepare_market, run_with_open},
-    fault::{FaultEvent, FaultSchedule, ScheduledFault},
+    fault::{FaultEvent, FaultSchedule, ScheduledFault, generate_stalls},
     monitor::{MonitorEvent, Observations, monitor_cluster},
     status::{fetch_status, wait_until_replicated},
     worker::{Instruction, LastSequences, Notice, WorkerProcess, wait_for_notices},
@@ -218,7 +218,12 @@ pub(crate) fn apply_load(
     duration: Duration,
     interrupt: &Interrupt,
 ) -> Result<LoadOutcome> {
-    let mut schedule = FaultSchedule::new(cluster, &options.faults)?;
+    let mut faults = options.faults.clone();
+    if options.random_stalls {
+        let nodes = Vec::from_iter(cluster.iterate_member_ids());
+        faults.extend(generate_stalls(&nodes, duration, options.seed));
+    }
+    let mut schedule = FaultSchedule::new(cluster, &faults)?;
     prepare_market(cluster.get_config(), options)?;
     let status = fetch_status(cluster, |_| true);
     let start = Instant::now() + START_DELAY;

@@ -104,6 +104,9 @@ pub struct BenchOptions {
     #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is help text")]
     #[arg(long = "fault", value_name = "SPEC")]
     pub faults: Vec<ScheduledFault>,
+    /// Pauses a random node for 10 to 100 ms, once in every second
+    #[arg(long, conflicts_with_all = ["recording_file", "probe"])]
+    pub random_stalls: bool,
     /// Overrides a cluster setting, such as durability=written
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<SettingOverride>,

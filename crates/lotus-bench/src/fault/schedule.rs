@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// Fetching the status takes milliseconds, which would delay and shorten a brief fault.
+const STATUS_LEAD: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Something that a [`FaultSchedule`] has just done.
@@ -54,6 +56,8 @@ pub struct FaultSchedule<'a> {
     pending: Vec<ScheduledFault>,
     active: Vec<ActiveFault>,
     nodes: Vec<NodeState>,
+    /// The status for the next faults, fetched shortly before they are due.
+    next_status: Option<ClusterStatus>,
     /// Why a running node does not have its impairments yet.
     admin_error: Option<anyhow::Error>,
 }
@@ -76,7 +80,14 @@ impl<'a> FaultSchedule<'a> {
         pending.sort_by_key(|spec| spec.start);
         pending.reverse();
         let nodes = vec![NodeState::default(); cluster.get_node_ids().len()];
-        let schedule = Self { cluster, pending, active: Vec::new(), nodes, admin_error: None };
+        let schedule = Self {
+            cluster,
+            pending,
+            active: Vec::new(),
+            nodes,
+            next_status: None,
+            admin_error: None,
+        };
         for spec in faults.iter().filter(|spec| spec.fault.kind == FaultKind::Rollback) {
             let status = schedule.wait_for_leaders(&[*spec]);
             let nodes = match spec.fault.target.get_symbol() {
@@ -115,6 +126,12 @@ impl<'a> FaultSchedule<'a> {
             }
         }
         self.update_impairments();
+        if self.next_status.is_none()
+            && self.active.is_empty()
+            && self.pending.last().is_some_and(|spec| spec.start <= elapsed + STATUS_LEAD)
+        {
+            self.next_status = Some(self.wait_for_leaders(&[]));
+        }
         Ok(())
     }
 
@@ -171,7 +188,9 @@ impl<'a> FaultSchedule<'a> {
         specs: &[ScheduledFault],
         observe: &mut impl FnMut(FaultEvent),
     ) -> Result<()> {
-        let status = self.wait_for_leaders(specs);
+        let has_symbols = specs.iter().any(|spec| spec.fault.target.get_symbol().is_some());
+        let status = (self.next_status.take().filter(|_| !has_symbols))
+            .unwrap_or_else(|| self.wait_for_leaders(specs));
         let resolve_fault = |&spec: &ScheduledFault| ActiveFault {
             spec,
             nodes: self.resolve_target(spec.fault.target, &status),

@@ -1,7 +1,7 @@
 //! Measures outages with orders on the reserved symbols.
 //!
 //! Each partition's probes go through the gateways in rotation, skipping disconnected sessions,
-//! so one failed gateway does not look like an outage. A partition is probed every 2 ms from
+//! so one failed gateway does not look like an outage. A partition is probed in every millisecond from
 //! a fault until it accepts a probe that was sent after the fault, and every 20 ms from then on.
 
 use super::{
@@ -16,7 +16,7 @@ use lotus_types::{
 };
 use std::time::Duration;
 
-const OUTAGE_INTERVAL_NS: u64 = 2_000_000;
+const OUTAGE_INTERVAL_NS: u64 = 1_000_000;
 const NORMAL_INTERVAL_NS: u64 = 20_000_000;
 
 /// An order that neither rests nor trades. Its id is therefore always free.
@@ -76,13 +76,16 @@ impl Prober {
                 now + if is_recovered { NORMAL_INTERVAL_NS } else { OUTAGE_INTERVAL_NS };
             for _ in 0..session_count {
                 state.next_session_index = (state.next_session_index + 1) % session_count;
-                if self.sessions.send(
-                    state.next_session_index,
-                    now,
-                    symbol,
-                    PROBE_ORDER,
-                    self.fault_count,
-                ) {
+                // A session that is changing gateways would hold the probe.
+                if self.sessions.is_logged_in(state.next_session_index)
+                    && self.sessions.send(
+                        state.next_session_index,
+                        now,
+                        symbol,
+                        PROBE_ORDER,
+                        self.fault_count,
+                    )
+                {
                     break;
                 }
             }

@@ -137,6 +137,10 @@ impl<Tag: Copy> Sessions<Tag> {
         self.poller.get_time()
     }
 
+    pub fn is_logged_in(&self, index: usize) -> bool {
+        self.poller.get(index).is_logged_in()
+    }
+
     pub fn get_count(&self) -> usize {
         self.sessions.len()
     }
