@@ -19,10 +19,10 @@ use std::time::Duration;
 /// A planned move starts a batch of sessions this often. The batches are as small as finishing in
 /// `BATCH_COUNT` of them allows, up to a rate of logins that the other gateways absorb.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-const BATCH_COUNT: usize = 700;
+const BATCH_COUNT: usize = 4000;
 const MAX_BATCH_LENGTH: usize = 32;
 /// Sessions that get a changed `GatewayList` in one `BATCH_INTERVAL`.
-const LISTING_BATCH_LENGTH: usize = 8;
+const LISTING_BATCH_LENGTH: usize = 2;
 /// Times from the start of a session's move. At the first its orders are refused, so that its
 /// requests in flight end. At the second it is logged out regardless.
 const CLOSING_DELAY: Duration = Duration::from_millis(250);

@@ -22,8 +22,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// How long a stopping node waits for other nodes to take over its groups.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a stopping node waits for other nodes to take over its sessions and groups.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Run one node in the foreground, until SIGTERM or SIGINT
 #[derive(clap::Args)]
