@@ -248,13 +248,15 @@ impl Core {
             self.start_leadership();
         }
         for (to, term, body) in self.raft.take_messages() {
-            if let RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Handover, .. }) = body {
+            if let RaftBody::VoteRequest(VoteRequest { kind, .. }) = body
+                && kind != VoteKind::PreVote
+            {
                 // The responses wait for the sync instead.
                 let is_durable = self.persistence.is_term_reserved(term)
                     && self.raft.get_durable_index() == self.raft.get_log().get_last_index();
                 let write_number =
                     if is_durable { 0 } else { self.persistence.get_covering_write(&self.raft) };
-                self.election.record_handover_vote(term, write_number);
+                self.election.record_own_vote(term, kind, write_number);
                 replication::send_raft_message(self, to, term, body);
             } else if matches!(body, RaftBody::VoteResponse { is_pre_vote: false, .. })
                 && self.persistence.is_term_reserved(term)

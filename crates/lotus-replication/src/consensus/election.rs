@@ -86,8 +86,11 @@ impl Election {
     }
 
     /// Records that the write `write_number` holds this replica's vote for itself in `term`.
-    pub fn record_handover_vote(&mut self, term: u64, write_number: u64) {
-        (self.handover_term, self.vote_write) = (term, write_number);
+    pub fn record_own_vote(&mut self, term: u64, kind: VoteKind, write_number: u64) {
+        self.vote_write = write_number;
+        if kind == VoteKind::Handover {
+            self.handover_term = term;
+        }
     }
 
     /// Returns whether a hand-over to this replica started the current term.
