@@ -155,6 +155,11 @@ impl SessionKey for InitialPosition {
 }
 
 impl Ledger {
+    /// Returns the epoch that the last applied fence of `gateway` has started.
+    pub fn get_gateway_epoch(&self, gateway: NodeId) -> u32 {
+        self.sessions.gateways.get(gateway.get_index()).map_or(0, |state| state.epoch)
+    }
+
     #[inline(never)]
     pub(crate) fn apply_attaches(
         &mut self,

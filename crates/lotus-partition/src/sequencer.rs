@@ -31,6 +31,9 @@ pub(super) struct Sequencer {
     /// The term in which commands are proposed. While `None` they are dropped, which the next
     /// fence of each gateway resolves.
     term: Option<u64>,
+    /// When `term` was last `None`. A request from before may follow a fence that was dropped, and
+    /// would take effect in the epoch of the gateway's next fence.
+    interruption_time: Time,
     /// Whether only cancels are admitted, which leaves the disks' reserve to them.
     is_low_on_space: bool,
     batch: Vec<u8>,
@@ -56,6 +59,7 @@ impl Sequencer {
     pub fn new(partition: Rc<Partition>) -> Self {
         Self {
             term: None,
+            interruption_time: Time::ZERO,
             is_low_on_space: false,
             batch: Vec::new(),
             batch_command_count: 0,
@@ -79,6 +83,9 @@ impl Sequencer {
 
     pub fn set_term(&mut self, term: Option<u64>) {
         self.term = term;
+        if term.is_none() {
+            self.interruption_time = self.partition.system.get_time();
+        }
         self.is_low_on_space = self.partition.group.is_low_on_space();
         self.batch.clear();
         self.batch_command_count = 0;
@@ -254,6 +261,9 @@ impl Sequencer {
 
     #[inline(always)]
     fn sequence_request(&mut self, submission: Submission, now: Time) {
+        if submission.enqueue_time <= self.interruption_time {
+            return;
+        }
         if now >= submission.deadline {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
         } else if self.barriers.is_overtaken(&submission.command, now) {

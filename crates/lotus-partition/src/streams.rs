@@ -2,13 +2,16 @@
 //!
 //! A stream opens when the gateway's fence is applied. From then on it carries every report for
 //! that gateway, in order, until the link or the leadership changes.
+//!
+//! Requests may follow a fence that is only proposed. They get the epoch after the applied one. If
+//! another fence comes first, that epoch is too low: they have no effect, and the stream closes.
 
 use crate::history::Ring;
 use lotus_frames::{
     Downstream, FrameBuffers, FrameHeader, StreamId, StreamPosition, append_report,
 };
 use lotus_ledger::encoding::Item;
-use lotus_ledger::{Command, GatewayState, RoutedReport};
+use lotus_ledger::{Command, GatewayState, Ledger, RoutedReport};
 use lotus_transport::Peers;
 use lotus_types::{NodeId, PartitionId, charge_reductions};
 
@@ -21,7 +24,9 @@ enum StreamState {
     Closed,
     Requested {
         received: Option<StreamPosition>,
-        is_proposed: bool,
+        /// Once the fence is proposed, the epoch that it should start.
+        expected_epoch: Option<u32>,
+        has_requests: bool,
     },
     Open {
         gateway_epoch: u32,
@@ -64,7 +69,7 @@ impl Streams {
         nonce: u64,
         received: Option<StreamPosition>,
     ) {
-        let state = StreamState::Requested { received, is_proposed: false };
+        let state = StreamState::Requested { received, expected_epoch: None, has_requests: false };
         self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
         self.streams[gateway.get_index()] = Stream { nonce, state, frame_index: 0 };
     }
@@ -74,13 +79,29 @@ impl Streams {
     }
 
     /// Passes the fence of each requested stream to `propose`, once.
-    pub fn propose_fences(&mut self, mut propose: impl FnMut(Command)) {
+    pub fn propose_fences(&mut self, ledger: &Ledger, mut propose: impl FnMut(Command)) {
         for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
-            if let StreamState::Requested { is_proposed: is_proposed @ false, .. } =
-                &mut stream.state
-            {
-                *is_proposed = true;
+            if let StreamState::Requested { expected_epoch: epoch @ None, .. } = &mut stream.state {
+                *epoch = Some(ledger.get_gateway_epoch(gateway).wrapping_add(1));
                 propose(Command::Fence { gateway, nonce: stream.nonce });
+            }
+        }
+    }
+
+    /// Returns the gateway epoch for requests that have arrived on the stream named `nonce`. Without
+    /// one they are dropped, and that stream never opens.
+    #[inline]
+    pub fn admit_requests(&mut self, gateway: NodeId, nonce: u64) -> Option<u32> {
+        let stream = self.streams.get_mut(gateway.get_index()).filter(|it| it.nonce == nonce)?;
+        match &mut stream.state {
+            StreamState::Open { gateway_epoch } => Some(*gateway_epoch),
+            StreamState::Requested { expected_epoch: Some(epoch), has_requests, .. } => {
+                *has_requests = true;
+                Some(*epoch)
+            }
+            state => {
+                *state = StreamState::Closed;
+                None
             }
         }
     }
@@ -107,7 +128,9 @@ impl Streams {
         let received = match stream.state {
             // A fence from before this replica stopped serving opens nothing, because commands
             // would be dropped with no later `Closed`. It is proposed again when serving resumes.
-            StreamState::Requested { received, is_proposed: true } if stream.nonce == nonce => {
+            StreamState::Requested { received, expected_epoch: Some(epoch), has_requests }
+                if stream.nonce == nonce && (epoch == state.epoch || !has_requests) =>
+            {
                 received
             }
             // A delayed fence has ended the epoch of an open stream.
@@ -181,22 +204,24 @@ impl Streams {
         self.output.flush();
     }
 
-    /// Tells the gateway that its stream has ended, if it is open.
+    /// Tells the gateway that its stream has ended, if it has accepted requests.
     pub fn close(&mut self, gateway: NodeId) {
-        if self.is_open(gateway) {
-            self.send(gateway, &Downstream::Closed);
+        if let Some(StreamState::Open { .. } | StreamState::Requested { has_requests: true, .. }) =
+            self.streams.get(gateway.get_index()).map(|stream| stream.state)
+        {
+            Downstream::Closed.append_to(self.get_buffer(gateway));
             self.flush();
             self.streams[gateway.get_index()].state = StreamState::Closed;
         }
     }
 
-    /// Closes the open streams. A requested stream stays, in case this replica serves again.
+    /// Closes the open streams. An unused requested stream stays, in case this replica serves again.
     pub fn close_all(&mut self) {
         for gateway in (0..self.streams.len() as u16).map(NodeId) {
             self.close(gateway);
             let state = &mut self.streams[gateway.get_index()].state;
-            if let StreamState::Requested { is_proposed, .. } = state {
-                *is_proposed = false;
+            if let StreamState::Requested { expected_epoch, .. } = state {
+                *expected_epoch = None;
             }
         }
     }

@@ -30,7 +30,7 @@ impl Applier {
             if !RequestEnvelope::is_first(items) {
                 charge_reductions(1);
                 self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?, admit_login);
-            } else if let Some(gateway_epoch) = self.streams.get_gateway_epoch(gateway, nonce) {
+            } else if let Some(gateway_epoch) = self.streams.admit_requests(gateway, nonce) {
                 let result = self.call_sequencer(|sequencer| {
                     self.submit_requests(sequencer, items, (gateway, nonce), gateway_epoch)
                 });

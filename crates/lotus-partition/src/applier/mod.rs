@@ -189,9 +189,9 @@ impl Applier {
     }
 
     fn propose_fences(&mut self) {
-        if self.is_trading() {
+        if let (true, Phase::Running(state)) = (self.is_trading(), &self.phase) {
             let sequencer = &self.partition.sequencer;
-            self.streams.propose_fences(|fence| {
+            self.streams.propose_fences(&state.ledger, |fence| {
                 let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
             });
         }
