@@ -172,6 +172,10 @@ impl Handover {
         let target =
             self.find_replacement(core, transfers).or_else(|| find_returning_leader(core))?;
         let (target, deadline) = (target.node, get_phase_deadline(core, target));
+        if self.link_speed == LinkSpeed::Degraded {
+            // A reservation would cost a slow round trip to save a sync.
+            return Some(Attempt { target, deadline, phase: Phase::Draining });
+        }
         core.persistence.reserve_next_term(&core.env, &core.raft, None);
         let voters = core.peers.get_voters() & core.peers.select_nodes(Peer::is_available);
         for node in (voters - core.env.node.into()).iter() {
@@ -193,17 +197,17 @@ impl Handover {
             .filter(|peer| peer.is_caught_up() && peer.readiness > Readiness::Stalled)
             .filter(|peer| {
                 peer.readiness > own
-                    || (peer.readiness == own
-                        && (is_requested || self.has_slower_links_than(core, peer)))
+                    || (peer.readiness == own && (is_requested || self.has_slower_links_than(peer)))
             })
             .min_by_key(|peer| Reverse((peer.readiness, is_prompt(core, peer))))
     }
 
-    /// Returns whether this leader should hand over to `peer` because of its own links.
-    fn has_slower_links_than(&self, core: &Core, peer: &Peer) -> bool {
+    /// Returns whether this leader should hand over to `peer` because of its own links. Those
+    /// make every peer seem late when they slow down, so past lateness does not count.
+    fn has_slower_links_than(&self, peer: &Peer) -> bool {
         self.link_speed == LinkSpeed::Degraded
             && peer.view.link_speed == LinkSpeed::Fast
-            && peer.is_fast(core.env.now)
+            && !peer.view.is_late
     }
 }
 
