@@ -164,7 +164,19 @@ impl Member {
         }
         self.mark_active(partition);
         let route = self.get_route(partition);
-        let (Some(stream), Some(serial)) = (route.get_stream(), self.serial) else { return };
+        let (Some(stream), Some(serial)) = (route.get_stream(), self.serial) else {
+            // A request in doubt may have to be sent again, and later ones must not overtake it.
+            let attachment = self.get_attachment(partition);
+            if let Some(stream) = route.get_request_stream()
+                && attachment.is_announced
+                && attachment.route_generation == Some(route.generation)
+                && !attachment.has_gap()
+                && !attachment.in_flight.iter().any(|entry| entry.is_in_doubt(stream))
+            {
+                self.settle_requests(partition, stream);
+            }
+            return;
+        };
         let attachment = self.get_attachment(partition);
         if !attachment.is_confirmed() && attachment.attach_nonce.is_none() {
             // No request has been sent, so no report can answer one.

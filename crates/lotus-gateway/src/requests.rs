@@ -82,6 +82,13 @@ impl Attachment {
     }
 }
 
+impl InFlight {
+    /// Returns whether a stream other than `stream` has carried it.
+    pub fn is_in_doubt(&self, stream: Stream) -> bool {
+        self.sent.is_some_and(|(nonce, _)| nonce != stream.nonce)
+    }
+}
+
 impl Member {
     /// `expiry` is the member's own deadline for an order.
     #[inline(never)]
@@ -133,7 +140,7 @@ impl Member {
             // The old queue owns nothing.
             std::mem::forget(std::mem::replace(&mut attachment.in_flight, queue));
         }
-        let stream = route.get_stream().filter(|&stream| attachment.is_ready(stream));
+        let stream = route.get_request_stream().filter(|&stream| attachment.is_ready(stream));
         let sent = stream.map(|stream| (stream.nonce, now));
         attachment.in_flight.push_back(InFlight {
             request: *request,

@@ -18,6 +18,9 @@ pub(super) enum RouteState {
     Fencing {
         stream: Stream,
         retry_time: Time,
+        /// Whether the leader is newly elected. One that has closed a stream may not serve, and
+        /// requests that followed the fence could not be refused until it does.
+        accepts_requests: bool,
     },
     Open(Stream),
 }
@@ -41,6 +44,16 @@ impl Route {
     pub fn get_stream(&self) -> Option<Stream> {
         match self.state {
             RouteState::Open(stream) => Some(stream),
+            _ => None,
+        }
+    }
+
+    /// Returns the stream if it is open, or if requests may follow its fence.
+    #[inline]
+    pub fn get_request_stream(&self) -> Option<Stream> {
+        match self.state {
+            RouteState::Open(stream)
+            | RouteState::Fencing { stream, accepts_requests: true, .. } => Some(stream),
             _ => None,
         }
     }

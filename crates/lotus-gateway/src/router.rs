@@ -3,7 +3,7 @@
 //! A request in flight when a stream ends may be in the next leader's log, so it cannot be refused
 //! truthfully. The router therefore fences first: once the fence is applied, nothing from earlier
 //! streams can take effect, and the leader has sent every report before it. Only then do the
-//! sessions treat their unanswered requests as void.
+//! sessions treat their unanswered requests as void. Sessions that have none need not wait.
 
 use super::Gateway;
 use super::route::{Route, RouteState, Stream};
@@ -204,13 +204,21 @@ impl Router {
             let nonce = system.generate_random();
             let retry_time =
                 now + FENCE_TIMEOUT * (1 << route.timeout_count.min(MAX_FENCE_DOUBLINGS));
-            let state = RouteState::Fencing { stream: Stream { leader, nonce }, retry_time };
+            let accepts_requests = route.received.is_some() && term > route.term;
+            let state = RouteState::Fencing {
+                stream: Stream { leader, nonce },
+                retry_time,
+                accepts_requests,
+            };
             cell.set(Route { state, term, ..route });
             let position = self.gateway.get_fence_position(partition);
             let received =
                 route.received.map(|stream_number| StreamPosition { stream_number, ..position });
             let fence = Upstream::Fence { received };
             send_upstream(peers, leader, StreamId { partition, nonce }, &fence);
+            if accepts_requests {
+                self.gateway.announce_open_route(partition);
+            }
             context.set_timer(retry_time);
         }
     }
