@@ -55,6 +55,7 @@ impl Peers {
             wall_time: self.state.system.get_wall_time(),
             echo: clock.take_echo(),
             is_receiver_silent,
+            is_receiver_erratic: false,
             direct_peers: self.state.view.borrow().direct_peers,
             claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
             link_speed: self.get_link_speed(self.get_local_node()),
@@ -81,8 +82,9 @@ impl Peers {
         link.is_heartbeat_deferred = idle_after.is_some();
         link.activity.announced_peers = self.state.view.borrow().direct_peers;
         let socket = link.socket.clone();
+        let is_receiver_erratic = link.silence.is_peer_erratic(self.get_time());
         let heartbeat = self.create_heartbeat(&mut peer.clock, is_receiver_silent);
-        let heartbeat = Heartbeat { idle_after, probe, ..heartbeat };
+        let heartbeat = Heartbeat { idle_after, probe, is_receiver_erratic, ..heartbeat };
         drop(peer);
         // A failure has reset the link.
         let _ = self.write_socket(node, &socket, |output| heartbeat.encode(output));
@@ -96,6 +98,7 @@ impl Peers {
         let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
         if let Some(link) = &mut peer.link {
             link.is_local_node_silent = heartbeat.is_receiver_silent;
+            link.silence.is_local_node_erratic = heartbeat.is_receiver_erratic;
             link.activity.record_heartbeat(heartbeat.idle_after, self.get_time());
             if heartbeat.probe.is_some() {
                 link.activity.record_received_request();

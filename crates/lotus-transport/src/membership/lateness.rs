@@ -3,15 +3,24 @@
 //! Traffic is the heartbeat of such a link. After a short silence the peer is probed, and it is
 //! *late* if that stays unanswered. Lateness only moves leadership: it resets no link and isolates
 //! no node (`journal/eager-failover.md`).
+//!
+//! A node that is late again and again is *erratic*. It cannot tell that from a stall of the whole
+//! host, so its peers tell it, and it then counts as [degraded](super::speed).
 
 use crate::wire::Probe;
 use crate::{NodeId, NodeSet, Peers};
 use lotus_runtime::Time;
+use std::time::Duration;
 
-/// The checks in one `leader_timeout`.
-const CHECK_COUNT: u32 = 10;
+/// The checks in one `order_deadline`.
+const CHECK_COUNT: u32 = 5;
 /// The checks without input after which the peer is probed.
 const PROBE_CHECK_COUNT: u32 = 2;
+/// A peer is erratic after this many stalls of at least `STALL_CHECK_COUNT` checks, each of which
+/// has ended within `MAX_STALL_INTERVAL` of the previous one.
+const ERRATIC_STALL_COUNT: u32 = 3;
+const STALL_CHECK_COUNT: u32 = 3 * CHECK_COUNT;
+const MAX_STALL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The silence of one link. It counts checks instead of time, so that a stall of the local node or
 /// of the whole host makes no peer late.
@@ -20,6 +29,28 @@ pub(crate) struct Silence {
     /// The link's last input, as of the previous check.
     last_input: Time,
     check_count: u32,
+    stall_count: u32,
+    stall_end: Time,
+    /// The peer's judgement.
+    pub is_local_node_erratic: bool,
+}
+
+impl Silence {
+    /// Returns the number of checks since the last input.
+    fn record_check(&mut self, last_input: Time, now: Time) -> u32 {
+        if std::mem::replace(&mut self.last_input, last_input) == last_input {
+            self.check_count += 1;
+        } else if std::mem::take(&mut self.check_count) >= STALL_CHECK_COUNT {
+            let is_repeated = now < self.stall_end + MAX_STALL_INTERVAL;
+            self.stall_count = if is_repeated { self.stall_count.saturating_add(1) } else { 1 };
+            self.stall_end = now;
+        }
+        self.check_count
+    }
+
+    pub fn is_peer_erratic(&self, now: Time) -> bool {
+        self.stall_count >= ERRATIC_STALL_COUNT && now < self.stall_end + MAX_STALL_INTERVAL
+    }
 }
 
 impl Peers {
@@ -29,32 +60,40 @@ impl Peers {
         self.state.view.borrow().late_peers.contains(node)
     }
 
+    /// Returns whether peers in two zones find the local node erratic. One zone may be so itself.
+    pub(super) fn is_local_node_erratic(&self) -> bool {
+        let placement = self.get_placement();
+        let mut zones = (self.iterate_remote_nodes())
+            .filter(|&node| {
+                self.read_link(node, |link| link.silence.is_local_node_erratic) == Some(true)
+            })
+            .map(|node| placement.get_node(node).zone);
+        zones.next().is_some_and(|first_zone| zones.any(|zone| zone != first_zone))
+    }
+
     /// Checks each busy link to a voter, and returns the time of the next check.
     pub(super) fn check_lateness(&self) -> Time {
         let (options, now) = (&self.state.detector, self.get_time());
         if options.get_leader_timeout() >= options.failure_timeout {
             return Time::MAX;
         }
-        let interval = options.get_leader_timeout() / CHECK_COUNT;
+        let interval = options.order_deadline / CHECK_COUNT;
         let (mut late_peers, mut next_time) = (NodeSet::default(), Time::MAX);
         let monitored_peers = self.state.view.borrow().monitored_peers;
         for node in monitored_peers.iter().filter(|&node| !self.is_suspected(node)) {
             let mut peer = self.get_peer(node).borrow_mut();
             let Some(link) = &mut peer.link else { continue };
             if !link.activity.is_busy() {
-                link.silence = Silence::default();
+                link.silence.check_count = 0;
                 continue;
             }
             next_time = now + interval;
             let last_input = link.observe_last_input(now);
-            let check_count = match last_input == link.silence.last_input {
-                true => link.silence.check_count + 1,
-                false => 0,
-            };
-            link.silence = Silence { last_input, check_count };
-            // The input preceded the first check by up to one interval.
+            let check_count = link.silence.record_check(last_input, now);
+            // The input preceded the first check by up to one interval. One round trip is the
+            // probe's, and the other allows for the cost of a needless election.
             if interval * (check_count + 2)
-                > options.get_leader_timeout() + link.round_trip.get_upper_estimate()
+                > options.get_leader_timeout() + link.round_trip.get_upper_estimate() * 2
             {
                 late_peers = late_peers | node.into();
             }

@@ -78,8 +78,9 @@ impl Peers {
     /// Makes [`should_move_clients`](Self::should_move_clients) true for good, and wakes the
     /// subscribers of [`subscribe_suspicion`](Self::subscribe_suspicion).
     pub fn prepare_to_stop(&self) {
-        self.state.view.borrow_mut().is_stopping = true;
-        self.wake_suspicion_subscribers();
+        if !std::mem::replace(&mut self.state.view.borrow_mut().is_stopping, true) {
+            self.wake_suspicion_subscribers();
+        }
     }
 
     /// Fires `waker` whenever the placement, [`is_suspected`](Self::is_suspected) or

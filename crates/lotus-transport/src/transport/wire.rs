@@ -151,6 +151,8 @@ pub struct Heartbeat {
     pub echo: Option<Echo>,
     /// Whether the receiver has been silent for the sender's timeout. This reveals one-way cuts.
     pub is_receiver_silent: bool,
+    /// Whether the receiver has stalled several times in quick succession.
+    pub is_receiver_erratic: bool,
     /// The nodes to which the sender has a working direct link, and so can relay.
     pub direct_peers: NodeSet,
     /// The groups that the sender leads.
