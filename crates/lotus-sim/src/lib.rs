@@ -12,6 +12,7 @@ mod clock;
 mod cost;
 mod diagnostics;
 mod disk_replacement;
+mod experience;
 mod fault;
 mod fault_generator;
 mod fix;

@@ -1,6 +1,7 @@
 //! Runs seeds, alone or on several threads.
 
 use crate::diagnostics;
+use crate::experience::run_impairments;
 use crate::heavy_member::HeavyCommand;
 use crate::market::generate_market_options;
 use crate::market_data::MarketDataPlan;
@@ -13,6 +14,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
+
+/// One seed in this many also runs a steady flow beside an impaired node.
+const IMPAIRMENT_SEED_INTERVAL: u64 = 25;
 
 /// The result of one seed. Every run of a seed on the same build gives the same result.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +39,18 @@ pub struct SeedResult {
 /// the plan, the faults, the clients' events and the nodes' logs to standard error.
 pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
     let _logging = is_verbose.then(diagnostics::enable_logging);
+    if seed.is_multiple_of(IMPAIRMENT_SEED_INTERVAL) {
+        let adjust_plan = |plan: &mut Plan| plan.enable_steady_flow(plan.nodes.len() as u16);
+        let impaired = run_simulation(seed, adjust_plan, run_impairments);
+        let mut result = simulate_overlapping_faults(seed);
+        result.violations.extend(impaired.violations);
+        result.applied_faults.extend(impaired.applied_faults);
+        return result;
+    }
+    simulate_overlapping_faults(seed)
+}
+
+fn simulate_overlapping_faults(seed: u64) -> SeedResult {
     let adjust_plan = |plan: &mut Plan| {
         let mut random = Random::new(!seed);
         if random.draw_chance(50) {

@@ -179,7 +179,6 @@ impl Simulation {
     }
 
     /// Replaces a member that has sent nothing by one that starts at another gateway.
-    #[cfg(test)]
     pub fn restart_member(&mut self, index: usize, first_gateway_index: usize) {
         let options = self.plan.create_session_options(index, &mut Random::new(index as u64));
         let order_lifetime = lotus_client::OrderLifetime::TwoDeadlines;

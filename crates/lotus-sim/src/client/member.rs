@@ -205,7 +205,8 @@ impl Member {
 
     fn handle_event(&mut self, event: SessionEvent, context: &mut ClientContext<'_>) {
         let send_time = event.get_resolved_request_id().and_then(|id| self.send_times.remove(&id));
-        self.latencies.extend(send_time.map(|time| context.now - time));
+        let is_journaled = matches!(event, SessionEvent::Report { .. });
+        self.latencies.extend(send_time.filter(|_| is_journaled).map(|time| context.now - time));
         let (partition, recorded) = match event {
             SessionEvent::Report { partition, report, .. } => {
                 if let ReportKind::Accepted { request_id, .. } = report.kind {

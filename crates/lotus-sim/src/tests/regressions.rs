@@ -90,6 +90,8 @@ fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
 #[test]
 fn does_not_resend_an_order_whose_cancel_was_rejected_while_its_refusal_was_lost() {
     let adjust_plan = |plan: &mut Plan| {
+        // The second order overloads the leader only if it arrives together with the first.
+        plan.network.split_percent = 0;
         (plan.venue.mailbox_capacity, plan.venue.commit_window) = (2, 1);
         (plan.venue.firm_window, plan.venue.order_deadline) = (64, Duration::from_millis(500));
     };

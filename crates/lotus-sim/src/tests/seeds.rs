@@ -11,6 +11,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
     StepClock forward, StepClock backward, Overload, Reconnect, PauseMember, Resubscribe, Poison, \
     Market end of day, Market halt, Market phase, \
     Admin Join, Admin Drain, Admin Remove, Admin WriteRecord, PermanentLoss, LossDuringBackfill, \
+    SlowNode, StutteringNode, FlappingNode, \
     HeavyMember, Operator, ChangeReference, CrashConnection session, CrashConnection subscriber";
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
