@@ -41,6 +41,16 @@ impl<T: Slot> Arena<T> {
         }
     }
 
+    #[inline(always)]
+    pub fn prefetch_table(&self) {
+        self.chunks.first().map(prefetch);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_vacant_slot(&self) {
+        self.prefetch_slot(self.free_head.min(self.slot_count));
+    }
+
     /// Stores `value` in the most recently vacated slot, which is the likeliest to be cached.
     #[inline(always)]
     pub fn insert(&mut self, value: T) -> u32 {
@@ -53,8 +63,8 @@ impl<T: Slot> Arena<T> {
             self.slot_count += 1;
         } else {
             self.free_head = *self[index].get_free_link();
-            self.prefetch_slot(self.free_head);
         }
+        self.prefetch_vacant_slot();
         self[index] = value;
         index
     }

@@ -108,6 +108,11 @@ impl HashIndex {
     }
 
     #[inline(always)]
+    pub fn prefetch_table(&self) {
+        self.buckets.prefetch_table();
+    }
+
+    #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u32) {
         prefetch(&self.buckets[self.select_bucket(hash)]);
     }

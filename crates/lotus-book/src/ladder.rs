@@ -175,6 +175,19 @@ impl LevelPool {
         self.levels.prefetch_slot(level);
     }
 
+    #[inline(always)]
+    pub fn prefetch_tables(&self) {
+        self.index.prefetch_table();
+        self.levels.prefetch_table();
+        self.branches.prefetch_table();
+    }
+
+    #[inline(always)]
+    pub fn prefetch_vacant_slots(&self) {
+        self.levels.prefetch_vacant_slot();
+        self.branches.prefetch_vacant_slot();
+    }
+
     /// Prefetches the index bucket of a level, and returns the level's hash.
     #[inline(always)]
     pub fn prefetch_index(&self, ladder_id: u64, price: Price) -> u32 {

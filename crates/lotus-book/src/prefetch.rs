@@ -8,12 +8,15 @@
 use crate::arena::NIL;
 use crate::ladder::{LEVEL_TAG, Ladder};
 use crate::pool::{BookIndex, OrderPool};
+use arrayvec::ArrayVec;
 use lotus_types::{Action, Price, SessionId, Side};
 
 /// The number of actions to add in each round.
 pub const PREFETCH_ROUND_LENGTH: usize = 8;
 /// The rounds after which nearly every action's memory is loaded, including the one that adds it.
 pub const PREFETCH_ROUND_COUNT: usize = 5;
+/// Further actions are not prefetched.
+const MAX_PROBE_COUNT: usize = 2 * PREFETCH_ROUND_LENGTH * PREFETCH_ROUND_COUNT;
 
 /// What the previous round has prefetched for a [`Probe`].
 #[derive(Clone, Copy)]
@@ -48,7 +51,7 @@ struct Probe {
 /// The actions whose memory is being loaded. It must be used with only one pool.
 #[derive(Default)]
 pub struct Prefetcher {
-    probes: Vec<Probe>,
+    probes: ArrayVec<Probe, MAX_PROBE_COUNT>,
 }
 
 impl Prefetcher {
@@ -67,7 +70,14 @@ impl Prefetcher {
             let index = pool.hash_order(book, session, order_id);
             pool.index.prefetch_bucket(index);
             let target = Target::OrderBucket;
-            self.probes.push(Probe { target, index, list: NIL, book, side, price: Price(0) });
+            _ = self.probes.try_push(Probe {
+                target,
+                index,
+                list: NIL,
+                book,
+                side,
+                price: Price(0),
+            });
         }
         if let Action::New { order_id, side, price: Some(price), .. }
         | Action::Replace { new_order_id: order_id, side, price, .. } = *action
@@ -76,7 +86,14 @@ impl Prefetcher {
             let index = pool.levels.prefetch_index(Ladder::create_id(book, side, None), price);
             let list = pool.owners.hash_session(session);
             pool.owners.session_index.prefetch_bucket(list);
-            self.probes.push(Probe { target: Target::LevelBucket, index, list, book, side, price });
+            _ = self.probes.try_push(Probe {
+                target: Target::LevelBucket,
+                index,
+                list,
+                book,
+                side,
+                price,
+            });
         }
     }
 
@@ -108,6 +125,24 @@ impl Prefetcher {
 }
 
 impl OrderPool {
+    /// Prefetches the tables through which every action finds its slots.
+    #[inline]
+    pub fn prefetch_tables(&self) {
+        self.roots.prefetch_table();
+        self.index.prefetch_table();
+        self.orders.prefetch_table();
+        self.levels.prefetch_tables();
+        self.owners.session_index.prefetch_table();
+        self.owners.lists.prefetch_table();
+    }
+
+    /// Prefetches the slots that the next new order takes.
+    #[inline]
+    pub fn prefetch_vacant_slots(&self) {
+        self.orders.prefetch_vacant_slot();
+        self.levels.prefetch_vacant_slots();
+    }
+
     /// Reads the target of `probe` and prefetches what it refers to. `append` receives the next step
     /// and whether it is needed, because a branch on that would wait for the target.
     #[inline(always)]

@@ -9,17 +9,17 @@ use lotus_ledger::encoding::Item;
 use lotus_ledger::*;
 use lotus_types::*;
 use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 use workload::{Digest, INSTRUMENT, Operation, Shape, Workload, generate_workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(1);
 
 const MARKET: Shape = Shape { book_count: 4000, depth: 500, tick_range: 200.0 };
 const OPERATION_COUNT: usize = 2_000_000;
 const SESSION_COUNT: u32 = 1000;
-/// The entries in flight at the required steady load. There are more at higher rates.
-const UNCOMMITTED_COUNT: usize = 3;
 const RUN_COUNT: usize = 3;
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ fn create_request(session: SessionId, instrument: InstrumentIndex, action: Actio
         session,
         login_token: 1,
         gateway_epoch: 1,
-        request_id: RequestId(1 << 20),
+        request_id: RequestId(NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed)),
         instrument,
         action,
         previous_order_ids: Box::default(),
@@ -71,11 +71,8 @@ fn encode_operations(operations: &[Operation]) -> Vec<u8> {
 #[inline(never)]
 fn apply_entries(replay: &mut Replay, sink: &mut Sink, entries: &[Vec<u8>]) -> f64 {
     let (Replay { ledger, books, .. }, start) = (replay, Instant::now());
-    let first_index = ledger.applied_index + 1;
-    for count in 1..=entries.len() {
-        let log = &entries[..entries.len().min(count + UNCOMMITTED_COUNT)];
-        let get_entry = |index| log.get((index - first_index) as usize).map(Vec::as_slice);
-        ledger.apply_entries(get_entry, ledger.applied_index + 1, books, sink, || false).unwrap();
+    for entry in entries {
+        ledger.apply_entry(ledger.applied_index + 1, entry, books, sink).unwrap();
     }
     start.elapsed().as_nanos() as f64
 }

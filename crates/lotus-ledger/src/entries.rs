@@ -9,13 +9,12 @@ use crate::encoding::{Item, Items};
 use lotus_types::charge_reductions;
 
 /// Where applying continues in the entry after `applied_index`.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct LogCursor {
     /// The length of its header and of the commands that have been started.
     read_length: usize,
     /// The next [`CommandPosition::offset`].
     offset: u32,
-    look_ahead: LookAhead,
 }
 
 /// Why [`Ledger::apply_entries`] returned.
@@ -52,36 +51,33 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         assert_eq!(index, self.applied_index + 1, "entries must be applied in log order");
         let get_entry = |next_index| (next_index == index).then_some(data);
-        self.apply_entries(get_entry, index, books, sink, should_yield).map(drop)
+        self.apply_entries(get_entry, books, sink, should_yield).map(drop)
     }
 
     /// Returns whether the entry after `applied_index` is partly applied.
     #[inline]
     pub fn is_paused(&self) -> bool {
-        self.log_cursor.as_ref().is_some_and(|cursor| cursor.offset > 0)
+        self.log_cursor.offset > 0
     }
 
-    /// Applies the entries up to `commit_index` that `get_entry` returns, and prefetches for later
-    /// ones. It takes at least one step, and asks `should_yield` before each further one.
+    /// Applies the committed entries that `get_entry` returns by index. It takes at least one step,
+    /// and asks `should_yield` before each further one.
     pub fn apply_entries<'a>(
         &mut self,
         get_entry: impl Fn(u64) -> Option<&'a [u8]>,
-        commit_index: u64,
         books: &mut impl Books,
         sink: &mut impl OutputSink,
         should_yield: impl Fn() -> bool,
     ) -> Result<SliceEnd, ApplyError> {
-        let mut cursor = self.log_cursor.take().unwrap_or_default();
+        let mut cursor = self.log_cursor;
         let position = CommandPosition { index: self.applied_index + 1, offset: cursor.offset };
         let mut step = Step { position, timestamp: self.log_time, books, sink };
+        let mut look_ahead = LookAhead::default();
         let mut has_progress = false;
         let slice_end = 'slice: loop {
             let index = step.position.index;
             let Some(data) = get_entry(index) else { break SliceEnd::EndOfInput };
-            if index > commit_index {
-                cursor.look_ahead.run_round((index, 0), &get_entry, self, step.books);
-                break SliceEnd::EndOfInput;
-            } else if has_progress && should_yield() {
+            if has_progress && should_yield() {
                 break SliceEnd::BetweenCommands;
             }
             self.renumber_if_declared(&mut step)?;
@@ -102,7 +98,7 @@ impl Ledger {
                     continue;
                 }
                 let offset = (index, cursor.read_length);
-                cursor.look_ahead.prepare_command(offset, &get_entry, self, step.books);
+                look_ahead.prepare_command(offset, &get_entry, self, step.books);
                 self.apply_next_command(&mut commands, &mut step)?;
                 cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
@@ -113,7 +109,7 @@ impl Ledger {
             step.position = CommandPosition { index: index + 1, offset: 0 };
         };
         cursor.offset = step.position.offset;
-        self.log_cursor = Some(cursor);
+        self.log_cursor = cursor;
         Ok(slice_end)
     }
 

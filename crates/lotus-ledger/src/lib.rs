@@ -113,7 +113,7 @@ pub struct Ledger {
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
-    log_cursor: Option<Box<entries::LogCursor>>,
+    log_cursor: entries::LogCursor,
     /// Whether a resting order may have been entered for a firm that its session has left.
     #[serde(skip)]
     has_moved_sessions: bool,

@@ -1,7 +1,7 @@
 //! Prefetches the sessions and books of the next requests in the log.
 //!
-//! It also reads entries that are not committed yet, so even the only request of an entry finds its
-//! memory loaded. Such an entry may be replaced. Nothing here can change an outcome.
+//! It starts anew in each slice, because the cache does not keep what an earlier slice has loaded
+//! (`journal/apply-path.md`). Nothing here can change an outcome.
 
 use super::{Books, EntryHeader, InstrumentIndex, Ledger, RequestCommand};
 use crate::encoding::{Item, PACKED_TAG};
@@ -16,12 +16,25 @@ pub(super) type LogOffset = (u64, usize);
 
 #[derive(Default)]
 pub(super) struct LookAhead {
-    /// Where each of the last rounds stopped reading, oldest first.
+    /// Where each of the last rounds stopped reading.
     round_ends: [LogOffset; PREFETCH_ROUND_COUNT],
+    oldest_index: usize,
+    /// The oldest and the newest of `round_ends`.
+    prepared_end: LogOffset,
+    read_end: LogOffset,
     /// The requests that the last round has read.
     requests: [(SessionId, InstrumentIndex); PREFETCH_ROUND_LENGTH],
     request_count: usize,
     prefetcher: Prefetcher,
+}
+
+impl Ledger {
+    /// Prefetches the allocations that every request uses.
+    #[inline]
+    pub fn prefetch_tables(&self) {
+        self.sessions.gateways.first().map(prefetch);
+        self.events.first().map(prefetch);
+    }
 }
 
 impl LookAhead {
@@ -35,7 +48,7 @@ impl LookAhead {
         books: &mut impl Books,
     ) {
         let mut round_count = 0;
-        while self.round_ends[0] <= offset
+        while self.prepared_end <= offset
             && round_count < PREFETCH_ROUND_COUNT
             && self.run_round(offset, get_entry, ledger, books)
         {
@@ -58,7 +71,7 @@ impl LookAhead {
             books.prefetch_book(instrument);
         }
         self.prefetcher.start_round(books.get_pool(), |maker| sessions.prefetch(maker));
-        let (mut end, mut count) = (start.max(self.round_ends[PREFETCH_ROUND_COUNT - 1]), 0);
+        let (mut end, mut count) = (start.max(self.read_end), 0);
         'reading: while let Some(data) = get_entry(end.0)
             && let Some(mut input) = data.get(end.1..)
             && (end.1 > 0 || data.is_empty() || skip_header(&mut input))
@@ -88,9 +101,17 @@ impl LookAhead {
             end = (end.0 + 1, 0);
         }
         self.request_count = count;
+        if count > 0 {
+            books.get_pool().prefetch_vacant_slots();
+        }
         let is_busy = count > 0 || !self.prefetcher.is_idle();
-        let later_ends = if is_busy { &self.round_ends[1..] } else { &[] };
-        self.round_ends = std::array::from_fn(|index| *later_ends.get(index).unwrap_or(&end));
+        if is_busy {
+            self.round_ends[self.oldest_index] = end;
+            self.oldest_index = (self.oldest_index + 1) % PREFETCH_ROUND_COUNT;
+        } else {
+            self.round_ends.fill(end);
+        }
+        (self.prepared_end, self.read_end) = (self.round_ends[self.oldest_index], end);
         is_busy
     }
 }

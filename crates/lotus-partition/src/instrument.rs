@@ -45,9 +45,8 @@ impl InstrumentOwner {
         action: &Action,
         pool: &mut OrderPool,
         events: &mut Vec<Event>,
-    ) -> Option<(Symbol, Result<(), RejectReason>)> {
-        let head = self.book.as_mut()?;
-        Some((head.get_symbol(), Book::open(head, pool).start_action(origin, action, events)))
+    ) -> Option<Result<(), RejectReason>> {
+        Some(Book::open(self.book.as_mut()?, pool).start_action(origin, action, events))
     }
 
     fn handle_install(&mut self, book: BookHead, context: &mut Context<Self>) {
@@ -104,6 +103,7 @@ impl Owners {
         Self { supervisor, addresses: RefCell::default() }
     }
 
+    #[inline(always)]
     pub(super) fn get(&self, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {
         Ref::map(self.addresses.borrow(), |addresses| &addresses[index as usize])
     }
@@ -217,6 +217,11 @@ impl Books for OwnedBooks<'_> {
         events: &mut Vec<Event>,
     ) -> Option<(Symbol, Result<(), RejectReason>)> {
         let owner = self.partition.owners.get(index);
-        owner.call(|owner, _| owner.handle_action(origin, action, self.pool, events)).ok()?
+        let mut symbol = None;
+        let result = owner.call(|owner, _| {
+            symbol = owner.book.as_ref().map(BookHead::get_symbol);
+            owner.handle_action(origin, action, self.pool, events)
+        });
+        symbol.zip(result.ok()?)
     }
 }

@@ -82,26 +82,38 @@ impl PartitionState {
         });
     }
 
+    /// Overlaps the cache misses that the first request of a slice would take one after another.
+    #[inline]
+    fn prefetch_tables(&self, partition: &Partition) {
+        self.pool.prefetch_tables();
+        self.ledger.prefetch_tables();
+        self.reports.prefetch_next_slots();
+        partition.feed_queue.prefetch_slots(self.message_count.min(MAX_PREFETCHED_SLOT_COUNT));
+    }
+
     /// Applies the next committed entries and releases their output.
     pub fn apply_slice(
         &mut self,
         partition: &Rc<Partition>,
         streams: &mut Streams,
     ) -> Result<Progress, ApplyError> {
+        lotus_types::prefetch(self);
+        let Partition { group, system, .. } = &**partition;
+        let commit_index = group.get_commit_index();
+        if commit_index > self.ledger.applied_index {
+            self.prefetch_tables(partition);
+        }
         let Self { ledger, pool, reports, meter, .. } = self;
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
         let mut sink =
             LiveSink { streams, reports, feed_messages: &mut messages, meter, trade_count: 0 };
-        let Partition { group, system, .. } = &**partition;
-        let commit_index = group.get_commit_index();
-        if commit_index > ledger.applied_index {
-            partition.feed_queue.prefetch_slots(self.message_count.min(MAX_PREFETCHED_SLOT_COUNT));
-        }
         let entries = group.borrow_entries();
-        let (get_entry, should_yield) = (|index| entries.get_data(index), || system.should_yield());
-        let slice_end =
-            ledger.apply_entries(get_entry, commit_index, &mut books, &mut sink, should_yield)?;
+        let (get_entry, should_yield) = (
+            |index| entries.get_data(index).filter(|_| index <= commit_index),
+            || system.should_yield(),
+        );
+        let slice_end = ledger.apply_entries(get_entry, &mut books, &mut sink, should_yield)?;
         drop(entries);
         let progress = match slice_end {
             SliceEnd::EndOfInput if ledger.applied_index >= commit_index => Progress::CaughtUp,

@@ -49,7 +49,7 @@ impl<P: Process> Address<P> {
 
     /// Runs `function` on the process at once, ahead of its mailbox.
     /// A panic in `function` exits the called process, not the caller.
-    #[inline]
+    #[inline(always)]
     pub fn call<R>(
         &self,
         function: impl FnOnce(&mut P, &mut Context<P>) -> R,

@@ -57,7 +57,7 @@ impl<P: Process> ProcessCell<P> {
         });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn call<R>(
         self: &Rc<Self>,
         function: impl FnOnce(&mut P, &mut Context<P>) -> R,
@@ -71,7 +71,7 @@ impl<P: Process> ProcessCell<P> {
     }
 
     /// Runs `function` with the state borrowed, then completes any exit that it caused.
-    #[inline]
+    #[inline(always)]
     fn run_guarded<R>(
         self: &Rc<Self>,
         function: impl FnOnce(&mut Option<P>, &mut Context<P>) -> R,

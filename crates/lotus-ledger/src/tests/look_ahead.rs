@@ -1,11 +1,11 @@
-//! Reading ahead of the commit index changes no outcome.
+//! Reading ahead changes no outcome, wherever the slices end.
 
 use super::venue::{create_quote, create_request, create_venue};
 use super::*;
 use crate::encoding::Item;
 
 /// Returns crossing orders, cancels, and sometimes a command that is no request.
-fn generate_entry(seed: u64, instrument_count: u32) -> Vec<u8> {
+fn generate_entry(seed: u64) -> Vec<u8> {
     let mut data = Vec::new();
     EntryHeader::Commands { timestamp: Timestamp(seed) }.append_to(&mut data);
     for number in (0..seed * 7 % 23).map(|position| (seed * 23 + position) * 7919) {
@@ -16,7 +16,7 @@ fn generate_entry(seed: u64, instrument_count: u32) -> Vec<u8> {
         };
         let command = match number % 19 {
             0 => Command::Fence { gateway: NodeId(1), nonce: number },
-            _ => create_request(10, number as u32 % instrument_count, action),
+            _ => create_request(10, number as u32 % 3, action),
         };
         command.append_to(&mut data);
     }
@@ -24,28 +24,30 @@ fn generate_entry(seed: u64, instrument_count: u32) -> Vec<u8> {
 }
 
 #[test]
-fn gives_the_same_output_when_uncommitted_entries_are_replaced() {
-    let (mut replay, mut expected_replay) = (create_venue(3), create_venue(3));
-    let (mut output, mut expected) = (Output::default(), Output::default());
-    for seed in 0..1000 {
-        let (index, data) = (replay.ledger.applied_index + 1, generate_entry(seed, 3));
-        let Replay { ledger, books, .. } = &mut expected_replay;
-        ledger.apply_entry(index, &data, books, &mut expected).unwrap();
-        // These are never committed. They name an unlisted instrument, and one is truncated.
-        let [first, mut second] = [5000, 7000].map(|base| generate_entry(base + 3 * seed, 4));
-        second.pop();
-        let log = [data, first, second];
-        let get_entry = |next_index| log.get((next_index - index) as usize).map(Vec::as_slice);
-        let Replay { ledger, books, .. } = &mut replay;
-        while ledger.apply_entries(get_entry, index, books, &mut output, || seed % 2 == 0)
-            != Ok(SliceEnd::EndOfInput)
-        {
-            assert!(ledger.is_paused());
-        }
-        assert_eq!(ledger.applied_index, index);
+fn applies_everything_before_a_truncated_entry_in_slices_of_any_length() {
+    let mut log: Vec<_> = (0..1000).map(generate_entry).collect();
+    let (mut expected_replay, mut expected) = (create_venue(3), Output::default());
+    let Replay { ledger, books, .. } = &mut expected_replay;
+    let first_index = ledger.applied_index + 1;
+    for data in &log {
+        ledger.apply_entry(ledger.applied_index + 1, data, books, &mut expected).unwrap();
     }
-
     assert!(expected.feed.iter().filter(|message| message.is_trade()).count() > 1000);
-    assert!(output == expected, "the outputs differ");
-    assert!(replay.encode_snapshot() == expected_replay.encode_snapshot(), "the states differ");
+    log.push(log[1][..20].to_vec());
+
+    for slice_reductions in [0, 40, 1000, 1 << 40] {
+        let (Replay { mut ledger, mut books, .. }, mut output) =
+            (create_venue(3), Output::default());
+        let get_entry = |index| log.get((index - first_index) as usize).map(Vec::as_slice);
+        let error = loop {
+            let slice_end = get_reduction_count() + slice_reductions;
+            let should_yield = || get_reduction_count() >= slice_end;
+            match ledger.apply_entries(get_entry, &mut books, &mut output, should_yield) {
+                Ok(slice_end) => assert_ne!(slice_end, SliceEnd::EndOfInput),
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, ApplyError::Malformed(first_index + 1000));
+        assert!(output == expected, "the output differs in slices of {slice_reductions}");
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+const PREFETCH_DISTANCE: u64 = 4;
+
 /// Keeps the last `capacity` items. Overflow drops the oldest, which can be recomputed from the log.
 pub struct Ring<T> {
     /// The item numbered `n` is at index `n % slots.len()`, which is a power of two.
@@ -27,13 +29,23 @@ impl<T: Clone> Ring<T> {
         (self.first_number, self.next_number) = (next_number, next_number);
     }
 
+    /// Prefetches the slots that later pushes will not.
+    #[inline]
+    pub(crate) fn prefetch_next_slots(&self) {
+        for distance in 0..PREFETCH_DISTANCE {
+            lotus_types::prefetch(&self.slots[self.get_slot_index(self.next_number + distance)]);
+        }
+    }
+
     /// Appends `item` and returns it.
     #[inline(always)]
     pub fn push(&mut self, number: u64, item: T) -> &mut T {
         assert!(number == self.next_number, "items must be numbered without gaps");
         self.next_number = number + 1;
         // The ring is far larger than the cache, and a push reads the item that it drops.
-        lotus_types::prefetch(&self.slots[self.get_slot_index(number.wrapping_add(4))]);
+        lotus_types::prefetch(
+            &self.slots[self.get_slot_index(number.wrapping_add(PREFETCH_DISTANCE))],
+        );
         self.slots[self.get_slot_index(number)].insert(item)
     }
 
