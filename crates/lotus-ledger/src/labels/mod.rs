@@ -79,7 +79,7 @@ impl LabelTable {
     #[inline(never)]
     fn set_labels(&mut self, routed: &mut RoutedReport) {
         let (session, report) = (routed.session, &routed.report);
-        lotus_types::charge_reductions(2);
+        lotus_types::charge_reductions(if self.orders.is_empty() { 0 } else { 2 });
         let pending =
             self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
         // Every report of a mass status repeats the request's label.
