@@ -10,9 +10,8 @@ use crate::plan::{NodePlan, Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
-use lotus_journal::StoreOptions;
 use lotus_node::Node;
-use lotus_types::{Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
+use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
 
 /// The first three nodes only match, so that no fault of a gateway causes an election.
 const FIRST_GATEWAY: HostIndex = 3;
@@ -31,10 +30,7 @@ fn run_gateways(
             |id| NodePlan { zone: id % 3, is_matching: id < 3, is_gateway: id >= 3, drift_ppm: 0 };
         plan.nodes = (0..3 + gateway_count).map(create_node).collect();
         (plan.partition_count, plan.probe_symbols) = (2, list_probe_symbols(2));
-        (plan.venue, plan.replica) = Default::default();
-        (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
-        (plan.max_sync_latency, plan.network.window_size) = (400 * MICROSECOND, 256 << 10);
-        plan.store = StoreOptions { segment_size: 4 << 20, ..Default::default() };
+        plan.set_typical_timing(400 * MICROSECOND);
         (plan.member_count, plan.subscriber_count) = (SESSION_COUNT, 1);
         adjust_plan(plan);
     };
@@ -87,14 +83,7 @@ fn count_sessions(simulation: &Simulation, node: HostIndex) -> usize {
 
 /// Makes each of the 16 nodes a gateway and the leader of one partition.
 fn combine_roles(plan: &mut Plan) {
-    plan.nodes.iter_mut().for_each(|node| (node.is_matching, node.is_gateway) = (true, true));
-    (plan.partition_count, plan.probe_symbols) = (16, list_probe_symbols(16));
-    let create_instrument = |partition| {
-        let mut symbols = (0..).map(|index| format!("S{index}").parse().unwrap());
-        let symbol = symbols.find(|&symbol| plan.get_partition(symbol) == partition).unwrap();
-        Instrument { symbol, ..plan.instruments[0] }
-    };
-    plan.instruments = plan.iterate_partitions().map(create_instrument).collect();
+    plan.set_uniform_nodes(16);
 }
 
 fn check_faults(nodes: &[HostIndex], has_leaders: bool, max_missed_percent: f64) {

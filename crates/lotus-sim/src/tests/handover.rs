@@ -10,8 +10,6 @@ use crate::plan::{Plan, list_probe_symbols};
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::Node;
-use lotus_options::VenueOptions;
-use lotus_replication::ReplicaOptions;
 use lotus_transport::GroupId;
 use lotus_types::{Instrument, NodeId, Side};
 
@@ -22,10 +20,7 @@ const HANDOVER_ORDER: u64 = 200;
 
 /// Sets the default limits, a round trip of about 0.1 ms, and syncs of 0.25 to 1 ms.
 pub(super) fn set_typical_timing(plan: &mut Plan) {
-    (plan.venue, plan.replica) = (VenueOptions::default(), ReplicaOptions::default());
-    (plan.network.latency, plan.network.jitter) = (40 * MICROSECOND, 20 * MICROSECOND);
-    (plan.max_sync_latency, plan.network.window_size) = (MILLISECOND, 256 << 10);
-    plan.store = lotus_journal::StoreOptions { segment_size: 4 << 20, ..Default::default() };
+    plan.set_typical_timing(MILLISECOND);
 }
 
 /// Adds a partition whose orders keep every disk busy, so that each write queues behind another.

@@ -2,7 +2,7 @@
 
 use super::handover::set_typical_timing;
 use super::scenarios::{
-    GATEWAY, PARTITION, Roles, create_order, find_violations, get_status, list_reports,
+    GATEWAY, PARTITION, Roles, create_kill, create_order, find_violations, get_status, list_reports,
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
@@ -81,12 +81,15 @@ fn check_flow(
 }
 
 #[test]
-fn replaces_a_stalled_leader_within_25_ms_and_returns_without_a_flap_penalty() {
-    check_flow(set_typical_timing, 25, |simulation, flow, Roles { leader, successor, .. }| {
+fn replaces_a_stalled_leader_within_12_ms_and_returns_without_a_flap_penalty() {
+    check_flow(set_typical_timing, 12, |simulation, flow, Roles { leader, successor, .. }| {
         for _ in 0..2 {
             flow.run_with_fault(simulation, &Fault::Pause { nodes: vec![leader] }, 40)?;
             assert_eq!(simulation.find_leader(PARTITION), Some(successor));
-            flow.run_for(simulation, 1300)?;
+            let commit_index = get_status(simulation, successor).commit_index;
+            flow.run_for(simulation, 5)?;
+            assert!(get_status(simulation, leader).applied_index >= commit_index);
+            flow.run_for(simulation, 1295)?;
             assert_eq!(simulation.find_leader(PARTITION), Some(leader));
         }
         Ok(())
@@ -120,6 +123,61 @@ fn keeps_its_leader_when_the_flow_ends_or_every_node_stalls() {
     });
 }
 
+const SYNC_DELAY: u64 = 5 * MILLISECOND;
+
+/// Sends an order, kills the leader and sends ten more during the election. `cut` takes the leader
+/// and may leave the first order in doubt. Asserts that each is accepted once, in order and in time.
+fn check_orders_across_an_election(cut: fn(usize) -> Option<(usize, usize)>, max_sync_count: u64) {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.set_typical_timing(100 * MICROSECOND);
+        plan.venue.order_deadline *= 100;
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, roles| {
+        let send_order = |simulation: &mut Simulation, order_id| {
+            let symbol = simulation.plan.instruments[0].symbol;
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                member.send_request(symbol, create_order(order_id, Side::Buy, 10), context)
+            });
+            simulation.run_for(ORDER_INTERVAL)
+        };
+        let cut = Fault::Cut { links: Vec::from_iter(cut(roles.leader)) };
+        simulation.start_fault(&cut);
+        send_order(simulation, 1)?;
+        simulation.run_for(DEADLINE)?;
+        let create_slow_disk = |node| Fault::SlowDisk { node, delay: SYNC_DELAY };
+        let faults = [
+            create_slow_disk(roles.successor),
+            create_slow_disk(roles.third),
+            create_kill(&[roles.leader]),
+        ];
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        let end_time = simulation.now + SYNC_DELAY * max_sync_count + SYNC_DELAY / 2;
+        (2..=11).try_for_each(|order_id| send_order(simulation, order_id))?;
+        simulation.run_for(end_time - simulation.now)?;
+
+        let get_order_id = |report| match report {
+            ReportKind::Accepted { order_id, .. } => order_id.0,
+            _ => panic!("unexpected {report:?}"),
+        };
+        let actual = Vec::from_iter(list_reports(simulation).into_iter().map(get_order_id));
+        assert_eq!(actual, Vec::from_iter(1..=11));
+        faults.iter().chain([&cut]).for_each(|fault| simulation.end_fault(fault));
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn delays_unsent_orders_by_two_syncs_in_an_election() {
+    check_orders_across_an_election(|_| None, 3);
+}
+
+#[test]
+fn holds_unsent_orders_behind_one_that_is_in_doubt() {
+    check_orders_across_an_election(|leader| Some((GATEWAY, leader)), 6);
+    check_orders_across_an_election(|leader| Some((leader, GATEWAY)), 6);
+}
+
 fn create_delay(node: usize, milliseconds: u64) -> Fault {
     let others = Vec::from_iter((0..=GATEWAY).filter(|&other| other != node));
     Fault::Delay { links: list_two_way_links(&[node], &others), delay: milliseconds * MILLISECOND }
@@ -131,9 +189,8 @@ fn moves_leadership_off_a_delayed_node() {
         set_typical_timing(plan);
         plan.replica.leader_return_delay /= 100;
     };
-    // The hand-over itself takes two and a half of the slow round trips.
-    for (delay_ms, max_gap_ms) in [(3, 100), (10, 140)] {
-        check_flow(adjust_plan, max_gap_ms, |simulation, flow, Roles { leader, .. }| {
+    for delay_ms in [3, 7, 10] {
+        check_flow(adjust_plan, 100, |simulation, flow, Roles { leader, .. }| {
             flow.run_with_fault(simulation, &create_delay(leader, delay_ms), 1000)
         });
     }
