@@ -32,12 +32,12 @@ pub(super) struct Adapter {
     /// The front end takes them all before the session's process yields.
     events: VecDeque<MemberEvent>,
     /// The requests in flight, which the firm's windows bound.
-    labels: BTreeMap<RequestId, (Symbol, RequestLabel)>,
+    labels: BTreeMap<RequestId, (Symbol, Box<RequestLabel>)>,
 }
 
 impl Adapter {
     pub fn get_label(&self, request_id: RequestId) -> Option<&RequestLabel> {
-        self.labels.get(&request_id).map(|(_, label)| label)
+        self.labels.get(&request_id).map(|(_, label)| &**label)
     }
 
     #[inline(never)]
@@ -65,6 +65,7 @@ impl Adapter {
             _ => return,
         };
         if let Some((symbol, label)) = self.labels.remove(&request_id) {
+            let label = *label;
             self.events.push_back(MemberEvent::Declined { symbol, label, reason, retry_after_us });
         }
     }
@@ -114,7 +115,7 @@ impl Member {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
         let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
         let request_id = min_request_id.max(RequestId(last_id.0.saturating_add(1)));
-        self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, label));
+        self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, Box::new(label)));
         self.handle_request(&Request { request_id, symbol, action }, arrival_time, expiry);
     }
 

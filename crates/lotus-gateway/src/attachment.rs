@@ -338,8 +338,10 @@ impl Member {
     /// the earlier ones, and has had its `ReplayComplete`. Otherwise nothing changes.
     #[inline(always)]
     pub fn try_copy_report(&mut self, partition: PartitionId, frame: ReportFrame) -> bool {
+        self.prefetch_partition(partition);
         let (attachment, socket) =
             (&mut self.attachments[usize::from(partition.0)], &self.connection.socket);
+        attachment.in_flight.front().map(lotus_types::prefetch);
         if !attachment.is_announced
             || attachment.has_gap()
             || frame.number != attachment.delivered + 1

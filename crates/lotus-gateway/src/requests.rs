@@ -94,6 +94,7 @@ impl Member {
     #[inline(never)]
     pub fn handle_request(&mut self, request: &Request, arrival_time: Time, expiry: Time) {
         let partition = request.symbol.get_partition(self.gateway.get_partition_count());
+        self.prefetch_partition(partition);
         let request_id = request.request_id;
         charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
@@ -125,10 +126,10 @@ impl Member {
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
-        let oldest = self.attachments[usize::from(partition.0)].in_flight.front();
-        let oldest_send_time = oldest.and_then(|entry| entry.sent).map(|(_, time)| time);
+        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
+        let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);
         let Some(permit) =
-            self.windows.try_acquire(partition, &request.action, oldest_send_time, now)
+            self.windows.try_acquire(partition, &request.action, get_oldest_send_time, now)
         else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
@@ -162,6 +163,13 @@ impl Member {
             let is_held = self.get_attachment(partition).settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
         }
+    }
+
+    /// Overlaps the cache misses on the state that a request and its report need.
+    #[inline(always)]
+    pub fn prefetch_partition(&self, partition: PartitionId) {
+        lotus_types::prefetch(&self.attachments[usize::from(partition.0)]);
+        self.windows.prefetch_window(partition);
     }
 
     /// A connection that has run out of request ids can cancel with the last one, one at a time.
@@ -439,8 +447,8 @@ impl Member {
             }
             _ => attachment.remove_out_of_order(index),
         };
-        if let Some((permit, (_, send_time))) = removed {
-            permit.release(send_time, self.get_time());
+        if let Some((mut permit, (_, send_time))) = removed {
+            permit.record_response(send_time, self.get_time());
         }
         self.recycle_queue(partition);
     }
@@ -506,7 +514,7 @@ mod tests {
             sent: Some((id, Time::ZERO)),
             is_pending_sent: false,
             is_overtaken: false,
-            permit: windows.try_acquire(PartitionId(0), &action, None, Time::ZERO),
+            permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
         }));
 
         let actual = [100..400, 0..100, 400..1000].map(|ids| {

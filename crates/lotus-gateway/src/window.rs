@@ -9,7 +9,7 @@
 
 use lotus_options::{CANCEL_CAPACITY_FACTOR, VenueOptions};
 use lotus_runtime::Time;
-use lotus_types::{Action, PartitionId};
+use lotus_types::{Action, PartitionId, prefetch};
 use std::cell::Cell;
 use std::rc::Rc;
 
@@ -70,7 +70,7 @@ impl Window {
 /// One firm's windows, two per partition. The second is for status requests, so that polling
 /// neither fills nor shrinks the window of orders and cancels.
 #[derive(Clone)]
-pub(super) struct FirmWindows(Rc<[Rc<Window>]>);
+pub(super) struct FirmWindows(Rc<[Window]>);
 
 impl FirmWindows {
     pub fn new(partition_count: u16, options: &VenueOptions) -> Self {
@@ -81,17 +81,23 @@ impl FirmWindows {
             offer_end_ns: Cell::new(0),
             order_deadline_ns: options.order_deadline.as_nanos() as u64,
         };
-        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).map(Rc::new).collect())
+        Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).collect())
     }
 
-    /// Takes a slot, unless the window is full. `oldest_send_time` is that of an earlier request in
-    /// flight, whose age stops a growing queue before any slow response has come back.
+    /// Starts loading the window of the partition's orders and cancels.
+    #[inline(always)]
+    pub fn prefetch_window(&self, partition: PartitionId) {
+        prefetch(&self.0[2 * usize::from(partition.0)]);
+    }
+
+    /// Takes a slot, unless the window is full. The age of the session's oldest request in flight
+    /// stops a growing queue before any slow response has come back.
     #[inline]
     pub fn try_acquire(
         &self,
         partition: PartitionId,
         action: &Action,
-        oldest_send_time: Option<Time>,
+        get_oldest_send_time: impl FnOnce() -> Option<Time>,
         now: Time,
     ) -> Option<Permit> {
         let is_cancel = action.is_cancel() && !action.is_status_request();
@@ -101,36 +107,37 @@ impl FirmWindows {
         let load = window.get_load(is_cancel);
         if load >= MIN_BACKLOG
             && !is_cancel
-            && oldest_send_time.is_some_and(|time| window.is_slow(time, now))
+            && get_oldest_send_time().is_some_and(|time| window.is_slow(time, now))
         {
             window.scaled_limit.update(|limit| limit.min(load * SCALE));
         }
         (load < window.scaled_limit.get() / SCALE).then(|| {
             window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
-            Permit { window: window.clone(), is_cancel, is_slow: false }
+            Permit { windows: self.clone(), window_index, is_cancel, is_slow: false }
         })
     }
 }
 
 /// A slot in a window. Dropping it frees the slot, also when its session crashes.
 pub(super) struct Permit {
-    window: Rc<Window>,
+    windows: FirmWindows,
+    window_index: u32,
     is_cancel: bool,
     is_slow: bool,
 }
 
 impl Permit {
-    /// Frees the slot of a request whose response has arrived.
+    /// Records the arrival of the response, which adjusts the window when the slot is freed.
     #[inline]
-    pub fn release(mut self, send_time: Time, now: Time) {
-        self.is_slow = self.window.is_slow(send_time, now);
+    pub fn record_response(&mut self, send_time: Time, now: Time) {
+        self.is_slow = self.windows.0[self.window_index as usize].is_slow(send_time, now);
     }
 }
 
 impl Drop for Permit {
-    #[inline(always)]
+    #[inline]
     fn drop(&mut self) {
-        let window = &self.window;
+        let window = &self.windows.0[self.window_index as usize];
         let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
         if !self.is_slow {
             window.scaled_limit.set((limit + 1).min(max_limit * SCALE));
@@ -161,15 +168,17 @@ mod tests {
 
     fn fill_window(windows: &FirmWindows, action: Action, is_backlogged: bool) -> Vec<Permit> {
         let oldest_send_time = is_backlogged.then_some(SLOW_SEND_TIME);
-        std::iter::from_fn(|| windows.try_acquire(PartitionId(0), &action, oldest_send_time, NOW))
-            .collect()
+        std::iter::from_fn(|| {
+            windows.try_acquire(PartitionId(0), &action, || oldest_send_time, NOW)
+        })
+        .collect()
     }
 
     fn run_round(windows: &FirmWindows, is_slow: bool) -> usize {
         let (permits, send_time) =
             (fill_window(windows, REPLACE, false), if is_slow { SLOW_SEND_TIME } else { NOW });
         let permit_count = permits.len();
-        permits.into_iter().for_each(|permit| permit.release(send_time, NOW));
+        permits.into_iter().for_each(|mut permit| permit.record_response(send_time, NOW));
         permit_count
     }
 
@@ -179,14 +188,14 @@ mod tests {
         let mut in_flight = std::collections::VecDeque::<(Time, Permit)>::new();
         let (offered_count, mut admitted_count) = (rate / 5, 0);
         for now in (0..offered_count).map(|index| Time(index * 1_000_000_000 / rate)) {
-            while let Some((send_time, permit)) =
+            while let Some((send_time, mut permit)) =
                 in_flight.pop_front_if(|(time, _)| time.0 + 2_500_000 <= now.0)
             {
-                permit.release(send_time, now);
+                permit.record_response(send_time, now);
             }
             let oldest_send_time = in_flight.front().map(|(time, _)| *time);
             if let Some(permit) =
-                windows.try_acquire(PartitionId(0), &REPLACE, oldest_send_time, now)
+                windows.try_acquire(PartitionId(0), &REPLACE, || oldest_send_time, now)
             {
                 in_flight.push_back((now, permit));
                 admitted_count += 1;
@@ -230,9 +239,9 @@ mod tests {
         let windows = FirmWindows::new(1, &VenueOptions::default());
         for _ in 0..100_000 {
             windows
-                .try_acquire(PartitionId(0), &REPLACE, Some(SLOW_SEND_TIME), NOW)
+                .try_acquire(PartitionId(0), &REPLACE, || Some(SLOW_SEND_TIME), NOW)
                 .unwrap()
-                .release(SLOW_SEND_TIME, NOW);
+                .record_response(SLOW_SEND_TIME, NOW);
         }
         assert_eq!(fill_window(&windows, REPLACE, false).len(), 4096);
     }
@@ -240,8 +249,8 @@ mod tests {
     #[test]
     fn keeps_the_capacity_of_orders_and_cancels_during_slow_status_polling() {
         let windows = FirmWindows::new(1, &VenueOptions::default());
-        for permit in fill_window(&windows, STATUS, true) {
-            permit.release(SLOW_SEND_TIME, NOW);
+        for mut permit in fill_window(&windows, STATUS, true) {
+            permit.record_response(SLOW_SEND_TIME, NOW);
         }
 
         let permits = [STATUS, REPLACE, CANCEL].map(|action| fill_window(&windows, action, false));

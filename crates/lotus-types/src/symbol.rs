@@ -24,7 +24,7 @@ impl Symbol {
     /// Returns the partition that holds this symbol: the 64-bit FNV-1a hash of its eight bytes,
     /// with the high half XORed into the low half, modulo `partition_count`. A wildcard has its
     /// number in place of the hash.
-    #[inline]
+    #[inline(always)]
     pub fn get_partition(self, partition_count: u16) -> PartitionId {
         if let Some(PartitionId(number)) = self.get_wildcard_partition() {
             return PartitionId(number % partition_count);
