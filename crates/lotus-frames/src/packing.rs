@@ -74,6 +74,12 @@ impl RequestEnvelope {
         Self::parse_request(input).ok_or(postcard::Error::DeserializeBadEncoding)
     }
 
+    /// Returns the symbol of the first of `items`. It is meaningless unless that is a request.
+    #[inline(always)]
+    pub fn peek_symbol(items: &[u8]) -> Option<Symbol> {
+        take_array(&mut items.get(5..)?).map(Symbol)
+    }
+
     #[inline(always)]
     fn parse_request<'a>(input: &mut &'a [u8]) -> Option<(Self, RequestRecord<'a>)> {
         let bytes = &mut &input.split_off(..21)?[1..];

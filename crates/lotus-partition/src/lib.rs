@@ -39,6 +39,7 @@ mod snapshots;
 mod state;
 mod status;
 mod streams;
+mod symbol_cache;
 #[cfg(test)]
 mod testing;
 mod trace;

@@ -9,6 +9,7 @@ use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids
 use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
+use super::symbol_cache::SymbolCache;
 use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
@@ -46,6 +47,7 @@ pub(super) struct Sequencer {
     /// The latest expiry of a barrier.
     barrier_end: Time,
     pub allowances: Allowances,
+    pub symbols: SymbolCache,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
@@ -69,6 +71,7 @@ impl Sequencer {
             barriers: Barriers::default(),
             barrier_end: Time::ZERO,
             allowances: Allowances::default(),
+            symbols: SymbolCache::new(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),
@@ -90,6 +93,7 @@ impl Sequencer {
         self.batch.clear();
         self.batch_command_count = 0;
         self.window = CommitWindow::default();
+        self.symbols = SymbolCache::new();
         self.unblock_owners();
     }
 

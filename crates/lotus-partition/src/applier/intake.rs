@@ -60,6 +60,10 @@ impl Applier {
         while RequestEnvelope::is_first(items) {
             charge_reductions(1);
             let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
+            sequencer.symbols.prefetch_symbol(envelope.symbol);
+            if let Some(next_symbol) = RequestEnvelope::peek_symbol(items) {
+                sequencer.symbols.prefetch_symbol(next_symbol);
+            }
             if free_count == 0 {
                 free_count = sequencer.count_free_slots(now);
             }
@@ -73,9 +77,8 @@ impl Applier {
                 && envelope.deadline >= safe_deadline
                 && record.has_ordinary_action()
                 && let Some(ledger) = ledger
-                && let Some(index) = ledger.find_instrument(envelope.symbol)
-                && !ledger.is_delisted(index)
-                && let Ok(instrument) = index.try_into()
+                && let Some(instrument) = sequencer.symbols.find_instrument(envelope.symbol, ledger)
+                && !ledger.is_delisted(instrument.into())
             {
                 sequencer.append_record(record, instrument, gateway_epoch);
                 free_count -= 1;
