@@ -188,7 +188,10 @@ fn logs_a_forwarded_record_with_the_fields_that_the_leader_sets() {
 #[test]
 fn decodes_every_record_that_a_leader_accepts() {
     let accepted_records = (0..=u16::MAX).filter(|flags_and_terms| {
-        let bytes = [&flags_and_terms.to_le_bytes()[..], &[0; 62]].concat();
+        let mut bytes = [&flags_and_terms.to_le_bytes()[..], &[0; 62]].concat();
+        // The fixed part is followed by the length of an empty tail, which is three zero bytes.
+        let fixed_lengths = if bytes[0] & 8 == 0 { [28, 36, 40, 28] } else { [36, 44, 52, 36] };
+        bytes[fixed_lengths[usize::from(flags_and_terms & 3)]] = 3;
         let mut rest = &bytes[..];
         let is_accepted = RequestRecord::take_from(&mut rest).is_some();
         let mut decoded_rest = &bytes[..];
