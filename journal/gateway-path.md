@@ -34,7 +34,8 @@ start, and in `sparse` its 1,000 logins, so only their differences mean somethin
   order has to be maintained by hand.
 - **The gateway does not write the log's record.** The leader has to find the instrument's index, and it needs the action for
   the firm's allowances, the barriers and the mailboxes. Writing the record at the gateway would save one encoding and one
-  decoding, which I estimate from the profile at 200 instructions. It was not built.
+  decoding, which I estimate from the profile at 200 instructions. It was built later, and saved 600
+  ([order-path-budget.md](order-path-budget.md)).
 - **Frames are still per partition.** A node leads two or four, and a gateway has 0.2 requests per partition and turn, so few
   frames to one peer would merge. They already share one send. It was not built.
 
