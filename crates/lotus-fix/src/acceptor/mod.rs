@@ -220,7 +220,10 @@ impl Acceptor {
         if next_inbound <= in_doubt.numbers.end {
             return None;
         }
-        if !in_doubt.numbers.is_empty() && in_doubt.get_oldest_number().is_none() {
+        if !in_doubt.numbers.is_empty()
+            && in_doubt.get_oldest_number().is_none()
+            && in_doubt.resume_time.is_none()
+        {
             *in_doubt = InDoubt::default();
         }
         match confirmation.get_start_time(now, &mut context.next_confirmation_time) {

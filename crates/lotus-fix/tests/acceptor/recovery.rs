@@ -69,6 +69,20 @@ fn answers_many_resent_orders_in_batches_before_it_reads_again() {
 }
 
 #[test]
+fn confirms_the_replay_after_exactly_one_batch_of_resent_orders() {
+    let mut gateway = start_with_confirmed_order();
+    gateway.log_on("34=132");
+    gateway.resend("35=4|34=3|123=Y|36=4");
+    (4..132).for_each(|number| gateway.resend(&create_order(number, &format!("o{number}"))));
+    gateway.send("35=1|34=133|112=ReplayComplete");
+
+    gateway.complete_replay(1);
+    gateway.advance_time(1);
+
+    assert!(gateway.take_messages().iter().any(|text| text.contains("|112=ReplayComplete|")));
+}
+
+#[test]
 fn confirms_no_position_while_an_earlier_request_is_unanswered() {
     let mut gateway = Gateway::start();
     gateway.send(&create_order(2, "a"));
