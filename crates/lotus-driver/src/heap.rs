@@ -81,21 +81,27 @@ unsafe impl GlobalAlloc for Heap {
 
 #[cfg(target_os = "linux")]
 fn populate_pages() {
-    /// How far the populated memory reaches beyond a used page.
-    const LEAD_PAGE_COUNT: usize = 4;
+    /// How far the populated memory reaches beyond a used page: a fraction of the heap, within
+    /// limits. A new replica takes over 8 MiB at once (`journal/planned-operations.md`).
+    const LEAD_DIVISOR: usize = 6;
+    const MIN_LEAD_PAGE_COUNT: usize = 4;
+    const MAX_LEAD_PAGE_COUNT: usize = 16;
     /// mimalloc gives each class of sizes its own 32 MiB regions, in ascending order.
     const PAGES_PER_REGION: usize = 16;
 
-    let mut handled_pages = vec![0; SLOT_COUNT];
+    let (mut handled_pages, mut used_page_count) = (vec![0; SLOT_COUNT], 0);
     loop {
         std::thread::park();
         for (slot, handled_page) in USED_PAGES.iter().zip(&mut handled_pages) {
             let page = slot.load(Ordering::Relaxed);
             if std::mem::replace(handled_page, page) != page {
+                used_page_count += 1;
+                let lead_page_count = (used_page_count / LEAD_DIVISOR)
+                    .clamp(MIN_LEAD_PAGE_COUNT, MAX_LEAD_PAGE_COUNT);
                 let next_region = (page + 1).next_multiple_of(PAGES_PER_REGION);
                 (page + 1
                     ..=page
-                        + lotus_types::get_experiment_value(5, LEAD_PAGE_COUNT as u64) as usize)
+                        + lotus_types::get_experiment_value(5, lead_page_count as u64) as usize)
                     .chain([next_region])
                     .for_each(populate_page);
             }
