@@ -59,9 +59,10 @@ At first the pacing made a kill worse: 830 to 990 requests were due while discon
 gateway every sixteenth, so one poller held all of a gateway's sessions. With them spread over all generators it is 76 to 95, and 35 for a drain. The
 old spread was not timed with that assignment; it does not depend on it.
 
-## Still unexplained
+## Unexplained at the time
 
 A drain refuses 1,600 to 2,300 requests in its one second, mostly as expired and 45 to 76 as unavailable. The second in which a node starts refuses 460
 to 1,070. A rolling restart adds up to 1.9%, and its later steps cost more than its early ones. None of these has been profiled. Suspects: closing
 thousands of sockets on a node that still leads; the moved sessions attaching everywhere; a starting node's unpaced disk reads and writes; and
 sessions piling up on the nodes that restarted first, because nothing moves them back.
+[planned-operations.md](planned-operations.md) has the causes.

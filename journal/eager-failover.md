@@ -36,3 +36,33 @@ In the simulator, with 2,000 orders/s and syncs of up to 1 ms, the tests in `sta
 
 Three older scripts relied on a leader surviving 20 ms of silence shortly after the start, when the links are still busy. They now
 wait until the links are quiet; their assertions are unchanged.
+
+## Choosing the timeout
+
+Simulated: 6 nodes, 6,000 orders/s. *Long* has 120 stalls of 10 to 100 ms, one a second. *Short* has 2,400 of 1 to 20 ms, one every
+45 ms, like 2.5% of steal time.
+
+| Timeout, ms | Long: missed | elections | Short: missed | elections |
+|---|---|---|---|---|
+| 15 | 3,164 | 129 | 18,857 | 429 |
+| 10 | 2,715 | 149 | 17,782 | 675 |
+| 7 | 2,394 | 151 | 16,403 | 852 |
+| **5** | 2,173 | 151 | 15,615 | 1,047 |
+| 4 | 2,068 | 151 | 14,582 | 1,157 |
+
+Every shorter timeout missed less, so the extra elections cost less than they save. 4 ms leaves a probe only 1 ms for its answer,
+which a loaded node may need. The timeout is now one deadline. With one round trip added, a network that slowed everywhere had
+elections; with two it has none.
+
+## A delay that took a second
+
+`delay=10` cost 27, 122 and 1,080 ms in three runs, and random delays in the simulator reproduced the last. The onset of a delay is a
+silence in both directions. If the standbys noticed it first, they elected. If the leader did, it found them late, and would not hand
+over to them for a second. A degraded leader now ignores that, and skips the reservation of the term, which cost a slow round trip.
+**Wrong guess:** that steal time had raised the allowance for the node's own timer.
+
+## A flapping gateway
+
+Cuts of 32 ms every 49 ms never reached the failure timeout, and the gateway kept sending `Pending`, so its sessions stayed: 15% of
+a four-node cluster's orders missed. A node cannot count its own stalls, because a stall of the host would degrade every node. Its
+peers count them instead. They must agree across two zones, or a flapping zone could accuse a healthy node.

@@ -22,3 +22,10 @@ space before it closes anything.
 `steady` on 16 nodes with `15:kill:owner=S0000`: outages of 11.6, 12.6 and 12.7 ms, and a p99 over the 30 s of 3.6 to
 4.2 ms. Huge pages ([heap.md](heap.md)) arrived in between and make the address space quicker to free; the two were not
 separated. The order of closing is Linux's behaviour, not a documented promise. If it changes, the timeout still applies.
+
+## Later outages of 15 to 33 ms
+
+On a busy host, a killed node's links closed after 2 to 13 ms with 0.1.0 and after 4 to 11 ms with the later build, eight kills each.
+That shows no regression, but the kernel alone can exceed the target of 10 ms. The [leader timeout](eager-failover.md) of 5 ms now
+bounds it. The measurement had errors of its own: probes were 2 ms apart, and a session that was changing gateways held its probe
+instead of being skipped.

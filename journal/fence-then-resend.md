@@ -27,3 +27,15 @@ session has been answered in that partition, and so is an order or replace if a 
 A cancel that follows a replace has the same race one level down: the replace may be refused while the cancel
 is already on its way with the new id. Holding such cancels until the replace's outcome would add a round trip
 to them. Instead the cancel carries the order's earlier ids, and the ledger removes the first live one.
+
+## Requests that follow the fence
+
+An order that arrived during an election waited for the candidate's vote, the other vote, the first entry and the fence. The votes
+now overlap, and the order shares the fence's commit, so two syncs remain. A request in doubt still waits for the fence's answer.
+
+The leader stamps such an order with the applied epoch plus one. That can be too low, which voids it, but never too high. One
+hazard remained on paper: the fence is dropped with its batch while the order waits in a mailbox, and the gateway's next fence starts
+exactly that epoch. So the sequencer drops what was queued before it last stopped.
+
+Only the first fence of a term carries requests. A leader that is handing over also gets a fence, and requests behind that one
+would be in doubt at its successor.
