@@ -12,7 +12,6 @@ mod continuation;
 mod day_end;
 pub mod encoding;
 mod entries;
-mod epoch_bugs;
 mod event_allowance;
 mod exempt_orders;
 mod firm_sessions;

@@ -18,7 +18,6 @@ mod log;
 mod maintenance;
 mod message;
 mod options;
-mod planted_bug;
 mod process;
 mod raft_adapter;
 mod replicas;
@@ -31,7 +30,5 @@ pub use configuration::{create_configuration, list_founded_groups};
 pub use consensus::{detect_data_loss, is_initial_state};
 pub use group::{Entries, Group, NotLeader};
 pub use options::ReplicaOptions;
-#[cfg(any(test, feature = "planted-bugs"))]
-pub use planted_bug::PlantedBug;
 pub use replicas::Replicas;
 pub use status::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, RecoveryPhase, Role};

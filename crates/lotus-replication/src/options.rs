@@ -40,9 +40,6 @@ pub struct ReplicaOptions {
     pub scrub_step_interval: Duration,
     /// The time before each pass of the scrubber over the archive.
     pub scrub_pause: Duration,
-    /// A deliberate defect, for showing that a checker detects it.
-    #[cfg(any(test, feature = "planted-bugs"))]
-    pub planted_bug: Option<super::PlantedBug>,
 }
 
 impl Default for ReplicaOptions {
@@ -63,8 +60,6 @@ impl Default for ReplicaOptions {
             scrub_step_bytes: 256 << 10,
             scrub_step_interval: Duration::from_secs(1),
             scrub_pause: Duration::from_mins(10),
-            #[cfg(any(test, feature = "planted-bugs"))]
-            planted_bug: None,
         }
     }
 }

@@ -7,8 +7,6 @@ use std::ops::RangeInclusive;
 
 use lotus_journal::Coverage;
 
-use crate::planted_bug::is_planted;
-
 #[derive(Default)]
 pub(super) struct Backfill {
     coverage: Coverage,
@@ -59,7 +57,7 @@ impl Backfill {
 
     pub fn take_due_gap(&mut self) -> Option<RangeInclusive<u64>> {
         let gaps = &self.coverage.gaps;
-        if gaps.is_empty() || self.is_waiting || is_planted!(SkipBackfill) {
+        if gaps.is_empty() || self.is_waiting {
             return None;
         }
         let gap = gaps[gaps.len() - 1 - self.attempt_count % gaps.len()].clone();

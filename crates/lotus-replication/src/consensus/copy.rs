@@ -11,7 +11,6 @@ use super::core::Core;
 use super::transfer::Transfers;
 use crate::message::{CopyChunk, Message};
 use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 
 struct LogCopy {
     source: NodeId,
@@ -59,10 +58,7 @@ impl Copier {
         };
         *ticks += 1;
         if *ticks >= TICKS_PER_TIMEOUT {
-            let mut source = *source;
-            if !is_planted!(CopyFromHolderOnly) {
-                source = core.peers.get_next_peer(source);
-            }
+            let source = core.peers.get_next_peer(*source);
             let previous = core.raft.get_log().get_last_position();
             *self.get_copy_mut().expect("matched above") =
                 LogCopy { source, previous, request_ticks: None };
@@ -91,15 +87,11 @@ impl Copier {
             && is_current_round
             && self.get_copy_mut().is_some_and(|c| c.source == from && c.request_ticks.is_some());
         let log = core.raft.get_log();
-        if !(is_requested || is_planted!(AcceptStaleChunk))
-            || !(chunk.source_last > log.get_last_position() || is_planted!(CopyFromOutdatedLog))
-        {
+        if !is_requested || chunk.source_last <= log.get_last_position() {
             return;
         }
         let commit = log.get_position(log.hard_state.commit);
-        let is_match = log.contains_position(chunk.previous)
-            || (is_planted!(SkipPrecedingEntryCheck)
-                && log.get_term(chunk.previous.index).is_some());
+        let is_match = log.contains_position(chunk.previous);
         let next_previous = if is_match {
             append_copied_entries(core, chunk)
         } else {
@@ -119,7 +111,6 @@ fn needs_copy(core: &Core, transfers: &Transfers) -> bool {
         && core.raft.get_leader().is_none()
         && core.election.is_leader_silent()
         && !transfers.is_catching_up()
-        && !is_planted!(SkipCopy)
 }
 
 /// Answers a copy request, unless this log does not reach `floor`.
@@ -132,8 +123,7 @@ pub fn serve_copy(
 ) {
     let log = core.raft.get_log();
     let source_last = log.get_last_position();
-    if source_last < floor || (is_planted!(RefuseCopyWhileRecovering) && core.gate.is_recovering())
-    {
+    if source_last < floor {
         return;
     }
     let message = match log.find_possible_match(previous) {
@@ -154,23 +144,15 @@ fn append_copied_entries(core: &mut Core, chunk: CopyChunk) -> Option<LogPositio
     let last_index = chunk.entries.last()?.index;
     let log = core.raft.get_log();
     let mut entries = chunk.entries.into_iter().peekable();
-    if !is_planted!(RewriteMatchingEntries) {
-        while entries.next_if(|entry| log.get_term(entry.index) == Some(entry.term)).is_some() {}
-    }
+    while entries.next_if(|entry| log.get_term(entry.index) == Some(entry.term)).is_some() {}
     if let Some(first) = entries.peek() {
-        if first.index <= log.hard_state.commit && !is_planted!(OverwriteCommittedEntry) {
+        if first.index <= log.hard_state.commit {
             return None;
         }
         let is_conflict = log.get_term(first.index).is_some_and(|term| term != first.term);
-        let mut term = core.raft.get_term() + u64::from(is_conflict && !is_planted!(SkipCopyFence));
-        if !is_planted!(SkipCopyTerm) {
-            term = term.max(chunk.source_last.term);
-        }
-        core.become_follower(term);
+        let term = core.raft.get_term() + u64::from(is_conflict);
+        core.become_follower(term.max(chunk.source_last.term));
         core.raft.append_entries(entries);
-    }
-    if is_planted!(CommitCopiedEntries) {
-        core.raft.commit_to(last_index);
     }
     core.collect_raft_output();
     Some(core.raft.get_log().get_position(last_index))

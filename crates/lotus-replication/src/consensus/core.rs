@@ -18,7 +18,6 @@ use super::{election, replication};
 use crate::configuration::ConfigurationExt;
 use crate::log::Log;
 use crate::message::{RaftBody, VoteKind, VoteRequest};
-use crate::planted_bug::is_planted;
 use crate::raft_adapter::RaftAdapter;
 
 pub(super) struct Core {
@@ -67,8 +66,7 @@ impl Core {
     /// are committed.
     pub fn get_claimed_term(&self) -> Option<u64> {
         let required_index = self.inherited_index + u64::from(self.gate.is_recovering());
-        let is_current = self.raft.get_commit_index() >= required_index
-            || is_planted!(ServeBeforeEarlierCommits);
+        let is_current = self.raft.get_commit_index() >= required_index;
         (self.raft.is_leader() && is_current).then_some(self.raft.get_term())
     }
 
@@ -98,7 +96,7 @@ impl Core {
         self.iterate_standbys().any(|peer| peer.node == node)
     }
 
-    pub fn handle_raft_message(&mut self, from: NodeId, term: u64, mut body: RaftBody) {
+    pub fn handle_raft_message(&mut self, from: NodeId, term: u64, body: RaftBody) {
         if !self.gate.may_handle_raft_message(&self.raft, &body) {
             return;
         }
@@ -109,11 +107,6 @@ impl Core {
             && !(is_heartbeat && term >= self.raft.get_term())
         {
             return;
-        }
-        if is_planted!(ClampHeartbeatCommit)
-            && let RaftBody::Heartbeat { commit, .. } = &mut body
-        {
-            *commit = self.raft.get_log().get_last_index().min(*commit);
         }
         match body {
             RaftBody::VoteRequest(request) => {
@@ -190,7 +183,6 @@ impl Core {
                 entries.drain(..).for_each(|entry| self.extend_log(entry));
                 let index = self.raft.get_log().get_last_index();
                 self.persistence.hold_message(
-                    &mut self.env,
                     &self.raft,
                     leader,
                     self.raft.get_term(),
@@ -264,7 +256,7 @@ impl Core {
             {
                 replication::send_raft_message(self, to, term, body);
             } else if body.needs_sync() {
-                self.persistence.hold_message(&mut self.env, &self.raft, to, term, body);
+                self.persistence.hold_message(&self.raft, to, term, body);
             } else {
                 replication::send_raft_message(self, to, term, body);
             }
@@ -301,9 +293,6 @@ impl Core {
     pub fn advance_durable_index(&mut self, index: u64) {
         if index > self.raft.get_durable_index() {
             self.raft.raise_durable_index(index);
-            if is_planted!(AcknowledgeOnOneCopy) && self.raft.is_leader() {
-                self.raft.commit_to(index);
-            }
         }
         if self.raft.has_messages() {
             self.collect_raft_output()
@@ -313,7 +302,7 @@ impl Core {
     }
 
     /// Aligns the log with the archive, whose entries are committed and durable.
-    pub fn adopt_archive_end(&mut self, mut end: ArchiveEnd) {
+    pub fn adopt_archive_end(&mut self, end: ArchiveEnd) {
         let last = end.position;
         if last.index <= self.raft.get_log().archived_index {
             return;
@@ -325,9 +314,6 @@ impl Core {
             return self.advance_durable_index(last.index);
         }
         assert!(!self.raft.is_leader(), "the leader's log lacks the committed entry {last:?}");
-        if is_planted!(KeepConfigurationAfterCatchUp) {
-            end.configuration = self.raft.get_log().get_configuration();
-        }
         self.persistence.reset_log(&mut self.raft, end);
         self.collect_raft_output();
     }

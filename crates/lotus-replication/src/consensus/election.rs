@@ -17,7 +17,6 @@ use super::handover::ReturnBackoff;
 use super::peer::{Peer, Peers};
 use crate::message::{Message, RaftBody, VoteKind, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 use crate::raft_adapter::{RaftAdapter, StateRole, get_raft_id};
 
 /// The most doublings of the election timeout after consecutive failed elections.
@@ -292,7 +291,7 @@ fn is_leader_unreachable(core: &Core) -> bool {
 }
 
 pub fn is_vote_durable(core: &Core) -> bool {
-    core.persistence.is_durable(core.election.vote_write) || is_planted!(LeadBeforeVoteIsDurable)
+    core.persistence.is_durable(core.election.vote_write)
 }
 
 fn count_deferred_votes(core: &mut Core) {
@@ -342,7 +341,7 @@ fn campaign(core: &mut Core) {
         return;
     }
     core.election.schedule_campaign(&core.env, &core.peers, core.env.options.election_timeout / 2);
-    let is_voter = core.peers.is_voter() || is_planted!(CampaignAsNonvoter);
+    let is_voter = core.peers.is_voter();
     if is_voter
         && core.gate.may_campaign(&core.raft)
         && core.peers.can_reach_quorum()

@@ -18,8 +18,6 @@ pub(super) struct Environment {
 
 impl Environment {
     pub fn new(now: Time, node: NodeId, options: ReplicaOptions, random: u64) -> Self {
-        #[cfg(any(test, feature = "planted-bugs"))]
-        crate::planted_bug::SELECTED.set(options.planted_bug);
         Self { options, node, now, effects: Vec::new(), last_nonce: random }
     }
 

@@ -13,7 +13,6 @@ use super::election;
 use super::probe::RoundSummary;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, RaftBody};
-use crate::planted_bug::is_planted;
 use crate::raft_adapter::StateRole;
 
 /// The consecutive probe rounds without a committed position that prove its loss. The first can be
@@ -147,13 +146,11 @@ impl Loss {
 
     /// Leaves the group, because an override has discarded entries that this replica has committed.
     pub fn withdraw_as_diverged(&mut self, core: &mut Core) {
-        if !is_planted!(IgnoreDivergence) {
-            self.has_diverged = true;
-            self.discard_evidence(core);
-            // The vote may still be the stored marker of the stop.
-            core.raft.spend_vote(core.env.node);
-            self.required_step = Some(RequiredStep::RestartRecovery);
-        }
+        self.has_diverged = true;
+        self.discard_evidence(core);
+        // The vote may still be the stored marker of the stop.
+        core.raft.spend_vote(core.env.node);
+        self.required_step = Some(RequiredStep::RestartRecovery);
     }
 
     /// Adopts or lifts the stop as the answers so far require. Returns whether the round may complete.

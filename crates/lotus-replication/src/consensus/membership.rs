@@ -22,21 +22,14 @@ use super::peer::Peer;
 use super::transfer::Transfers;
 use crate::Readiness;
 use crate::configuration::ConfigurationExt;
-use crate::planted_bug::is_planted;
 
 /// Makes the leader's next step towards the target, if one is possible.
 pub fn advance_membership(core: &mut Core, handover: &Handover, transfers: &Transfers) {
     if !core.raft.is_leader() || core.is_settled() || handover.is_started(core) {
         return;
     }
-    let is_gate_skipped = if core.raft.has_committed_in_term() {
-        is_planted!(OverlapChanges)
-    } else {
-        is_planted!(ChangeBeforeFirstCommit)
-    };
-    if (core.has_committed_change() || is_gate_skipped)
-        && let Some((NodeSet(voters), NodeSet(nonvoters))) = plan_step(core, transfers)
-    {
+    let may_step = core.has_committed_change();
+    if may_step && let Some((NodeSet(voters), NodeSet(nonvoters))) = plan_step(core, transfers) {
         let configuration =
             Configuration { voters, nonvoters, ..core.raft.get_log().get_configuration() };
         core.append_configuration(configuration);
@@ -54,11 +47,10 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
         return has_synced_step.then_some((voters | node.into(), empty));
     }
     if let Some(node) = find_leaving_voter(core, transfers).filter(|&node| node != core.env.node) {
-        let nonvoters = if is_planted!(SkipLeavingStep) { empty } else { node.into() };
-        return Some((voters - node.into(), nonvoters));
+        return Some((voters - node.into(), node.into()));
     }
     let node = core.peers.iter().find(|peer| may_join(core, transfers, peer))?.node.into();
-    Some(if is_planted!(SkipJoiningStep) { (voters | node, empty) } else { (voters, node) })
+    Some((voters, node))
 }
 
 /// Returns whether `peer` is as complete a replica as this leader, history included.
@@ -73,9 +65,7 @@ fn may_join(core: &Core, transfers: &Transfers, peer: &Peer) -> bool {
     let is_degraded = core.peers.iterate_voting_peers().any(|voter| !voter.is_available());
     let can_vote = peer.is_caught_up() && peer.readiness > Readiness::Stalled;
     (core.peers.get_target_set() - core.peers.get_voters()).contains(peer.node)
-        && (is_complete_replica(core, transfers, peer)
-            || (is_degraded && can_vote)
-            || is_planted!(PromoteLaggingLearner))
+        && (is_complete_replica(core, transfers, peer) || (is_degraded && can_vote))
 }
 
 /// Returns a voter outside the target that the group can spare. This leader comes last.

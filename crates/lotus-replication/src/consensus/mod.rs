@@ -40,10 +40,9 @@ use self::recovery::{Markers, Recovery};
 use self::replication::Replication;
 use self::transfer::Transfers;
 use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk};
-use crate::configuration::create_configuration;
+
 use crate::log::Log;
 use crate::message::{Message, create_entry};
-use crate::planted_bug::is_planted;
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
 
 pub(super) use self::peer::PeerView;
@@ -102,14 +101,6 @@ impl Consensus {
         let markers = Markers::read(&stored);
         let env = Environment::new(now, node, options, random);
         let mut consensus = Self::create(Core::new(env, Log::new(stored), markers), target);
-        if is_planted!(TrustTargetVoters) && consensus.get_log().get_last_index() == 0 {
-            consensus
-                .core
-                .raft
-                .get_log_mut()
-                .set_founding_configuration(create_configuration(target));
-            consensus.core.collect_raft_output();
-        }
         consensus.recovery.start_recovery(&mut consensus.core);
         consensus.run_required_steps();
         consensus
@@ -330,10 +321,8 @@ impl Consensus {
 
     /// Recovery clause 1: the peer may be a new incarnation that has forgotten everything.
     fn handle_link_change(&mut self, node: NodeId) {
-        if !is_planted!(KeepQueuedMessages) {
-            self.core.env.discard_messages(node);
-            self.core.persistence.discard_messages(node);
-        }
+        self.core.env.discard_messages(node);
+        self.core.persistence.discard_messages(node);
         let peer = self.core.peers.get_peer_mut(node);
         peer.readiness = Readiness::Unavailable;
         (peer.deferred_request, peer.deferred_vote_term) = (None, None);

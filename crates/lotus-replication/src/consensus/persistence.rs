@@ -17,7 +17,6 @@ use super::vote_gate::VoteGate;
 use super::{Effect, Write};
 use crate::message::{Message, RaftBody};
 use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 use crate::raft_adapter::RaftAdapter;
 
 /// The number of held messages at which a replica stops handling messages that would add more.
@@ -132,7 +131,6 @@ impl Persistence {
     fn get_state_to_write(&self, raft: &RaftAdapter) -> HardState {
         let mut state = raft.get_log().hard_state;
         if let Some(term) = self.reservation.get_term().filter(|term| *term >= state.term) {
-            let term = term - u64::from(is_planted!(OmitReservedTerm));
             (state.term, state.vote) = (term, raft.get_id());
         }
         HardState { vote: self.markers.get_vote().unwrap_or(state.vote), ..state }
@@ -211,18 +209,7 @@ impl Persistence {
     }
 
     /// Sends a message once the current state is durable.
-    pub fn hold_message(
-        &mut self,
-        env: &mut Environment,
-        raft: &RaftAdapter,
-        to: NodeId,
-        term: u64,
-        body: RaftBody,
-    ) {
-        let is_acknowledgement = matches!(body, RaftBody::AppendAccepted { .. });
-        if is_acknowledgement && is_planted!(AcknowledgeBeforeSync) {
-            return env.send(to, Message::Raft { term, body });
-        }
+    pub fn hold_message(&mut self, raft: &RaftAdapter, to: NodeId, term: u64, body: RaftBody) {
         let write_number = self.get_covering_write(raft);
         let held_messages = &mut self.held_messages;
         // Acknowledgements are cumulative, so one for each write is enough.
@@ -332,7 +319,7 @@ impl Persistence {
         while let Some(HeldMessage { to, term, body, .. }) =
             self.held_messages.pop_front_if(|held| held.write_number <= durable_number)
         {
-            if !body.is_election() || gate.may_release_vote(raft, &body) {
+            if gate.may_release_vote(raft, &body) {
                 env.send(to, Message::Raft { term, body });
             }
         }

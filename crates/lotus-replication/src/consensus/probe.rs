@@ -21,7 +21,6 @@ use super::core::Core;
 use super::forcing;
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::{Message, ProbeAnswer};
-use crate::planted_bug::is_planted;
 
 pub(super) struct Round {
     pub nonce: u64,
@@ -73,9 +72,8 @@ impl Prober {
         let round = self
             .round
             .get_or_insert_with(|| Round { nonce: core.env.create_nonce(), answers: Vec::new() });
-        let skipped_nodes = round.select_answerers(|_| is_planted!(KeepFirstAnswers));
         let nonce = round.nonce;
-        for node in (core.peers.get_peer_nodes() - skipped_nodes).iter() {
+        for node in core.peers.get_peer_nodes().iter() {
             core.env.send(node, Message::Probe { nonce });
         }
         if core.persistence.markers.is_loss_proven {
@@ -103,7 +101,7 @@ impl Prober {
     /// Returns whether `answer` belongs to the open round.
     pub fn record_answer(&mut self, from: NodeId, answer: ProbeAnswer) -> bool {
         let Some(round) = &mut self.round else { return false };
-        let is_current = answer.nonce == round.nonce || is_planted!(IgnoreProbeNonce);
+        let is_current = answer.nonce == round.nonce;
         if is_current {
             round.answers.retain(|(answerer, _)| *answerer != from);
             round.answers.push((from, answer));
@@ -115,11 +113,8 @@ impl Prober {
         let round = self.round.as_ref()?;
         let own_answer = create_probe_answer(core, round.nonce);
         let answers = round.answers.iter().map(|(_, answer)| answer).chain([&own_answer]);
-        let mut best = (answers.clone().filter(|answer| answer.configuration.is_known()))
+        let best = (answers.clone().filter(|answer| answer.configuration.is_known()))
             .max_by_key(|answer| answer.last);
-        if is_planted!(ProbeOwnConfiguration) && own_answer.configuration.is_known() {
-            best = Some(&own_answer);
-        }
         let configuration = best.map_or_else(
             || create_configuration(core.peers.get_target()),
             |best| best.configuration,
@@ -138,13 +133,9 @@ impl Prober {
         let stopped_nodes = round.select_answerers(|answer| {
             answer.is_loss_proven && get_fork_count(answer.term) == get_fork_count(term)
         });
-        let needs_operator = if is_planted!(IgnoreLossOfHalf) {
-            losses.is_quorum_of(configuration.get_voters())
-        } else {
-            let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
-            losses.len() >= configuration.get_loss_threshold(has_uncommitted_voter)
-                && !is_planted!(IgnoreMajorityDataLoss)
-        };
+        let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
+        let needs_operator =
+            losses.len() >= configuration.get_loss_threshold(has_uncommitted_voter);
         Some(RoundSummary {
             configuration,
             is_configuration_known: best.is_some(),
@@ -181,16 +172,10 @@ pub fn answer_probe(core: &mut Core, from: NodeId, nonce: u64) {
 
 fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) -> NodeSet {
     let voters = configuration.get_voters();
-    let members = if is_planted!(ProbeVotersOnly) { voters } else { configuration.get_members() };
+    let members = configuration.get_members();
     let missing_nodes = members - round.select_answerers(|_| true) - core.env.node.into();
-    let trusted_nodes = round
-        .select_answerers(|answer| answer.has_reached_floor || is_planted!(TrustRecoveringVoters));
-    let is_majority_enough = if members.contains(core.env.node) {
-        is_planted!(ProbeMajorityAsMember)
-    } else {
-        !is_planted!(ProbeAllAsNonmember)
-    };
-    let is_complete = (is_majority_enough && trusted_nodes.is_quorum_of(voters))
-        || (is_planted!(AcceptPartialProbeRound) && members.len() > 2 && missing_nodes.len() == 1);
+    let trusted_nodes = round.select_answerers(|answer| answer.has_reached_floor);
+    let is_majority_enough = !members.contains(core.env.node);
+    let is_complete = is_majority_enough && trusted_nodes.is_quorum_of(voters);
     if is_complete { NodeSet::default() } else { missing_nodes }
 }

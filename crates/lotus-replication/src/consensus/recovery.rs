@@ -25,7 +25,6 @@ use crate::RecoveryPhase;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, ProbeAnswer};
 use crate::options::TICKS_PER_TIMEOUT;
-use crate::planted_bug::is_planted;
 
 /// Written in place of the vote from the detection of data loss until the log reaches a floor,
 /// so that a further restart does not hide the loss. No election needs a stored vote, because
@@ -87,11 +86,9 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn start_recovery(&mut self, core: &mut Core) {
-        if !is_planted!(SkipRecovery) {
-            core.gate.start_probing();
-            self.forget_progress();
-            self.start_round(core);
-        }
+        core.gate.start_probing();
+        self.forget_progress();
+        self.start_round(core);
     }
 
     pub fn end_recovery(&mut self, core: &mut Core) {
@@ -136,11 +133,11 @@ impl Recovery {
         let is_first_round = core.gate.is_probing();
         forcing::update_majority_position(core);
         let term = round.answers.iter().map(|(_, answer)| answer.term).max().unwrap_or(0);
-        let is_term_adopted = term > core.raft.get_term() && !is_planted!(SkipTermAdoption);
+        let is_term_adopted = term > core.raft.get_term();
         if is_term_adopted {
             core.become_follower(term);
         }
-        if (is_first_round || is_term_adopted) && !is_planted!(KeepVoteUnspent) {
+        if is_first_round || is_term_adopted {
             core.raft.spend_vote(core.env.node);
             core.collect_raft_output();
         }
@@ -148,22 +145,17 @@ impl Recovery {
         let get_readiness = |node| core.peers.find_peer(node).map(|peer| peer.readiness);
         let highest = (round.answers.iter().map(|(node, answer)| (answer.last, *node)))
             .max_by_key(|&(last, node)| (last, get_readiness(node), node));
-        let (position, holder) = highest
-            .filter(|_| !is_planted!(IgnoreFloor))
-            .unwrap_or((LogPosition::default(), core.env.node));
+        let (position, holder) = highest.unwrap_or((LogPosition::default(), core.env.node));
         let was_initial = std::mem::take(&mut core.persistence.markers.is_initial);
         core.persistence.markers.has_lost_data |=
             was_initial && core.raft.get_log().get_last_position() < position;
         let covering_write = core.persistence.get_covering_write(&core.raft);
-        let is_floor_replaced = is_first_round || !is_planted!(KeepFirstFloor);
         if was_initial {
             self.marker_write = covering_write;
         }
-        if is_floor_replaced {
-            let is_voter = configuration.get_voters().contains(core.env.node);
-            core.gate.set_floor(Floor { position, holder, nonce: round.nonce, is_voter });
-            self.copier.cancel();
-        }
+        let is_voter = configuration.get_voters().contains(core.env.node);
+        core.gate.set_floor(Floor { position, holder, nonce: round.nonce, is_voter });
+        self.copier.cancel();
         if is_first_round {
             core.peers.broadcast(&mut core.env, &Message::Resync);
         }
@@ -195,11 +187,10 @@ impl Recovery {
         let index = core.raft.get_commit_index().min(core.raft.get_durable_index());
         let is_current = core.raft.get_leader().is_some()
             && core.raft.get_log().get_term(index) == Some(core.raft.get_term());
-        let may_end = is_current || is_planted!(EndRecoveryAtFloor);
         if had_lost_data {
             self.marker_write = covering_write;
         }
-        if may_end && core.persistence.is_durable(self.marker_write) {
+        if is_current && core.persistence.is_durable(self.marker_write) {
             transfers
                 .backfill
                 .set_restoring(core.gate.get_floor().is_some_and(|floor| floor.is_voter));

@@ -7,7 +7,6 @@ use super::core::Core;
 use super::peer::{Peer, PeerRole, Standby};
 use crate::Readiness;
 use crate::message::{Message, RaftBody};
-use crate::planted_bug::is_planted;
 
 /// The most entries that one flush removes from memory.
 const MAX_TRIM_COUNT: u64 = 1024;
@@ -94,8 +93,7 @@ pub fn open_window(core: &mut Core, node: NodeId, response: Option<&RaftBody>) {
 /// Returns the last index that `node` may receive. A nonvoter with an uncommitted entry, such as
 /// its own demotion, could refuse every candidate that needs its vote, and not campaign either.
 fn get_send_bound(core: &Core, node: NodeId) -> Option<u64> {
-    (!core.peers.get_voters().contains(node) && !is_planted!(SendUncommittedToNonvoter))
-        .then_some(core.raft.get_commit_index())
+    (!core.peers.get_voters().contains(node)).then_some(core.raft.get_commit_index())
 }
 
 pub fn send_raft_message(core: &mut Core, to: NodeId, term: u64, mut body: RaftBody) {
@@ -122,9 +120,6 @@ pub fn send_raft_message(core: &mut Core, to: NodeId, term: u64, mut body: RaftB
 
 /// Forgets what `node` has acknowledged and probes it from the end of the log.
 pub fn reset_progress(core: &mut Core, node: NodeId) {
-    if is_planted!(KeepFollowerProgress) || is_planted!(ClampHeartbeatCommit) {
-        return;
-    }
     core.peers.get_peer_mut(node).standby = Standby::default();
     core.raft.reset_progress(node);
     core.collect_raft_output();

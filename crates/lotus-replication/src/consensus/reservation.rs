@@ -9,7 +9,6 @@ use lotus_runtime::Time;
 use lotus_types::NodeId;
 
 use super::environment::Environment;
-use crate::planted_bug::is_planted;
 
 #[derive(Clone, Copy)]
 struct ReservedTerm {
@@ -47,7 +46,7 @@ impl Reservation {
     /// Returns the reserved term if one of the writes up to `durable_number` states it.
     pub fn get_durable_term(&self, durable_number: u64) -> Option<u64> {
         let ReservedTerm { term, write_number, .. } = self.0?;
-        (write_number <= durable_number || is_planted!(TrustUnsyncedReservation)).then_some(term)
+        (write_number <= durable_number).then_some(term)
     }
 
     /// Ends an outdated reservation. Returns the requester and the term once that is durable.

@@ -1,9 +1,7 @@
-//! Checks single rules on one replica whose peers are scripted. Each check must hold, and must
-//! fail with the planted bug that removes its rule.
+//! Checks single rules on one replica whose peers are scripted.
 
 pub(crate) mod probing;
 
-use std::panic::catch_unwind;
 use std::time::Duration;
 
 use super::*;
@@ -11,7 +9,7 @@ use crate::chunk::ChunkContent;
 use crate::codec::encode_entries;
 use crate::message::ChunkHeader;
 use crate::message::{CopyChunk, ProbeAnswer, RaftBody, VoteKind, VoteRequest, create_entry};
-use crate::{PlantedBug, RecoveryPhase};
+use crate::{RecoveryPhase, create_configuration};
 use bytes::Bytes;
 
 const FIRST: NodeId = NodeId(0);
@@ -47,8 +45,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn start(planted_bug: Option<PlantedBug>, stored: StoredGroup) -> Self {
-        let options = ReplicaOptions { planted_bug, ..ReplicaOptions::default() };
+    fn start(stored: StoredGroup) -> Self {
+        let options = ReplicaOptions::default();
         let consensus = Consensus::new(Time::ZERO, LOCAL, &VOTERS, stored, options, 0);
         let (sent, writes) = (Vec::new(), Vec::new());
         let mut fixture = Self { consensus, now: Time::ZERO, sent, writes, is_disk_hung: false };
@@ -58,8 +56,8 @@ impl Fixture {
     }
 
     /// Starts a replica with the log `[1, 1]` and completes a round with `floor`.
-    fn start_with_floor(planted_bug: Option<PlantedBug>, floor: LogPosition) -> Self {
-        let mut fixture = Self::start(planted_bug, create_disk(&[1, 1], 1));
+    fn start_with_floor(floor: LogPosition) -> Self {
+        let mut fixture = Self::start(create_disk(&[1, 1], 1));
         fixture.answer_probes(floor.term, floor);
         fixture
     }
@@ -195,269 +193,278 @@ impl Fixture {
     }
 }
 
-/// Defines a test for each rule, and `CHECKED_BUGS`.
-macro_rules! check_rules {
-    ($($bug:ident => fn $name:ident($planted_bug:ident) $body:block)*) => {
-        pub(crate) const CHECKED_BUGS: &[PlantedBug] = &[$(PlantedBug::$bug),*];
-        $(
-            #[test]
-            fn $name() {
-                let check = |$planted_bug: Option<PlantedBug>| $body;
-                check(None);
-                let result = catch_unwind(|| check(Some(PlantedBug::$bug)));
-                assert!(result.is_err(), "the check missed {:?}", PlantedBug::$bug);
-            }
-        )*
-    };
+#[test]
+fn discards_held_acknowledgement_when_link_changes() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.is_disk_hung = true;
+    fixture.receive_append(1, &[1], 0);
+    fixture.connect_peer(FIRST, 3);
+    fixture.resume_disk();
+    assert_eq!(fixture.get_last_position(), create_position(1, 3));
+    assert!(!fixture.has_sent(|body| matches!(body, RaftBody::AppendAccepted { .. })));
 }
 
-pub(crate) use check_rules;
+#[test]
+fn ignores_answer_to_another_probe() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 1));
+    let answer = fixture.create_answer(1, create_position(1, 2));
+    fixture.receive(FIRST, Message::ProbeAnswer(answer));
+    fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { nonce: 99, ..answer }));
+    let status = fixture.consensus.get_status();
+    assert_eq!((status.recovery, status.waiting_for), (Some(RecoveryPhase::Probing), vec![SECOND]));
+}
 
-check_rules! {
-    KeepQueuedMessages => fn discards_held_acknowledgement_when_link_changes(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.is_disk_hung = true;
-        fixture.receive_append(1, &[1], 0);
-        fixture.connect_peer(FIRST, 3);
-        fixture.resume_disk();
-        assert_eq!(fixture.get_last_position(), create_position(1, 3));
-        assert!(!fixture.has_sent(|body| matches!(body, RaftBody::AppendAccepted { .. })));
-    }
+#[test]
+fn drops_append_until_probe_round_completes() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 1));
+    fixture.receive_append(1, &[1], 0);
+    assert_eq!(fixture.get_last_position(), create_position(1, 2));
+}
 
-    IgnoreProbeNonce => fn ignores_answer_to_another_probe(bug) {
-        let mut fixture = Fixture::start(bug, create_disk(&[1, 1], 1));
-        let answer = fixture.create_answer(1, create_position(1, 2));
-        fixture.receive(FIRST, Message::ProbeAnswer(answer));
-        fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { nonce: 99, ..answer }));
-        let status = fixture.consensus.get_status();
-        assert_eq!((status.recovery, status.waiting_for), (Some(RecoveryPhase::Probing), vec![SECOND]));
-    }
+#[test]
+fn votes_only_after_the_adopted_term() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 1));
+    fixture.answer_probes(4, create_position(1, 2));
+    fixture.request_vote(4, create_position(1, 2));
+    assert!(!fixture.has_granted_vote());
+    fixture.request_vote(5, create_position(1, 2));
+    assert!(fixture.has_granted_vote());
+}
 
-    HandleRaftWhileProbing => fn drops_append_until_probe_round_completes(bug) {
-        let mut fixture = Fixture::start(bug, create_disk(&[1, 1], 1));
-        fixture.receive_append(1, &[1], 0);
-        assert_eq!(fixture.get_last_position(), create_position(1, 2));
-    }
+#[test]
+fn votes_only_once_the_floor_is_durable() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    fixture.is_disk_hung = true;
+    fixture.copy_log(&[1, 1, 1]);
+    fixture.request_vote(2, create_position(1, 3));
+    fixture.resume_disk();
+    assert!(!fixture.has_granted_vote());
+    fixture.request_vote(2, create_position(1, 3));
+    assert!(fixture.has_granted_vote());
+}
 
-    KeepVoteUnspent => fn votes_only_after_the_adopted_term(bug) {
-        let mut fixture = Fixture::start(bug, create_disk(&[1, 1], 1));
-        fixture.answer_probes(4, create_position(1, 2));
-        fixture.request_vote(4, create_position(1, 2));
-        assert!(!fixture.has_granted_vote());
-        fixture.request_vote(5, create_position(1, 2));
-        assert!(fixture.has_granted_vote());
-    }
+#[test]
+fn drops_vote_request_while_below_floor() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    fixture.request_vote(2, create_position(1, 3));
+    assert!(!fixture.has_sent(RaftBody::is_election));
+}
 
-    CountUnsyncedLog => fn votes_only_once_the_floor_is_durable(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        fixture.is_disk_hung = true;
-        fixture.copy_log(&[1, 1, 1]);
-        fixture.request_vote(2, create_position(1, 3));
-        fixture.resume_disk();
-        assert!(!fixture.has_granted_vote());
-        fixture.request_vote(2, create_position(1, 3));
-        assert!(fixture.has_granted_vote());
-    }
+#[test]
+fn drops_held_vote_when_floor_rises() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.is_disk_hung = true;
+    fixture.request_vote(2, create_position(1, 2));
+    assert_eq!(fixture.consensus.get_term(), 2);
+    fixture.advance_ticks(5);
+    fixture.answer_probes(2, create_position(1, 3));
+    fixture.resume_disk();
+    assert!(!fixture.has_granted_vote());
+}
 
-    VoteBelowFloor => fn drops_vote_request_while_below_floor(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        fixture.request_vote(2, create_position(1, 3));
-        assert!(!fixture.has_sent(RaftBody::is_election));
-    }
+#[test]
+fn ignores_candidate_whose_log_is_below_floor() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.request_vote(2, create_position(1, 1));
+    assert_eq!(fixture.consensus.get_term(), 1);
+}
 
-    ReleaseVotesBelowFloor => fn drops_held_vote_when_floor_rises(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.is_disk_hung = true;
-        fixture.request_vote(2, create_position(1, 2));
-        assert_eq!(fixture.consensus.get_term(), 2);
-        fixture.advance_ticks(5);
-        fixture.answer_probes(2, create_position(1, 3));
-        fixture.resume_disk();
-        assert!(!fixture.has_granted_vote());
-    }
+#[test]
+fn copies_from_another_voter_when_holder_stalls() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    let get_source =
+        |to, message: &Message| matches!(message, Message::CopyRequest { .. }).then_some(to);
+    fixture.advance_ticks(6);
+    assert_eq!(fixture.find_last_sent(get_source), Some(FIRST));
+    fixture.advance_ticks(5);
+    assert_eq!(fixture.find_last_sent(get_source), Some(SECOND));
+}
 
-    AcceptCandidateBelowFloor => fn ignores_candidate_whose_log_is_below_floor(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.request_vote(2, create_position(1, 1));
-        assert_eq!(fixture.consensus.get_term(), 1);
-    }
+#[test]
+fn ignores_chunk_of_an_earlier_round() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    let chunk = fixture.prepare_chunk(&[1, 1, 1]);
+    fixture.answer_probes(1, create_position(1, 3));
+    fixture.receive(FIRST, Message::CopyChunk(chunk));
+    assert_eq!(fixture.get_last_position(), create_position(1, 2));
+}
 
-    CopyFromHolderOnly => fn copies_from_another_voter_when_holder_stalls(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        let get_source = |to, message: &Message| {
-            matches!(message, Message::CopyRequest { .. }).then_some(to)
-        };
-        fixture.advance_ticks(6);
-        assert_eq!(fixture.find_last_sent(get_source), Some(FIRST));
-        fixture.advance_ticks(5);
-        assert_eq!(fixture.find_last_sent(get_source), Some(SECOND));
-    }
+#[test]
+fn ignores_chunk_from_a_less_current_log() {
+    let mut fixture = Fixture::start(create_disk(&[1, 3], 1));
+    fixture.answer_probes(3, create_position(3, 3));
+    fixture.copy_log(&[1, 2, 2]);
+    assert_eq!(fixture.get_last_position(), create_position(3, 2));
+}
 
-    AcceptStaleChunk => fn ignores_chunk_of_an_earlier_round(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        let chunk = fixture.prepare_chunk(&[1, 1, 1]);
-        fixture.answer_probes(1, create_position(1, 3));
-        fixture.receive(FIRST, Message::CopyChunk(chunk));
-        assert_eq!(fixture.get_last_position(), create_position(1, 2));
-    }
+#[test]
+fn backs_off_when_preceding_entry_differs() {
+    let mut fixture = Fixture::start_with_floor(create_position(2, 3));
+    let mut chunk = fixture.prepare_chunk(&[1, 2, 2]);
+    chunk.previous = create_position(2, 2);
+    chunk.entries.drain(..2);
+    fixture.receive(FIRST, Message::CopyChunk(chunk));
+    assert_eq!(fixture.get_last_position(), create_position(1, 2));
+}
 
-    CopyFromOutdatedLog => fn ignores_chunk_from_a_less_current_log(bug) {
-        let mut fixture = Fixture::start(bug, create_disk(&[1, 3], 1));
-        fixture.answer_probes(3, create_position(3, 3));
-        fixture.copy_log(&[1, 2, 2]);
-        assert_eq!(fixture.get_last_position(), create_position(3, 2));
-    }
+#[test]
+fn ignores_chunk_that_conflicts_with_committed_entry() {
+    let mut fixture = Fixture::start_with_floor(create_position(2, 3));
+    fixture.copy_log(&[2, 2, 2]);
+    assert_eq!(fixture.get_last_position(), create_position(1, 2));
+}
 
-    SkipPrecedingEntryCheck => fn backs_off_when_preceding_entry_differs(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(2, 3));
-        let mut chunk = fixture.prepare_chunk(&[1, 2, 2]);
-        chunk.previous = create_position(2, 2);
-        chunk.entries.drain(..2);
-        fixture.receive(FIRST, Message::CopyChunk(chunk));
-        assert_eq!(fixture.get_last_position(), create_position(1, 2));
-    }
+#[test]
+fn raises_term_to_that_of_the_copied_log() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    fixture.copy_log(&[1, 1, 1, 7]);
+    assert_eq!(fixture.consensus.get_term(), 7);
+}
 
-    OverwriteCommittedEntry => fn ignores_chunk_that_conflicts_with_committed_entry(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(2, 3));
-        fixture.copy_log(&[2, 2, 2]);
-        assert_eq!(fixture.get_last_position(), create_position(1, 2));
-    }
+#[test]
+fn fences_leader_when_copy_truncates_log() {
+    let mut fixture = Fixture::start_with_floor(create_position(2, 2));
+    fixture.copy_log(&[1, 2]);
+    assert_eq!(fixture.get_last_position(), create_position(2, 2));
+    assert_eq!(fixture.consensus.get_term(), 3);
+}
 
-    SkipCopyTerm => fn raises_term_to_that_of_the_copied_log(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        fixture.copy_log(&[1, 1, 1, 7]);
-        assert_eq!(fixture.consensus.get_term(), 7);
-    }
+#[test]
+fn keeps_entries_after_a_chunk_that_matches() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 0));
+    fixture.answer_probes(1, create_position(1, 3));
+    let mut chunk = fixture.prepare_chunk(&[1, 1, 1]);
+    chunk.entries.truncate(1);
+    fixture.receive(FIRST, Message::CopyChunk(chunk));
+    assert_eq!(fixture.get_last_position(), create_position(1, 2));
+}
 
-    SkipCopyFence => fn fences_leader_when_copy_truncates_log(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(2, 2));
-        fixture.copy_log(&[1, 2]);
-        assert_eq!(fixture.get_last_position(), create_position(2, 2));
-        assert_eq!(fixture.consensus.get_term(), 3);
-    }
+#[test]
+fn takes_no_commit_index_from_copy() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 3));
+    fixture.copy_log(&[1, 1, 1]);
+    let status = fixture.consensus.get_status();
+    assert_eq!((status.commit_index, status.last_index), (1, 3));
+}
 
-    RewriteMatchingEntries => fn keeps_entries_after_a_chunk_that_matches(bug) {
-        let mut fixture = Fixture::start(bug, create_disk(&[1, 1], 0));
-        fixture.answer_probes(1, create_position(1, 3));
-        let mut chunk = fixture.prepare_chunk(&[1, 1, 1]);
-        chunk.entries.truncate(1);
-        fixture.receive(FIRST, Message::CopyChunk(chunk));
-        assert_eq!(fixture.get_last_position(), create_position(1, 2));
-    }
+#[test]
+fn ends_recovery_at_a_durable_commit_of_the_current_term() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.is_disk_hung = true;
+    fixture.receive_append(2, &[2], 3);
+    assert!(fixture.consensus.is_recovering());
+    fixture.resume_disk();
+    assert!(!fixture.consensus.is_recovering());
+}
 
-    CommitCopiedEntries => fn takes_no_commit_index_from_copy(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 3));
-        fixture.copy_log(&[1, 1, 1]);
-        let status = fixture.consensus.get_status();
-        assert_eq!((status.commit_index, status.last_index), (1, 3));
-    }
+#[test]
+fn waits_for_operator_when_majority_has_lost_data() {
+    // The first start writes to the empty disk; the second must still know of the loss.
+    let hard_state = Fixture::start(StoredGroup::default()).writes[0].hard_state;
+    let mut fixture = Fixture::start(StoredGroup { hard_state, ..StoredGroup::default() });
+    let answer = fixture.create_answer(0, LogPosition::default());
+    fixture.receive(FIRST, Message::ProbeAnswer(answer));
+    // A reachable voter has yet to answer.
+    assert!(!fixture.consensus.force_recovery(fixture.now));
+    fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
+    fixture.request_vote(1, LogPosition::default());
+    let status = fixture.consensus.get_status();
+    assert_eq!(status.recovery, Some(RecoveryPhase::MajorityLostData));
+    assert_eq!(status.waiting_for, [SECOND, LOCAL]);
+    assert!(!fixture.has_granted_vote());
 
-    EndRecoveryAtFloor => fn ends_recovery_at_a_durable_commit_of_the_current_term(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.is_disk_hung = true;
+    assert!(fixture.consensus.force_recovery(fixture.now));
+    fixture.request_vote(1, LogPosition::default());
+    assert!(!fixture.has_granted_vote(), "a leader of that term would not know of the fork");
+    fixture.request_vote(lotus_journal::get_next_fork_term(0) + 1, LogPosition::default());
+    assert!(fixture.has_granted_vote());
+}
+
+#[test]
+fn rejects_deposed_leader_after_catching_up_from_archive() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
+    let mut payload = Vec::new();
+    encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
+    let (nonce, _) = fixture.find_archive_request();
+    fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
+    let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
+    let header =
+        ChunkHeader { nonce, term: 3, first_index: 1, archived_index: 4, piece_count: 1, content };
+    fixture.receive(SECOND, Message::ArchiveChunk(header));
+    fixture.consensus.handle_archive_updated(
+        fixture.now,
+        (&create_entries(4, &[1])[0]).into(),
+        true,
+    );
+    // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
+    fixture.receive_append(2, &[2, 2], 0);
+    assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));
+    assert!(!fixture.consensus.get_status().is_loss_proven());
+}
+
+#[test]
+fn syncs_own_vote_during_the_election_of_a_handover() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive_append(2, &[2], 3);
+    fixture.is_disk_hung = true;
+    fixture.take_over(2);
+    assert!(fixture.has_sent(|body| matches!(body, RaftBody::VoteRequest(_))));
+    assert_eq!(fixture.consensus.get_leader(), None);
+    fixture.resume_disk();
+    assert_eq!(fixture.consensus.get_claimed_term(), Some(3));
+}
+
+#[test]
+fn votes_without_a_write_only_once_the_reservation_is_durable() {
+    for is_durable in [false, true] {
+        let mut fixture = Fixture::start_with_floor(create_position(1, 2));
         fixture.receive_append(2, &[2], 3);
-        assert!(fixture.consensus.is_recovering());
-        fixture.resume_disk();
-        assert!(!fixture.consensus.is_recovering());
-    }
-
-    IgnoreMajorityDataLoss => fn waits_for_operator_when_majority_has_lost_data(bug) {
-        // The first start writes to the empty disk; the second must still know of the loss.
-        let hard_state = Fixture::start(bug, StoredGroup::default()).writes[0].hard_state;
-        let mut fixture = Fixture::start(bug, StoredGroup { hard_state, ..StoredGroup::default() });
-        let answer = fixture.create_answer(0, LogPosition::default());
-        fixture.receive(FIRST, Message::ProbeAnswer(answer));
-        // A reachable voter has yet to answer.
-        assert!(!fixture.consensus.force_recovery(fixture.now));
-        fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
-        fixture.request_vote(1, LogPosition::default());
-        let status = fixture.consensus.get_status();
-        assert_eq!(status.recovery, Some(RecoveryPhase::MajorityLostData));
-        assert_eq!(status.waiting_for, [SECOND, LOCAL]);
-        assert!(!fixture.has_granted_vote());
-
-        assert!(fixture.consensus.force_recovery(fixture.now));
-        fixture.request_vote(1, LogPosition::default());
-        assert!(!fixture.has_granted_vote(), "a leader of that term would not know of the fork");
-        fixture.request_vote(lotus_journal::get_next_fork_term(0) + 1, LogPosition::default());
-        assert!(fixture.has_granted_vote());
-    }
-
-    SkipArchiveTerm => fn rejects_deposed_leader_after_catching_up_from_archive(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
-        let mut payload = Vec::new();
-        encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
-        let (nonce, _) = fixture.find_archive_request();
-        fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
-        let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
-        let header = ChunkHeader { nonce, term: 3, first_index: 1, archived_index: 4, piece_count: 1, content };
-        fixture.receive(SECOND, Message::ArchiveChunk(header));
-        fixture.consensus.handle_archive_updated(fixture.now, (&create_entries(4, &[1])[0]).into(), true);
-        // The leader of term 2 has other entries at 3 and 4, and must not count them as matched.
-        fixture.receive_append(2, &[2, 2], 0);
-        assert!(!fixture.has_sent(|body| *body == RaftBody::AppendAccepted { index: 4 }));
-        assert!(!fixture.consensus.get_status().is_loss_proven());
-    }
-
-    LeadBeforeVoteIsDurable => fn syncs_own_vote_during_the_election_of_a_handover(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.receive_append(2, &[2], 3);
-        fixture.is_disk_hung = true;
-        fixture.take_over(2);
-        assert!(fixture.has_sent(|body| matches!(body, RaftBody::VoteRequest(_))));
-        assert_eq!(fixture.consensus.get_leader(), None);
-        fixture.resume_disk();
-        assert_eq!(fixture.consensus.get_claimed_term(), Some(3));
-    }
-
-    TrustUnsyncedReservation => fn votes_without_a_write_only_once_the_reservation_is_durable(bug) {
-        for is_durable in [false, true] {
-            let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-            fixture.receive_append(2, &[2], 3);
-            fixture.is_disk_hung = !is_durable;
-            fixture.receive(FIRST, Message::ReserveTerm { term: 3 });
-            fixture.is_disk_hung = true;
-            fixture.request_handover_vote(SECOND, 3);
-            assert_eq!(fixture.has_granted_vote(), is_durable);
-        }
-    }
-
-    OmitReservedTerm => fn repeats_no_vote_of_a_reserved_term_after_a_power_loss(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.receive_append(2, &[2], 3);
+        fixture.is_disk_hung = !is_durable;
         fixture.receive(FIRST, Message::ReserveTerm { term: 3 });
-        let hard_state = fixture.writes.last().expect("a write").hard_state;
         fixture.is_disk_hung = true;
         fixture.request_handover_vote(SECOND, 3);
-        assert!(fixture.has_granted_vote());
-
-        let stored = StoredGroup { hard_state, ..create_disk(&[1, 1, 2], 3) };
-        let mut fixture = Fixture::start(bug, stored);
-        fixture.answer_probes(2, create_position(2, 3));
-        fixture.request_handover_vote(FIRST, 3);
-        assert!(!fixture.has_granted_vote());
-    }
-
-    ServeBeforeEarlierCommits => fn claims_no_leadership_while_an_inherited_entry_is_uncommitted(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.receive_append(2, &[2, 2], 3);
-        fixture.take_over(2);
-        assert_eq!(fixture.consensus.get_leader(), Some(LOCAL));
-        assert_eq!(fixture.consensus.get_claimed_term(), None);
-    }
-
-    SkipOwnEntries => fn requests_no_snapshot_while_the_log_has_unarchived_entries(bug) {
-        let mut fixture = Fixture::start_with_floor(bug, create_position(1, 2));
-        fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
-        let expected = ArchiveQuery::Entries { first_index: 1, last_index: u64::MAX, may_skip: false };
-        assert_eq!(fixture.find_archive_request().1, expected);
+        assert_eq!(fixture.has_granted_vote(), is_durable);
     }
 }
 
 #[test]
+fn repeats_no_vote_of_a_reserved_term_after_a_power_loss() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive_append(2, &[2], 3);
+    fixture.receive(FIRST, Message::ReserveTerm { term: 3 });
+    let hard_state = fixture.writes.last().expect("a write").hard_state;
+    fixture.is_disk_hung = true;
+    fixture.request_handover_vote(SECOND, 3);
+    assert!(fixture.has_granted_vote());
+
+    let stored = StoredGroup { hard_state, ..create_disk(&[1, 1, 2], 3) };
+    let mut fixture = Fixture::start(stored);
+    fixture.answer_probes(2, create_position(2, 3));
+    fixture.request_handover_vote(FIRST, 3);
+    assert!(!fixture.has_granted_vote());
+}
+
+#[test]
+fn claims_no_leadership_while_an_inherited_entry_is_uncommitted() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive_append(2, &[2, 2], 3);
+    fixture.take_over(2);
+    assert_eq!(fixture.consensus.get_leader(), Some(LOCAL));
+    assert_eq!(fixture.consensus.get_claimed_term(), None);
+}
+
+#[test]
+fn requests_no_snapshot_while_the_log_has_unarchived_entries() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
+    let expected = ArchiveQuery::Entries { first_index: 1, last_index: u64::MAX, may_skip: false };
+    assert_eq!(fixture.find_archive_request().1, expected);
+}
+
+#[test]
 fn recovers_empty_disk_when_every_answer_is_empty() {
-    let mut fixture = Fixture::start(None, StoredGroup::default());
+    let mut fixture = Fixture::start(StoredGroup::default());
     assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::Probing));
     fixture.answer_probes(0, LogPosition::default());
     assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::AwaitingLeader));
@@ -467,7 +474,7 @@ fn recovers_empty_disk_when_every_answer_is_empty() {
 
 #[test]
 fn keeps_vote_and_log_across_restart_of_process() {
-    let mut fixture = Fixture::start_with_floor(None, create_position(1, 2));
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
     fixture.receive_append(2, &[2, 2], 3);
     fixture.consensus.restart(fixture.now);
     fixture.writes.clear();
@@ -481,7 +488,7 @@ fn keeps_vote_and_log_across_restart_of_process() {
 
 #[test]
 fn stops_the_group_when_a_leader_contradicts_a_committed_entry() {
-    let mut fixture = Fixture::start_with_floor(None, create_position(1, 2));
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
     fixture.receive_append(1, &[1, 1], 4);
     fixture.sent.clear();
     fixture.receive_append(2, &[2], 2);

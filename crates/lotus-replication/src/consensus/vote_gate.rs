@@ -4,7 +4,6 @@ use lotus_journal::LogPosition;
 use lotus_types::NodeId;
 
 use crate::message::RaftBody;
-use crate::planted_bug::is_planted;
 use crate::raft_adapter::RaftAdapter;
 
 /// The result of a complete probe round.
@@ -50,40 +49,28 @@ impl VoteGate {
     /// Returns whether the durable log is complete enough for this replica to vote.
     pub fn has_reached_floor(&self, raft: &RaftAdapter) -> bool {
         let Some(floor) = self.get_floor() else { return !self.is_recovering() };
-        if is_planted!(CountUnsyncedLog) {
-            return raft.get_log().get_last_position() >= floor.position;
-        }
         raft.get_durable_position() >= floor.position
     }
 
     pub fn may_campaign(&self, raft: &RaftAdapter) -> bool {
-        self.has_reached_floor(raft) || (is_planted!(CampaignBelowFloor) && !self.is_probing())
-    }
-
-    /// Returns whether this replica may take part in an election, as a voter or as a candidate.
-    fn may_take_part(&self, raft: &RaftAdapter, is_as_voter: bool) -> bool {
-        let is_gate_skipped =
-            if is_as_voter { is_planted!(VoteBelowFloor) } else { is_planted!(CampaignBelowFloor) };
-        is_gate_skipped || self.has_reached_floor(raft)
+        self.has_reached_floor(raft)
     }
 
     /// Clauses 2 and 4, for incoming messages.
     pub fn may_handle_raft_message(&self, raft: &RaftAdapter, body: &RaftBody) -> bool {
         if self.is_probing() {
-            return is_planted!(HandleRaftWhileProbing) && !body.is_election();
+            return false;
         }
         match (body, self.get_floor()) {
             (RaftBody::VoteRequest(request), Some(floor)) => {
-                self.may_take_part(raft, true)
-                    && (request.last >= floor.position || is_planted!(AcceptCandidateBelowFloor))
+                self.has_reached_floor(raft) && request.last >= floor.position
             }
-            _ => !body.is_election() || self.may_take_part(raft, false),
+            _ => !body.is_election() || self.has_reached_floor(raft),
         }
     }
 
-    /// Clause 4, for an election message that has awaited a sync.
+    /// Clause 4, for a message that has awaited a sync.
     pub fn may_release_vote(&self, raft: &RaftAdapter, body: &RaftBody) -> bool {
-        self.may_take_part(raft, matches!(body, RaftBody::VoteResponse { .. }))
-            || is_planted!(ReleaseVotesBelowFloor)
+        !body.is_election() || self.has_reached_floor(raft)
     }
 }

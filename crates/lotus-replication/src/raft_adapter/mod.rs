@@ -81,10 +81,6 @@ impl RaftAdapter {
         self.raft.raft_log.committed
     }
 
-    pub fn has_committed_in_term(&self) -> bool {
-        self.raft.commit_to_current_term()
-    }
-
     pub fn get_durable_index(&self) -> u64 {
         self.raft.raft_log.persisted
     }

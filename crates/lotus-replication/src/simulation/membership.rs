@@ -5,11 +5,9 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Failure;
-use super::disk::Disk;
 use super::faults::Fault;
 use super::world::{Node, World};
 use crate::configuration::ConfigurationExt;
-use crate::planted_bug::is_planted;
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
@@ -96,9 +94,6 @@ impl World {
             self.inject_fault(Fault::Crash(node))?;
             self.nodes[node].is_stopped = true;
             self.nodes[node].disk.archive.discard_history();
-            if is_planted!(DeleteTombstone) {
-                self.nodes[node].disk = Disk::default();
-            }
         }
         Ok(())
     }

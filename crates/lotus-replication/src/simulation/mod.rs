@@ -32,9 +32,6 @@ use self::world::World;
 pub struct SimulationOptions {
     /// Whether to print every fault and message to standard error.
     pub is_traced: bool,
-    /// A deliberate defect in every replica.
-    #[cfg(any(test, feature = "planted-bugs"))]
-    pub planted_bug: Option<super::PlantedBug>,
 }
 
 /// What happened in a run without a violation.
@@ -99,12 +96,7 @@ type Failure = (ViolationKind, String);
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violation> {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
-    #[allow(unused_mut)]
-    let mut parameters = Parameters::generate(&mut random);
-    #[cfg(any(test, feature = "planted-bugs"))]
-    {
-        parameters.options.planted_bug = options.planted_bug;
-    }
+    let parameters = Parameters::generate(&mut random);
     let plan = FaultPlan::generate(&mut random, parameters.spare_count > 0);
     let mut world = World::new(parameters, random, options.is_traced);
     // A witness deposes stale leaders early, so most seeds run without one.

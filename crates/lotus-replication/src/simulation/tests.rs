@@ -1,4 +1,4 @@
-//! Fixed seeds, planted bugs, and scripted faults on a group of three.
+//! Fixed seeds and scripted faults on a group of three.
 
 mod loss;
 mod membership;
@@ -8,34 +8,11 @@ use std::time::Duration;
 use super::faults::Fault::{self, *};
 use super::parameters::{ELECTION_TIMEOUT, ENTRY_BYTES};
 use super::*;
-use crate::consensus::tests::{CHECKED_BUGS, probing};
-use crate::{GroupStatus, PlantedBug, Readiness, RecoveryPhase, ReplicaOptions};
+use crate::{GroupStatus, Readiness, RecoveryPhase, ReplicaOptions};
 use lotus_types::NodeId;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const RETURN_DELAY: Duration = Duration::from_secs(2);
-
-/// The bugs that random faults expose within a few thousand seeds, and the promise they break.
-const SIMULATED_BUGS: &[(PlantedBug, ViolationKind)] = &[
-    (PlantedBug::AcknowledgeOnOneCopy, ViolationKind::LostEntry),
-    (PlantedBug::AcknowledgeBeforeSync, ViolationKind::LostEntry),
-    (PlantedBug::SkipRecovery, ViolationKind::LostEntry),
-    (PlantedBug::SkipRecovery, ViolationKind::ChangedEntry),
-    (PlantedBug::KeepFollowerProgress, ViolationKind::Panic),
-    (PlantedBug::ClampHeartbeatCommit, ViolationKind::NoProgress),
-    (PlantedBug::AcceptPartialProbeRound, ViolationKind::LostEntry),
-    (PlantedBug::SkipTermAdoption, ViolationKind::DuplicateLeader),
-    (PlantedBug::KeepFirstFloor, ViolationKind::NoProgress),
-    (PlantedBug::IgnoreFloor, ViolationKind::LostEntry),
-    (PlantedBug::CampaignBelowFloor, ViolationKind::LostEntry),
-    (PlantedBug::SkipCopy, ViolationKind::NoProgress),
-    (PlantedBug::RefuseCopyWhileRecovering, ViolationKind::NoProgress),
-    (PlantedBug::SkipBackfill, ViolationKind::IncompleteHistory),
-    (PlantedBug::CampaignAsNonvoter, ViolationKind::Panic),
-    (PlantedBug::TrustTargetVoters, ViolationKind::DuplicateLeader),
-    (PlantedBug::KeepConfigurationAfterCatchUp, ViolationKind::ChangedEntry),
-    (PlantedBug::KeepFirstAnswers, ViolationKind::NoProgress),
-];
 
 #[test]
 fn keeps_promises_on_first_seeds() {
@@ -96,25 +73,6 @@ fn replaces_no_ineligible_voter_with_one_that_lacks_its_history() {
 #[test]
 fn asks_every_peer_for_the_snapshot_at_which_its_history_starts() {
     assert_eq!(run_seed(1_002_153, SimulationOptions::default()).err(), None);
-}
-
-#[test]
-fn detects_planted_bugs_with_fixed_seeds() {
-    for &(bug, kind) in SIMULATED_BUGS {
-        let options = SimulationOptions { planted_bug: Some(bug), ..SimulationOptions::default() };
-        let is_detected = |&seed: &u64| run_seed(seed, options).is_err_and(|v| v.kind == kind);
-        let seed = (0..20_000).find(is_detected).unwrap_or_else(|| panic!("missed {bug:?}"));
-        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
-    }
-}
-
-#[test]
-fn has_a_seed_or_a_rule_check_for_every_planted_bug() {
-    let checked_bugs = [CHECKED_BUGS, probing::CHECKED_BUGS, membership::CHECKED_BUGS].concat();
-    for bug in PlantedBug::ALL {
-        let has_seed = SIMULATED_BUGS.iter().any(|(detected, ..)| detected == bug);
-        assert!(has_seed || checked_bugs.contains(bug), "nothing detects {bug:?}");
-    }
 }
 
 /// A group of three under load, with syncs of at most 1 ms, that node 0 leads.

@@ -52,9 +52,7 @@ fn simulate_seed(mode: Mode, seed: u64, is_verbose: bool) -> Result<u64, Vec<Str
             }
         }
         Mode::Group => {
-            // The options have one more field when planted bugs are compiled in.
-            #[allow(clippy::needless_update)]
-            let options = SimulationOptions { is_traced: is_verbose, ..Default::default() };
+            let options = SimulationOptions { is_traced: is_verbose };
             let result = run_seed(seed, options).map_err(|violation| vec![violation.to_string()]);
             result.map(|summary| summary.committed_count)
         }

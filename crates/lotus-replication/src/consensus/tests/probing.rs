@@ -19,8 +19,8 @@ impl Fixture {
     }
 }
 
-fn check_wait_for_third_node(bug: Option<PlantedBug>, configuration: Configuration) {
-    let mut fixture = Fixture::start(bug, create_disk(&[1, 1], 1));
+fn check_wait_for_third_node(configuration: Configuration) {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 1));
     let answer = Message::ProbeAnswer(fixture.create_newer_answer(configuration));
     fixture.receive(FIRST, answer.clone());
     fixture.receive(SECOND, answer.clone());
@@ -31,42 +31,44 @@ fn check_wait_for_third_node(bug: Option<PlantedBug>, configuration: Configurati
     assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::CatchingUp));
 }
 
-check_rules! {
-    ProbeOwnConfiguration => fn waits_for_voter_that_only_an_answer_names(bug) {
-        check_wait_for_third_node(bug, create_configuration(&[FIRST, LOCAL, THIRD]));
-    }
+#[test]
+fn waits_for_voter_that_only_an_answer_names() {
+    check_wait_for_third_node(create_configuration(&[FIRST, LOCAL, THIRD]));
+}
 
-    ProbeVotersOnly => fn waits_for_nonvoting_member(bug) {
-        let voters = create_configuration(&[FIRST, LOCAL]);
-        check_wait_for_third_node(bug, Configuration { nonvoters: 1 << THIRD.0, ..voters });
-    }
+#[test]
+fn waits_for_nonvoting_member() {
+    let voters = create_configuration(&[FIRST, LOCAL]);
+    check_wait_for_third_node(Configuration { nonvoters: 1 << THIRD.0, ..voters });
+}
 
-    ProbeMajorityAsMember => fn waits_for_all_members_although_a_majority_has_answered(bug) {
-        let voters = create_configuration(&VOTERS);
-        check_wait_for_third_node(bug, Configuration { nonvoters: 1 << THIRD.0, ..voters });
-    }
+#[test]
+fn waits_for_all_members_although_a_majority_has_answered() {
+    let voters = create_configuration(&VOTERS);
+    check_wait_for_third_node(Configuration { nonvoters: 1 << THIRD.0, ..voters });
+}
 
-    TrustRecoveringVoters => fn starts_as_nonmember_only_on_answers_of_recovered_voters(bug) {
-        let mut fixture = Fixture::start(bug, StoredGroup::default());
-        let answer = fixture.create_newer_answer(create_configuration(&[FIRST, SECOND, THIRD]));
-        fixture.receive(FIRST, Message::ProbeAnswer(answer));
-        let untrusted_answer = ProbeAnswer { has_reached_floor: false, ..answer };
-        fixture.receive(SECOND, Message::ProbeAnswer(untrusted_answer));
-        fixture.assert_waiting(RecoveryPhase::Probing, &[THIRD]);
+#[test]
+fn starts_as_nonmember_only_on_answers_of_recovered_voters() {
+    let mut fixture = Fixture::start(StoredGroup::default());
+    let answer = fixture.create_newer_answer(create_configuration(&[FIRST, SECOND, THIRD]));
+    fixture.receive(FIRST, Message::ProbeAnswer(answer));
+    let untrusted_answer = ProbeAnswer { has_reached_floor: false, ..answer };
+    fixture.receive(SECOND, Message::ProbeAnswer(untrusted_answer));
+    fixture.assert_waiting(RecoveryPhase::Probing, &[THIRD]);
 
-        fixture.receive(SECOND, Message::ProbeAnswer(answer));
-        assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::CatchingUp));
-    }
+    fixture.receive(SECOND, Message::ProbeAnswer(answer));
+    assert_eq!(fixture.consensus.get_status().recovery, Some(RecoveryPhase::CatchingUp));
+}
 
-    IgnoreLossOfHalf => fn waits_for_operator_when_two_voters_lose_data_while_a_fourth_joins(bug) {
-        let mut fixture = Fixture::start(bug, StoredGroup::default());
-        fixture.connect_peer(THIRD, 3);
-        let answer =
-            fixture.create_newer_answer(create_configuration(&[FIRST, SECOND, LOCAL, THIRD]));
-let answer = ProbeAnswer { has_uncommitted_voter: true, ..answer };
-        fixture.receive(FIRST, Message::ProbeAnswer(answer));
-        fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
-        fixture.receive(THIRD, Message::ProbeAnswer(answer));
-        fixture.assert_waiting(RecoveryPhase::MajorityLostData, &[SECOND, LOCAL]);
-    }
+#[test]
+fn waits_for_operator_when_two_voters_lose_data_while_a_fourth_joins() {
+    let mut fixture = Fixture::start(StoredGroup::default());
+    fixture.connect_peer(THIRD, 3);
+    let answer = fixture.create_newer_answer(create_configuration(&[FIRST, SECOND, LOCAL, THIRD]));
+    let answer = ProbeAnswer { has_uncommitted_voter: true, ..answer };
+    fixture.receive(FIRST, Message::ProbeAnswer(answer));
+    fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
+    fixture.receive(THIRD, Message::ProbeAnswer(answer));
+    fixture.assert_waiting(RecoveryPhase::MajorityLostData, &[SECOND, LOCAL]);
 }

@@ -18,7 +18,6 @@ use lotus_types::NodeId;
 
 use crate::chunk::{ArchiveQuery, ChunkContent};
 use crate::message::{ChunkHeader, Message};
-use crate::planted_bug::is_planted;
 
 use super::{Purpose, Transfer, Transfers};
 use crate::consensus::core::Core;
@@ -90,7 +89,7 @@ impl Transfers {
             Some(CatchUp { is_tail_abandoned: true, .. }) => log.hard_state.commit,
             _ => log.get_last_index(),
         };
-        log.archived_index >= required_index || is_planted!(SkipOwnEntries)
+        log.archived_index >= required_index
     }
 
     /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
@@ -155,7 +154,7 @@ impl Transfers {
                 }
             }
         }
-        if header.term > core.raft.get_term() && !is_planted!(SkipArchiveTerm) {
+        if header.term > core.raft.get_term() {
             core.become_follower(header.term);
         }
         is_accepted
@@ -170,8 +169,7 @@ pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> b
     let is_abandoned = !catch_up.is_tail_abandoned
         && !gap_sources.is_empty()
         && !core.peers.iter().any(may_confirm)
-        && core.raft.get_log().archived_index < core.raft.get_log().get_last_index()
-        && !is_planted!(KeepUnconfirmedEntries);
+        && core.raft.get_log().archived_index < core.raft.get_log().get_last_index();
     catch_up.is_tail_abandoned |= is_abandoned;
     is_abandoned
 }

@@ -1,16 +1,12 @@
 //! Scripted changes of the voters.
 
-use std::panic::catch_unwind;
-
 use super::*;
 use crate::configuration::ConfigurationExt;
-use crate::consensus::tests::check_rules;
 
 impl Scenario {
-    fn start_with_spares(bug: Option<PlantedBug>, voter_count: usize) -> Self {
+    fn start_with_spares(voter_count: usize) -> Self {
         Self::start_with(|parameters| {
             (parameters.voter_count, parameters.spare_count) = (voter_count, 3);
-            parameters.options.planted_bug = bug;
         })
     }
 
@@ -45,146 +41,153 @@ impl Scenario {
     }
 }
 
-check_rules! {
-    KeepUnconfirmedEntries => fn catches_up_when_its_log_continues_into_a_gap_of_every_archive(bug) {
-        let mut scenario = Scenario::start_with(|parameters| {
-            (parameters.options.planted_bug, parameters.snapshot_interval) = (bug, 200);
-        });
-        scenario.propose(0);
-        scenario.advance(MILLISECOND / 5);
-        scenario.set_isolated(2, true);
-        // The entries after the gap get a later term, which confirms nothing of node 2's log.
-        scenario.inject(&[RequestHandover(0)]);
-        scenario.advance(50 * ELECTION_TIMEOUT);
-        assert_eq!((scenario.0.find_leader(), scenario.count_leaderships()), (Some(0), 3));
-        scenario.0.network.get_channel(1, 2).packets.clear();
-        scenario.inject(&[Wipe(1), SetCut(1, 2, false), SetCut(2, 1, false), Start(1)]);
-        scenario.advance(2 * MILLISECOND);
-        scenario.set_isolated(2, true);
-        scenario.advance(ELECTION_TIMEOUT);
-        let [backfilling, lagging] = [1, 2].map(|node| scenario.get_status(node));
-        assert_eq!((backfilling.recovery, backfilling.readiness), (None, Readiness::Backfilling));
-        assert!(lagging.commit_index < lagging.last_index, "{lagging:?}");
+#[test]
+fn catches_up_when_its_log_continues_into_a_gap_of_every_archive() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        parameters.snapshot_interval = 200;
+    });
+    scenario.propose(0);
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(2, true);
+    // The entries after the gap get a later term, which confirms nothing of node 2's log.
+    scenario.inject(&[RequestHandover(0)]);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    assert_eq!((scenario.0.find_leader(), scenario.count_leaderships()), (Some(0), 3));
+    scenario.0.network.get_channel(1, 2).packets.clear();
+    scenario.inject(&[Wipe(1), SetCut(1, 2, false), SetCut(2, 1, false), Start(1)]);
+    scenario.advance(2 * MILLISECOND);
+    scenario.set_isolated(2, true);
+    scenario.advance(ELECTION_TIMEOUT);
+    let [backfilling, lagging] = [1, 2].map(|node| scenario.get_status(node));
+    assert_eq!((backfilling.recovery, backfilling.readiness), (None, Readiness::Backfilling));
+    assert!(lagging.commit_index < lagging.last_index, "{lagging:?}");
 
-        scenario.inject(&[Crash(0), SetCut(1, 2, false), SetCut(2, 1, false)]);
-        let old_count = scenario.0.checker.committed.len();
-        scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
-            world.checker.committed.len() > old_count + 10
-        });
-        assert!(scenario.0.nodes[2].disk.archive.entries.contains_key(&lagging.commit_index));
-        scenario.finish();
-    }
+    scenario.inject(&[Crash(0), SetCut(1, 2, false), SetCut(2, 1, false)]);
+    let old_count = scenario.0.checker.committed.len();
+    scenario
+        .wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > old_count + 10);
+    assert!(scenario.0.nodes[2].disk.archive.entries.contains_key(&lagging.commit_index));
+    scenario.finish();
+}
 
-    ProbeAllAsNonmember => fn replaces_dead_voter_and_then_restarts_without_it(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 3);
-        scenario.inject(&[Crash(2)]);
-        assert!(scenario.change_voters(&[0, 1, 3]) < 3 * MILLISECOND);
+#[test]
+fn replaces_dead_voter_and_then_restarts_without_it() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[Crash(2)]);
+    assert!(scenario.change_voters(&[0, 1, 3]) < 3 * MILLISECOND);
 
-        scenario.inject(&[Crash(1), Start(1)]);
-        scenario.advance(ELECTION_TIMEOUT);
-        assert_eq!(scenario.get_status(1).recovery, None);
-        scenario.finish();
-        assert_eq!(scenario.count_leaderships(), 1);
-    }
+    scenario.inject(&[Crash(1), Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(1).recovery, None);
+    scenario.finish();
+    assert_eq!(scenario.count_leaderships(), 1);
+}
 
-    SkipJoiningStep => fn makes_learner_a_member_before_it_votes(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 3);
-        scenario.change_voters(&[0, 1, 2, 3]);
-        assert_eq!(scenario.list_steps(), [(0b111, 0), (0b111, 0b1000), (0b1111, 0)]);
-    }
+#[test]
+fn makes_learner_a_member_before_it_votes() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.change_voters(&[0, 1, 2, 3]);
+    assert_eq!(scenario.list_steps(), [(0b111, 0), (0b111, 0b1000), (0b1111, 0)]);
+}
 
-    SkipLeavingStep => fn keeps_voter_a_member_until_its_demotion_has_committed(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 4);
-        scenario.change_voters(&[0, 1, 2]);
-        assert_eq!(scenario.list_steps(), [(0b1111, 0), (0b111, 0b1000), (0b111, 0)]);
-    }
+#[test]
+fn keeps_voter_a_member_until_its_demotion_has_committed() {
+    let mut scenario = Scenario::start_with_spares(4);
+    scenario.change_voters(&[0, 1, 2]);
+    assert_eq!(scenario.list_steps(), [(0b1111, 0), (0b111, 0b1000), (0b111, 0)]);
+}
 
-    OverlapChanges => fn makes_no_second_step_before_the_first_has_committed(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 5);
-        scenario.inject(&[1, 2, 3, 4].map(|node| SetDiskHung(node, true)));
-        scenario.set_target(&[0, 1, 2]);
-        scenario.advance(10 * MILLISECOND);
-        assert_eq!(scenario.list_steps().len(), 2);
-    }
+#[test]
+fn makes_no_second_step_before_the_first_has_committed() {
+    let mut scenario = Scenario::start_with_spares(5);
+    scenario.inject(&[1, 2, 3, 4].map(|node| SetDiskHung(node, true)));
+    scenario.set_target(&[0, 1, 2]);
+    scenario.advance(10 * MILLISECOND);
+    assert_eq!(scenario.list_steps().len(), 2);
+}
 
-    ChangeBeforeFirstCommit => fn commits_entry_of_its_term_before_its_first_step(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 5);
-        scenario.stop_load();
-        scenario.deliver_target(&[1, 2, 3], 1..5);
-        scenario.inject(&[Crash(0)]);
-        scenario.wait_until(ELECTION_TIMEOUT, |world| world.checker.configurations.len() > 1);
-        let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
-        assert_eq!(last_entry.term, scenario.get_status(1).term);
-    }
+#[test]
+fn commits_entry_of_its_term_before_its_first_step() {
+    let mut scenario = Scenario::start_with_spares(5);
+    scenario.stop_load();
+    scenario.deliver_target(&[1, 2, 3], 1..5);
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_until(ELECTION_TIMEOUT, |world| world.checker.configurations.len() > 1);
+    let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
+    assert_eq!(last_entry.term, scenario.get_status(1).term);
+}
 
-    PromoteLaggingLearner => fn keeps_voters_while_the_learner_lags(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 3);
-        scenario.inject(&[SetDiskHung(3, true)]);
-        scenario.set_target(&[0, 1, 3]);
-        scenario.advance(5 * ELECTION_TIMEOUT);
-        assert_eq!(scenario.list_steps(), [(0b111, 0)]);
-        scenario.finish();
-    }
+#[test]
+fn keeps_voters_while_the_learner_lags() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[SetDiskHung(3, true)]);
+    scenario.set_target(&[0, 1, 3]);
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.list_steps(), [(0b111, 0)]);
+    scenario.finish();
+}
 
-    SendUncommittedToNonvoter => fn fails_over_while_a_demotion_is_uncommitted(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 4);
-        scenario.stop_load();
-        scenario.inject(&[SetCongested(0, 1, true), SetCongested(0, 2, true)]);
-        scenario.set_target(&[0, 1, 2]);
-        scenario.advance(3 * MILLISECOND);
-        assert_eq!(scenario.list_steps().len(), 2);
-        scenario.inject(&[Crash(0)]);
-        scenario.wait_for_leader(1, ELECTION_TIMEOUT);
-    }
+#[test]
+fn fails_over_while_a_demotion_is_uncommitted() {
+    let mut scenario = Scenario::start_with_spares(4);
+    scenario.stop_load();
+    scenario.inject(&[SetCongested(0, 1, true), SetCongested(0, 2, true)]);
+    scenario.set_target(&[0, 1, 2]);
+    scenario.advance(3 * MILLISECOND);
+    assert_eq!(scenario.list_steps().len(), 2);
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_for_leader(1, ELECTION_TIMEOUT);
+}
 
-    DeleteTombstone => fn revives_no_old_configuration_with_a_replica_that_joins_again(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 3);
-        scenario.inject(&[SaveDisk(0), Crash(2)]);
-        scenario.change_voters(&[0, 3, 4]);
-        scenario.inject(&[StopReplica(1), Crash(3), Crash(4), RollBack(0)]);
-        // Nodes 0 and 2 now know only the founding voters, and only node 0 has lost data.
-        scenario.deliver_target(&[0, 3, 1], [1]);
-        scenario.inject(&[Start(0), Start(2)]);
-        scenario.advance(10 * ELECTION_TIMEOUT);
-        assert_eq!(scenario.get_status(0).waiting_for, [NodeId(3), NodeId(4)]);
-        scenario.finish();
-    }
+#[test]
+fn revives_no_old_configuration_with_a_replica_that_joins_again() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[SaveDisk(0), Crash(2)]);
+    scenario.change_voters(&[0, 3, 4]);
+    scenario.inject(&[StopReplica(1), Crash(3), Crash(4), RollBack(0)]);
+    // Nodes 0 and 2 now know only the founding voters, and only node 0 has lost data.
+    scenario.deliver_target(&[0, 3, 1], [1]);
+    scenario.inject(&[Start(0), Start(2)]);
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(0).waiting_for, [NodeId(3), NodeId(4)]);
+    scenario.finish();
+}
 
-    IgnoreDivergence => fn rebuilds_group_from_one_survivor_and_excludes_diverged_disks(bug) {
-        let mut scenario = Scenario::start_with_spares(bug, 3);
-        assert!(!scenario.force_sole_voter(2), "a quorum is reachable");
-        scenario.stop_load();
-        let kept_count = scenario.0.checker.committed.len();
-        scenario.inject(&[SetCongested(0, 2, true)]);
-        let lost_entry = scenario.propose(0);
-        scenario.advance(ELECTION_TIMEOUT);
-        assert!(scenario.is_committed(&lost_entry));
-        scenario.inject(&[Crash(0), Crash(1), Crash(2), Start(2)]);
-        scenario.advance(ELECTION_TIMEOUT);
+#[test]
+fn rebuilds_group_from_one_survivor_and_excludes_diverged_disks() {
+    let mut scenario = Scenario::start_with_spares(3);
+    assert!(!scenario.force_sole_voter(2), "a quorum is reachable");
+    scenario.stop_load();
+    let kept_count = scenario.0.checker.committed.len();
+    scenario.inject(&[SetCongested(0, 2, true)]);
+    let lost_entry = scenario.propose(0);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert!(scenario.is_committed(&lost_entry));
+    scenario.inject(&[Crash(0), Crash(1), Crash(2), Start(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
 
-        // The operator accepts the loss of what the survivor lacks, and of nothing else.
-        scenario.0.checker.committed.truncate(kept_count);
-        assert!(scenario.force_sole_voter(2));
-        scenario.0.is_proposing = true;
-        scenario.change_voters(&[2, 3, 4]);
+    // The operator accepts the loss of what the survivor lacks, and of nothing else.
+    scenario.0.checker.committed.truncate(kept_count);
+    assert!(scenario.force_sole_voter(2));
+    scenario.0.is_proposing = true;
+    scenario.change_voters(&[2, 3, 4]);
 
-        scenario.inject(&[Start(0)]);
-        scenario.0.get_running(0).cursor.commit_index = lost_entry.index;
-        scenario.set_target(&[2, 3, 0]);
-        assert!(scenario.measure_longest_gap(10 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
-        assert_eq!(scenario.get_status(0).recovery, Some(RecoveryPhase::Diverged));
-        let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
-        assert!(!last_entry.configuration.get_members().contains(NodeId(0)));
+    scenario.inject(&[Start(0)]);
+    scenario.0.get_running(0).cursor.commit_index = lost_entry.index;
+    scenario.set_target(&[2, 3, 0]);
+    assert!(scenario.measure_longest_gap(10 * ELECTION_TIMEOUT) < 3 * MILLISECOND);
+    assert_eq!(scenario.get_status(0).recovery, Some(RecoveryPhase::Diverged));
+    let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
+    assert!(!last_entry.configuration.get_members().contains(NodeId(0)));
 
-        scenario.inject(&[Crash(0)]);
-        (0..2).for_each(|node| scenario.0.nodes[node].disk = Default::default());
-        scenario.finish();
-    }
+    scenario.inject(&[Crash(0)]);
+    (0..2).for_each(|node| scenario.0.nodes[node].disk = Default::default());
+    scenario.finish();
 }
 
 #[test]
 fn grows_to_five_voters_and_survives_two_failures() {
-    let mut scenario = Scenario::start_with_spares(None, 3);
+    let mut scenario = Scenario::start_with_spares(3);
     assert!(scenario.change_voters(&[0, 1, 2, 3, 4]) < 3 * MILLISECOND);
     scenario.inject(&[Crash(0), Crash(1)]);
     assert!(scenario.measure_longest_gap(5 * ELECTION_TIMEOUT) < ELECTION_TIMEOUT);
@@ -193,7 +196,7 @@ fn grows_to_five_voters_and_survives_two_failures() {
 
 #[test]
 fn moves_every_voter_including_the_leader_with_one_short_pause() {
-    let mut scenario = Scenario::start_with_spares(None, 3);
+    let mut scenario = Scenario::start_with_spares(3);
     assert!(scenario.change_voters(&[3, 4, 5]) < 7 * MILLISECOND);
     scenario.inject(&[0, 1, 2].map(StopReplica));
     assert!(scenario.0.nodes[..3].iter().all(|node| node.is_stopped));
@@ -202,7 +205,7 @@ fn moves_every_voter_including_the_leader_with_one_short_pause() {
 
 #[test]
 fn recovers_empty_disk_that_knows_only_voters_that_have_left() {
-    let mut scenario = Scenario::start_with_spares(None, 3);
+    let mut scenario = Scenario::start_with_spares(3);
     scenario.change_voters(&[3, 4, 2]);
     scenario.inject(&[StopReplica(0), StopReplica(1), Wipe(2), Start(2)]);
     assert_eq!(scenario.get_status(2).last_index, 0);

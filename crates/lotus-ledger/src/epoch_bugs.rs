@@ -1,1 +1,0 @@
-//! The planted bugs in the ledger's epoch checks are with the tests.
