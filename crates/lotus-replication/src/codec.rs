@@ -1,7 +1,7 @@
 //! The wire encoding of replica messages.
 //!
-//! A frame is the group id and the message in `postcard` encoding, followed by entries if the
-//! message has any. Each entry is its term, configuration, length and data; indexes are implied.
+//! A frame is the group id and either a [compact](super::compact) message or one in `postcard`
+//! encoding, followed by its entries. Each entry is its term, configuration, length and data; indexes are implied.
 //! Decoding copies the entries of a frame once, into one buffer that they share. It rejects whatever could
 //! not be part of a Raft log, so that no frame reaches an assertion by its shape alone.
 
@@ -10,10 +10,11 @@ use lotus_journal::{Configuration, Entry, GroupId, LogPosition};
 use lotus_types::append_encoded;
 
 use super::chunk::{ArchiveQuery, ChunkContent};
+use super::compact::{CompactHeader, decode_compact};
 use super::message::{CopyChunk, Message, RaftBody};
 
 /// The largest valid term or index. It leaves room for arithmetic.
-const MAX_COUNTER: u64 = 1 << 62;
+pub(super) const MAX_COUNTER: u64 = 1 << 62;
 
 /// Why a frame was not decoded.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +29,15 @@ pub(super) enum DecodeError {
 
 /// Appends the frame of `message` to `output`.
 pub(super) fn encode_frame(group: GroupId, message: &Message, output: &mut Vec<u8>) {
-    append_encoded(output, &(group.0, message));
+    encode_group(group, output);
+    if let Some(header) = CompactHeader::from_message(message) {
+        let entries = match message {
+            Message::Raft { body: RaftBody::Append { entries, .. }, .. } => &entries[..],
+            _ => &[],
+        };
+        return header.encode(entries.iter().map(|entry| &entry.data[..]), output);
+    }
+    append_encoded(output, message);
     match message {
         Message::Raft { body: RaftBody::Append { entries, .. }, .. }
         | Message::CopyChunk(CopyChunk { entries, .. }) => encode_entries(entries, output),
@@ -45,26 +54,29 @@ pub(super) fn encode_entries(entries: &[Entry], output: &mut Vec<u8>) {
     }
 }
 
+pub(super) fn encode_group(group: GroupId, output: &mut Vec<u8>) {
+    output.extend_from_slice(&group.0.to_le_bytes());
+}
+
+/// Returns the group and the encoded message of `frame`.
+pub(super) fn decode_group(frame: &[u8]) -> Result<(GroupId, &[u8]), DecodeError> {
+    let (group, rest) =
+        frame.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    Ok((GroupId(u16::from_le_bytes(*group)), rest))
+}
+
 pub(super) fn decode_frame(frame: &[u8]) -> Result<(GroupId, Message), DecodeError> {
-    decode_frame_with(frame, Bytes::copy_from_slice)
-}
-
-pub(super) fn decode_group(frame: &[u8]) -> Option<GroupId> {
-    postcard::take_from_bytes(frame).ok().map(|(group, _)| GroupId(group))
-}
-
-/// Like [`decode_frame`], and lets `copy_entries` store the encoded entries of an append.
-pub(super) fn decode_frame_with(
-    frame: &[u8],
-    copy_entries: impl FnOnce(&[u8]) -> Bytes,
-) -> Result<(GroupId, Message), DecodeError> {
-    let ((group, mut message), rest) = postcard::take_from_bytes::<(u16, Message)>(frame)?;
+    let (group, bytes) = decode_group(frame)?;
+    if let Some((header, entries)) = decode_compact(bytes)? {
+        return Ok((group, header.convert_to_message(entries.map(Bytes::copy_from_slice))));
+    }
+    let (mut message, rest) = postcard::take_from_bytes::<Message>(bytes)?;
     if !has_valid_counters(&message) {
         return Err(DecodeError::InvalidPosition);
     }
     match &mut message {
         Message::Raft { term, body: RaftBody::Append { previous, entries, .. } } => {
-            *entries = decode_entries(&copy_entries(rest), *previous, *term)?;
+            *entries = decode_entries(&Bytes::copy_from_slice(rest), *previous, *term)?;
         }
         Message::CopyChunk(CopyChunk { source_last, previous, entries, .. }) => {
             *entries = decode_entries(&Bytes::copy_from_slice(rest), *previous, source_last.term)?;
@@ -73,7 +85,7 @@ pub(super) fn decode_frame_with(
         _ if !rest.is_empty() => return Err(DecodeError::TrailingBytes(rest.len())),
         _ => {}
     }
-    Ok((GroupId(group), message))
+    Ok((group, message))
 }
 
 /// Decodes the entries that follow `previous`. Their terms must ascend and not exceed `max_term`.
@@ -181,8 +193,18 @@ mod tests {
     fn encodes_append_with_five_bytes_for_each_entry() {
         let message = create_append(3, LogPosition { term: 1, index: 41 }, &[1, 3]);
         let frame = encode(&message);
-        assert_eq!(frame, [9, 0, 3, 0, 1, 41, 40, 1, 0, 0, 0, 1, 7, 3, 0, 0, 0, 3, 7, 7, 7]);
+        assert_eq!(frame, [9, 0, 0, 3, 0, 1, 41, 40, 1, 0, 0, 0, 1, 7, 3, 0, 0, 0, 3, 7, 7, 7]);
         assert_eq!(decode_frame(&frame), Ok((GroupId(9), message)));
+    }
+
+    #[test]
+    fn decodes_a_compact_append_only_up_to_the_end_of_an_entry() {
+        let create = |terms| create_append(3, LogPosition { term: 3, index: 41 }, terms);
+        let frame = encode(&create(&[3, 3]));
+        let decoded: Vec<_> = (0..=frame.len())
+            .filter_map(|length| Some((length, decode_frame(&frame[..length]).ok()?.1)))
+            .collect();
+        assert_eq!(decoded, [(27, create(&[])), (34, create(&[3])), (41, create(&[3, 3]))]);
     }
 
     #[test]

@@ -8,8 +8,10 @@ mod archiver;
 mod arena;
 mod chunk;
 mod codec;
+mod compact;
 mod configuration;
 mod consensus;
+mod effects;
 mod election_log;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

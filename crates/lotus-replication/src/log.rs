@@ -6,6 +6,7 @@
 //! Invariant: `base.index <= archived_index <= hard_state.commit <= last index`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use lotus_journal::{
     ArchiveEnd, Configuration, Entry, ForcedRange, HardState, LogPosition, StoredGroup,
@@ -189,14 +190,30 @@ impl Log {
         last_index: u64,
         max_bytes: u64,
     ) -> impl Iterator<Item = Entry> {
+        self.iterate_range(self.select_range(first_index, last_index, max_bytes)).cloned()
+    }
+
+    /// Returns the indexes in `first_index..=last_index` whose entries start within `max_bytes`.
+    pub fn select_range(&self, first_index: u64, last_index: u64, max_bytes: u64) -> Range<u64> {
         assert!(first_index > self.base.index, "{first_index} is not after {:?}", self.base);
-        let mut offset = self.get_end_offset(first_index - 1);
-        let limit = offset.saturating_add(max_bytes);
-        let slots = self.slots.iter().skip((first_index - self.base.index - 1) as usize);
-        slots.map_while(move |slot| {
-            let start_offset = std::mem::replace(&mut offset, slot.end_offset);
-            (slot.entry.index <= last_index && start_offset < limit).then(|| slot.entry.clone())
-        })
+        let limit = self.get_end_offset(first_index - 1).saturating_add(max_bytes);
+        let end_index = first_index.max(last_index.min(self.get_last_index()) + 1);
+        let is_beyond_limit = |index: &u64| self.get_end_offset(index - 1) >= limit;
+        first_index..(first_index..end_index).find(is_beyond_limit).unwrap_or(end_index)
+    }
+
+    /// Iterates over the entries at `indexes`, which must be in memory.
+    pub fn iterate_range(
+        &self,
+        indexes: Range<u64>,
+    ) -> impl ExactSizeIterator<Item = &Entry> + Clone {
+        let get_slot_index = |index| (index - self.base.index - 1) as usize;
+        let range = if indexes.is_empty() {
+            0..0
+        } else {
+            get_slot_index(indexes.start)..get_slot_index(indexes.end)
+        };
+        self.slots.range(range).map(|slot| &slot.entry)
     }
 
     /// Like [`iterate_entries`](Self::iterate_entries), within `send_limit` and for sending: only an

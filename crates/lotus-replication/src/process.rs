@@ -3,16 +3,14 @@
 //! Inputs go to the state machine at once. Their effects are executed at the next wakeup, so the
 //! frames and proposals of one activation share one write and one message to each peer.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use lotus_journal::Ticket;
-use lotus_runtime::{Context, ExitReason, Outcome, Process, Time};
+use lotus_runtime::{Context, ExitReason, Outcome, Process, Time, Waker};
 
-use super::archiver::Archiver;
-use super::codec::encode_frame;
-use super::consensus::{Consensus, Effect, PeerView, Write};
+use super::compact::{CompactEntries, CompactHeader};
+use super::consensus::{Consensus, PeerView};
+use super::effects::EffectExecutor;
 use super::election_log::ElectionLog;
 use super::group::GroupState;
 use super::message::Message;
@@ -37,10 +35,7 @@ struct Published {
 pub(super) struct ReplicaProcess {
     services: Rc<Services>,
     state: Rc<GroupState>,
-    archiver: Archiver,
-    effects: Vec<Effect>,
-    /// The numbers and tickets of the writes that are not yet durable.
-    pending_writes: VecDeque<(u64, Ticket)>,
+    executor: EffectExecutor,
     published: Published,
     /// [`Peers::get_view_version`](lotus_transport::Peers::get_view_version) at the last report of
     /// the peers, unless a link was congested then.
@@ -49,14 +44,12 @@ pub(super) struct ReplicaProcess {
 }
 
 impl ReplicaProcess {
-    pub fn new(services: Rc<Services>, state: Rc<GroupState>) -> Self {
+    pub fn new(services: Rc<Services>, state: Rc<GroupState>, waker: Waker) -> Self {
         Self {
-            archiver: Archiver::new(services.clone(), state.archive.clone()),
+            executor: EffectExecutor::new(services.clone(), &state, waker),
             election_log: ElectionLog::new(&services.system, &services.peers, state.id),
             services,
             state,
-            effects: Vec::new(),
-            pending_writes: VecDeque::new(),
             published: Published::default(),
             view_version: None,
         }
@@ -71,6 +64,23 @@ impl ReplicaProcess {
         }
         self.update_peers(&mut consensus, now);
         consensus.handle_message(now, from, message);
+        context.wake();
+    }
+
+    pub fn handle_compact(
+        &mut self,
+        from: NodeId,
+        header: CompactHeader,
+        entries: CompactEntries,
+        context: &mut Context<Self>,
+    ) {
+        let (now, state) = (context.get_time(), self.state.clone());
+        let (mut consensus, mut arena) = (state.consensus.borrow_mut(), state.arena.borrow_mut());
+        if !consensus.has_peer(from) {
+            consensus.update_peer(now, from, PeerView::default());
+        }
+        self.update_peers(&mut consensus, now);
+        consensus.handle_compact(now, from, header, entries.map(|data| arena.copy_data(data)));
         context.wake();
     }
 
@@ -99,48 +109,13 @@ impl ReplicaProcess {
     }
 
     fn poll_journal(&mut self, consensus: &mut Consensus, now: Time) {
-        let durable_ticket = self.services.journal.get_durable_ticket();
-        while let Some((number, _)) =
-            self.pending_writes.pop_front_if(|(_, ticket)| *ticket <= durable_ticket)
-        {
+        if let Some(number) = self.executor.take_durable_number() {
             consensus.handle_durable(now, number);
         }
         consensus.set_disk_level(self.services.journal.get_disk_status().level);
         if self.services.journal.is_checkpoint_due(self.state.id) {
             consensus.request_checkpoint();
         }
-    }
-
-    fn execute_effect(&mut self, effect: Effect, context: &Context<Self>) {
-        let (group, journal) = (self.state.id, &self.services.journal);
-        match effect {
-            Effect::Send { to, message } if message.is_bulk() => {
-                self.archiver.queue_message(to, message)
-            }
-            Effect::Send { to, message } => self.send_message(to, Service::Replication, &message),
-            Effect::Write(Write { number, hard_state, checkpoint_base, entries }) => {
-                let ticket = match checkpoint_base {
-                    Some(base) => journal.append_checkpoint(group, hard_state, base, &entries),
-                    None => journal.append(group, Some(hard_state), &entries),
-                };
-                self.pending_writes.push_back((number, ticket));
-            }
-            Effect::ArchiveBatch(entries) => {
-                self.archiver.start_batch(entries, context.get_waker())
-            }
-            Effect::ReadChunk { to, nonce, query } => {
-                self.archiver.start_read(to, nonce, query, context.get_waker());
-            }
-            Effect::UpdateArchive { update, priority } => {
-                self.archiver.schedule_update(update, priority);
-            }
-        }
-    }
-
-    fn send_message(&self, to: NodeId, service: Service, message: &Message) {
-        // A failed send means that the link is down, and the next link starts afresh.
-        let encode = |output: &mut Vec<u8>| encode_frame(self.state.id, message, output);
-        let _ = self.services.peers.send(to, service, encode);
     }
 
     fn publish_state(&mut self, current: Published) {
@@ -163,11 +138,8 @@ impl ReplicaProcess {
         let mut consensus = state.consensus.borrow_mut();
         self.update_peers(&mut consensus, now);
         self.poll_journal(&mut consensus, now);
-        self.archiver.poll_jobs(&mut consensus, now);
-        let mut effects = std::mem::take(&mut self.effects);
-        consensus.flush(now, &mut effects);
-        effects.drain(..).for_each(|effect| self.execute_effect(effect, context));
-        self.effects = effects;
+        self.executor.archiver.poll_jobs(&mut consensus, now);
+        consensus.flush(now, &mut self.executor);
         if let Some(evidence) = consensus.take_loss_evidence() {
             let group = self.state.id.0;
             tracing::error!(group, evidence, "committed entries are lost; waiting for an operator");
@@ -175,10 +147,10 @@ impl ReplicaProcess {
             self.services.system.record_event("loss", summary, evidence);
         }
 
-        if let Some((to, message)) = self.archiver.take_due_message(now) {
-            self.send_message(to, Service::Bulk, &message);
+        if let Some((to, message)) = self.executor.archiver.take_due_message(now) {
+            self.executor.send_message(to, Service::Bulk, &message);
         }
-        let archiver_time = self.archiver.start_due_jobs(now, || context.get_waker());
+        let archiver_time = self.executor.archiver.start_due_jobs(now, || context.get_waker());
         context.set_timer(consensus.get_next_deadline().min(archiver_time));
         if consensus.get_leader() != self.published.leader {
             self.election_log

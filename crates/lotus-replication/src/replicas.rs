@@ -9,7 +9,8 @@ use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System}
 
 use super::ReplicaOptions;
 use super::archiver::TransferPacer;
-use super::codec::{decode_frame, decode_frame_with, decode_group};
+use super::codec::{DecodeError, decode_frame, decode_group};
+use super::compact::decode_compact;
 use super::consensus::Consensus;
 use super::group::{Group, GroupState};
 use super::message::Message;
@@ -38,6 +39,28 @@ pub(super) struct Router {
 }
 
 impl Router {
+    /// A replica that is not running misses the frame and requests a resync when it starts.
+    fn route_frame(&self, from: NodeId, frame: &[u8]) -> Result<(), DecodeError> {
+        let (group, bytes) = decode_group(frame)?;
+        let address = self.groups.borrow().get(&group).map(|group| group.address.clone());
+        if let Some((header, entries)) = decode_compact(bytes)? {
+            if let Some(address) = address {
+                let _ = address.call(|process, context| {
+                    process.handle_compact(from, header, entries, context)
+                });
+            }
+            return Ok(());
+        }
+        let (_, message) = decode_frame(frame)?;
+        if let Message::Committed(position) = message {
+            self.services.committed_positions.record_position(group, position);
+        }
+        if let Some(address) = address {
+            let _ = address.call(|process, context| process.handle_frame(from, message, context));
+        }
+        Ok(())
+    }
+
     pub fn list_commit_positions(&self) -> Vec<(GroupId, LogPosition)> {
         let get_position = |group: &Group| {
             (group.get_id(), group.state.consensus.borrow().get_log().get_commit_position())
@@ -48,23 +71,8 @@ impl Router {
 
 impl PeerHandler for Router {
     fn handle_frame(&self, from: NodeId, frame: &[u8]) {
-        let replica = decode_group(frame).and_then(|id| self.groups.borrow().get(&id).cloned());
-        let result = match &replica {
-            Some(Group { state, .. }) => {
-                decode_frame_with(frame, |bytes| state.arena.borrow_mut().copy_data(bytes))
-            }
-            None => decode_frame(frame),
-        };
-        let (group, message) = match result {
-            Ok(decoded) => decoded,
-            Err(error) => return tracing::error!(%from, %error, "dropped a replication frame"),
-        };
-        if let Message::Committed(position) = message {
-            self.services.committed_positions.record_position(group, position);
-        }
-        // A replica that is not running misses the frame and requests a resync when it starts.
-        if let Some(Group { address, .. }) = replica {
-            let _ = address.call(|process, context| process.handle_frame(from, message, context));
+        if let Err(error) = self.route_frame(from, frame) {
+            tracing::error!(%from, %error, "dropped a replication frame");
         }
     }
 
@@ -206,13 +214,13 @@ impl Replicas {
         peers.subscribe_leaders(address.get_waker());
         journal.subscribe(group, address.get_waker());
 
-        let services = self.services.clone();
+        let (services, waker) = (self.services.clone(), address.get_waker());
         let mut is_restart = false;
         supervisor.start_child(&address, Restart::Permanent, move || {
             if std::mem::replace(&mut is_restart, true) {
                 state.consensus.borrow_mut().restart(services.system.get_time());
             }
-            ReplicaProcess::new(services.clone(), state.clone())
+            ReplicaProcess::new(services.clone(), state.clone(), waker.clone())
         });
         handle
     }

@@ -4,7 +4,7 @@
 //! Raft's state.
 
 use bytes::Bytes;
-use lotus_journal::{ArchiveEnd, Configuration, Entry};
+use lotus_journal::{ArchiveEnd, Configuration, Entry, LogPosition};
 use lotus_runtime::Time;
 use lotus_types::NodeId;
 
@@ -15,9 +15,10 @@ use super::persistence::Persistence;
 use super::recovery::Markers;
 use super::vote_gate::VoteGate;
 use super::{election, replication};
+use crate::compact::{CompactHeader, CompactKind};
 use crate::configuration::ConfigurationExt;
 use crate::log::Log;
-use crate::message::{RaftBody, VoteKind, VoteRequest};
+use crate::message::{RaftBody, VoteKind, VoteRequest, create_entry};
 use crate::raft_adapter::RaftAdapter;
 
 pub(super) struct Core {
@@ -96,16 +97,17 @@ impl Core {
         self.iterate_standbys().any(|peer| peer.node == node)
     }
 
+    /// Dropping messages bounds the held messages and the log. The leader resends.
+    pub fn must_drop_messages(&self) -> bool {
+        !self.raft.is_leader() && self.persistence.is_backlogged(&self.env, &self.raft)
+    }
+
     pub fn handle_raft_message(&mut self, from: NodeId, term: u64, body: RaftBody) {
         if !self.gate.may_handle_raft_message(&self.raft, &body) {
             return;
         }
-        // Dropping these bounds the held messages and the log. The leader resends.
         let is_heartbeat = matches!(body, RaftBody::Heartbeat { .. });
-        if !self.raft.is_leader()
-            && self.persistence.is_backlogged(&self.env, &self.raft)
-            && !(is_heartbeat && term >= self.raft.get_term())
-        {
+        if self.must_drop_messages() && !(is_heartbeat && term >= self.raft.get_term()) {
             return;
         }
         match body {
@@ -125,75 +127,84 @@ impl Core {
         }
     }
 
-    pub fn step_raft(&mut self, from: NodeId, term: u64, mut body: RaftBody) {
-        let (is_own_term, deadline) =
-            (term == self.raft.get_term(), self.env.get_evidence_deadline());
-        let is_response = is_own_term && self.is_standby(from);
-        if is_response {
-            let standby = &mut self.peers.get_peer_mut(from).standby;
-            (standby.silent_ticks, standby.follows_until) = (0, deadline);
+    pub fn step_raft(&mut self, from: NodeId, term: u64, body: RaftBody) {
+        if term == self.raft.get_term() && self.record_response(from) {
+            if let RaftBody::AppendRejected { index, .. } = body {
+                self.raft.resume_probing(from, index);
+            }
+            replication::open_window(self, from, &body);
         }
         let leader_commit = match body {
             RaftBody::Heartbeat { is_behind: true, .. } => Some(u64::MAX),
             RaftBody::Append { commit, .. } | RaftBody::Heartbeat { commit, .. } => Some(commit),
             _ => None,
         };
-        let is_handled = match body {
-            // The next flush sends whatever the acknowledgement has made room for.
-            RaftBody::AppendAccepted { index } => {
-                is_response && self.raft.try_count_acknowledgement(from, index)
-            }
-            _ => {
-                is_own_term
-                    && self.raft.get_leader() == Some(from)
-                    && self.try_follow(from, &mut body)
-            }
-        };
-        if is_handled {
-            self.store_commit_index();
-        } else {
-            if is_response {
-                if let RaftBody::AppendRejected { index, .. } = body {
-                    self.raft.resume_probing(from, index);
-                }
-                replication::open_window(self, from, Some(&body));
-            }
-            self.raft.handle_message(from, term, body);
-            self.collect_raft_output();
-        }
+        self.raft.handle_message(from, term, body);
+        self.collect_raft_output();
         if let Some(commit) = leader_commit.filter(|_| term == self.raft.get_term()) {
-            if self.raft.get_commit_index() >= commit {
-                self.current_until = deadline;
-            }
-            self.election.record_leader_message();
+            self.record_leader_commit(commit);
         }
     }
 
-    /// Handles a commit notice, or an append at the end of the log, without stepping Raft.
-    fn try_follow(&mut self, leader: NodeId, body: &mut RaftBody) -> bool {
-        let commit = match body {
-            RaftBody::Heartbeat { commit, needs_response: false, .. } => *commit,
-            // Only an entry without data can change the configuration.
-            RaftBody::Append { previous, commit, entries }
-                if *previous == self.raft.get_log().get_last_position()
-                    && entries
-                        .iter()
-                        .all(|entry| !entry.data.is_empty() && !entry.configuration.is_known()) =>
-            {
-                entries.drain(..).for_each(|entry| self.extend_log(entry));
-                let index = self.raft.get_log().get_last_index();
+    /// Handles an acknowledgement, a commit notice or an append at the end of the log without
+    /// stepping Raft. If it returns false, it has consumed none of `entries`.
+    pub fn try_fast_step(
+        &mut self,
+        from: NodeId,
+        CompactHeader { kind, term, mut index, commit }: CompactHeader,
+        entries: &mut impl Iterator<Item = Bytes>,
+    ) -> bool {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.node == from) else { return false };
+        peer.idle_ticks = 0;
+        if term != self.raft.get_term() {
+            return false;
+        }
+        if kind == CompactKind::Acknowledgement {
+            // The next flush sends whatever the acknowledgement has made room for.
+            if !self.record_response(from) || !self.raft.try_count_acknowledgement(from, index) {
+                return false;
+            }
+        } else if self.raft.get_leader() == Some(from) {
+            if kind == CompactKind::Append {
+                if self.raft.get_log().get_last_position() != (LogPosition { term, index }) {
+                    return false;
+                }
+                for data in entries {
+                    index += 1;
+                    self.extend_log(create_entry(index, term, data));
+                }
                 self.persistence.hold_message(
                     &self.raft,
-                    leader,
-                    self.raft.get_term(),
+                    from,
+                    term,
                     RaftBody::AppendAccepted { index },
                 );
-                index.min(*commit)
             }
-            _ => return false,
-        };
-        self.raft.commit_to(commit);
+            self.raft.commit_to(index.min(commit));
+            self.record_leader_commit(commit);
+        } else {
+            return false;
+        }
+        self.store_commit_index();
         true
+    }
+
+    /// Records a message of the current term, and returns true, if `from` is a standby.
+    fn record_response(&mut self, from: NodeId) -> bool {
+        let is_standby = self.is_standby(from);
+        if is_standby {
+            let standby = &mut self.peers.get_peer_mut(from).standby;
+            (standby.silent_ticks, standby.follows_until) = (0, self.env.get_evidence_deadline());
+        }
+        is_standby
+    }
+
+    /// Records a message from the leader, whose commit index is `commit`.
+    fn record_leader_commit(&mut self, commit: u64) {
+        if self.raft.get_commit_index() >= commit {
+            self.current_until = self.env.get_evidence_deadline();
+        }
+        self.election.record_leader_message();
     }
 
     /// Appends the entry after the last one, so no write in progress is invalidated.
@@ -294,11 +305,7 @@ impl Core {
         if index > self.raft.get_durable_index() {
             self.raft.raise_durable_index(index);
         }
-        if self.raft.has_messages() {
-            self.collect_raft_output()
-        } else {
-            self.store_commit_index()
-        }
+        self.store_commit_index();
     }
 
     /// Aligns the log with the archive, whose entries are committed and durable.

@@ -1,9 +1,11 @@
 //! What every component of a replica shares: its settings, the time and the queue of effects.
 
+use std::time::Duration;
+
 use lotus_runtime::Time;
 use lotus_types::NodeId;
 
-use super::Effect;
+use super::{Effect, Output};
 use crate::ReplicaOptions;
 use crate::message::Message;
 
@@ -12,13 +14,15 @@ pub(super) struct Environment {
     pub node: NodeId,
     /// The time of the current input.
     pub now: Time,
+    evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
 }
 
 impl Environment {
     pub fn new(now: Time, node: NodeId, options: ReplicaOptions, random: u64) -> Self {
-        Self { options, node, now, effects: Vec::new(), last_nonce: random }
+        let evidence_lifetime = options.get_tick_interval() * 2;
+        Self { options, node, now, evidence_lifetime, effects: Vec::new(), last_nonce: random }
     }
 
     pub fn push_effect(&mut self, effect: Effect) {
@@ -33,8 +37,17 @@ impl Environment {
         self.effects.retain(|effect| !matches!(effect, Effect::Send { to, .. } if *to == node));
     }
 
-    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
-        effects.append(&mut self.effects);
+    /// Executes the queued effects. It must precede each direct use of `output`.
+    #[inline]
+    pub fn execute_effects(&mut self, output: &mut impl Output) {
+        if !self.effects.is_empty() {
+            self.drain_effects(output);
+        }
+    }
+
+    #[cold]
+    fn drain_effects(&mut self, output: &mut impl Output) {
+        self.effects.drain(..).for_each(|effect| output.execute_effect(effect));
     }
 
     pub fn create_nonce(&mut self) -> u64 {
@@ -48,6 +61,6 @@ impl Environment {
 
     /// Returns when evidence that arrives now expires. One late heartbeat does not outlast it.
     pub fn get_evidence_deadline(&self) -> Time {
-        self.now + self.options.get_tick_interval() * 2
+        self.now + self.evidence_lifetime
     }
 }

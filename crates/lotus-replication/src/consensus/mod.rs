@@ -13,6 +13,7 @@ mod forcing;
 mod handover;
 mod loss;
 mod membership;
+mod output;
 mod peer;
 mod persistence;
 mod probe;
@@ -26,7 +27,7 @@ mod transfer;
 mod vote_gate;
 
 use bytes::Bytes;
-use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, Entry, HardState, LogPosition, StoredGroup};
+use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, StoredGroup};
 use lotus_runtime::Time;
 use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
@@ -39,40 +40,17 @@ use self::loss::RequiredStep;
 use self::recovery::{Markers, Recovery};
 use self::replication::Replication;
 use self::transfer::Transfers;
-use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk};
+use crate::chunk::Chunk;
+use crate::compact::CompactHeader;
 
 use crate::log::Log;
 use crate::message::{Message, create_entry};
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
 
+pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub use self::recovery::{detect_data_loss, is_initial_state};
 pub(super) use self::transfer::Priority;
-
-/// A request for I/O.
-#[derive(Debug)]
-pub(super) enum Effect {
-    /// Send `message` on the current link to `to`, or drop it if there is none.
-    Send { to: NodeId, message: Message },
-    /// Append to the write-ahead log, then call `handle_durable`, in order.
-    Write(Write),
-    /// Append committed entries to the archive, then call `handle_batch_archived`.
-    ArchiveBatch(Vec<Entry>),
-    /// Read and encode a chunk of the archive, then call `handle_chunk_read`.
-    ReadChunk { to: NodeId, nonce: u64, query: ArchiveQuery },
-    /// Store a peer's answer in the archive, then call `handle_archive_updated`, in order.
-    UpdateArchive { update: ArchiveUpdate, priority: Priority },
-}
-
-/// One append to the write-ahead log.
-#[derive(Debug)]
-pub(super) struct Write {
-    pub number: u64,
-    pub hard_state: HardState,
-    /// If set, the write is a checkpoint, and `entries` is the whole log after this position.
-    pub checkpoint_base: Option<LogPosition>,
-    pub entries: Vec<Entry>,
-}
 
 /// One replica of one group.
 pub(super) struct Consensus {
@@ -221,8 +199,25 @@ impl Consensus {
         self.run_required_steps();
     }
 
-    /// Fires the timers that are due and moves the effects of all inputs so far to `effects`.
-    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
+    /// Equals [`handle_message`](Self::handle_message), and normally does not step Raft.
+    pub fn handle_compact(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        header: CompactHeader,
+        mut entries: impl Iterator<Item = Bytes>,
+    ) {
+        self.core.env.now = now;
+        if self.is_recovering()
+            || self.core.must_drop_messages()
+            || !self.core.try_fast_step(from, header, &mut entries)
+        {
+            self.handle_message(now, from, header.convert_to_message(entries));
+        }
+    }
+
+    /// Fires the timers that are due and executes the effects of all inputs so far.
+    pub fn flush(&mut self, now: Time, output: &mut impl Output) {
         self.core.env.now = now;
         if now >= self.next_tick {
             self.next_tick = now + self.core.env.options.get_tick_interval();
@@ -243,14 +238,15 @@ impl Consensus {
         membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
         self.handover.advance_handover(&mut self.core, &self.transfers);
-        self.replication.advance_replication(&mut self.core);
+        self.replication.advance_replication(&mut self.core, output);
         self.core.persistence.advance_persistence(
             &mut self.core.env,
             &self.core.raft,
             &self.core.gate,
+            output,
         );
         replication::trim_log(&mut self.core);
-        self.core.env.take_effects(effects);
+        self.core.env.execute_effects(output);
     }
 
     /// Returns when `flush` must run again if no input arrives.

@@ -14,7 +14,8 @@ use super::environment::Environment;
 use super::recovery::Markers;
 use super::reservation::Reservation;
 use super::vote_gate::VoteGate;
-use super::{Effect, Write};
+use super::{Effect, Output, Write};
+use crate::compact::{CompactHeader, CompactKind};
 use crate::message::{Message, RaftBody};
 use crate::options::TICKS_PER_TIMEOUT;
 use crate::raft_adapter::RaftAdapter;
@@ -261,6 +262,7 @@ impl Persistence {
         env: &mut Environment,
         raft: &RaftAdapter,
         gate: &VoteGate,
+        output: &mut impl Output,
     ) {
         let archived_index = raft.get_log().archived_index;
         if self.checkpoint_index.take_if(|index| *index <= archived_index).is_some() {
@@ -272,10 +274,10 @@ impl Persistence {
             if self.may_defer_write(raft, gate) && env.now < deadline {
                 self.deferral_deadline = Some(deadline);
             } else {
-                self.issue_write(env, raft);
+                self.issue_write(env, raft, output);
             }
         }
-        self.release_messages(env, raft, gate);
+        self.release_messages(env, raft, gate, output);
         self.start_archive_batch(env, raft);
     }
 
@@ -292,7 +294,7 @@ impl Persistence {
             && log.get_term(previous_index) == Some(term - 1)
     }
 
-    fn issue_write(&mut self, env: &mut Environment, raft: &RaftAdapter) {
+    fn issue_write(&mut self, env: &mut Environment, raft: &RaftAdapter, output: &mut impl Output) {
         let hard_state = self.get_state_to_write(raft);
         let log = raft.get_log();
         let last_index = log.get_last_index();
@@ -303,7 +305,6 @@ impl Persistence {
             Some(base) => base.index + 1,
             None => first_unwritten_index.unwrap_or(last_index + 1),
         };
-        let entries = log.iterate_entries(first_index, last_index, u64::MAX).collect();
         let byte_count = log.count_bytes_after(first_index - 1);
         let number = self.issued_number + 1;
         self.issued_number = number;
@@ -311,15 +312,33 @@ impl Persistence {
         self.is_write_forced = false;
         self.pending_bytes += byte_count;
         self.pending_writes.push_back(PendingWrite { number, last_index, byte_count });
-        env.push_effect(Effect::Write(Write { number, hard_state, checkpoint_base, entries }));
+        let indexes = first_index..last_index + 1;
+        if checkpoint_base.is_some() {
+            let entries = log.iterate_range(indexes).cloned().collect();
+            env.push_effect(Effect::Write(Write { number, hard_state, checkpoint_base, entries }));
+        } else {
+            env.execute_effects(output);
+            output.write_entries(number, hard_state, log, indexes);
+        }
     }
 
-    fn release_messages(&mut self, env: &mut Environment, raft: &RaftAdapter, gate: &VoteGate) {
+    fn release_messages(
+        &mut self,
+        env: &mut Environment,
+        raft: &RaftAdapter,
+        gate: &VoteGate,
+        output: &mut impl Output,
+    ) {
         let durable_number = self.durable_number;
         while let Some(HeldMessage { to, term, body, .. }) =
             self.held_messages.pop_front_if(|held| held.write_number <= durable_number)
         {
-            if gate.may_release_vote(raft, &body) {
+            if let RaftBody::AppendAccepted { index } = body {
+                let header =
+                    CompactHeader { kind: CompactKind::Acknowledgement, term, index, commit: 0 };
+                env.execute_effects(output);
+                output.send_compact(to, header, raft.get_log(), 0..0);
+            } else if gate.may_release_vote(raft, &body) {
                 env.send(to, Message::Raft { term, body });
             }
         }

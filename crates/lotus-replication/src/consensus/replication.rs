@@ -1,12 +1,17 @@
 //! The leader's side of replication: windows, heartbeats, commit notices and retained entries.
 
+use std::ops::Range;
+
 use lotus_runtime::Time;
 use lotus_types::NodeId;
 
+use super::Output;
 use super::core::Core;
 use super::peer::{Peer, PeerRole, Standby};
 use crate::Readiness;
+use crate::compact::{CompactHeader, CompactKind};
 use crate::message::{Message, RaftBody};
+use crate::raft_adapter::StandbyProgress;
 
 /// The most entries that one flush removes from memory.
 const MAX_TRIM_COUNT: u64 = 1024;
@@ -21,22 +26,30 @@ impl Replication {
         self.commit_notice_deadline
     }
 
-    pub fn advance_replication(&mut self, core: &mut Core) {
+    pub fn advance_replication(&mut self, core: &mut Core, output: &mut impl Output) {
         let old_deadline = self.commit_notice_deadline.take();
         if !core.raft.is_leader() {
             return;
         }
-        let deadline = old_deadline.unwrap_or(core.env.now + core.env.options.commit_notice_delay);
         for peer_index in 0..core.peers.len() {
-            let Peer { node, role, .. } = core.peers[peer_index];
-            if role == PeerRole::External {
+            if core.peers[peer_index].role == PeerRole::External {
                 continue;
             }
-            send_new_entries(core, node);
-            measure_lag(core, node);
-            if get_safe_commit(core, node) > core.peers[peer_index].standby.sent_commit {
+            let matched_index = send_new_entries(core, peer_index, output);
+            measure_lag(core, peer_index, matched_index);
+            let commit = core.raft.get_commit_index();
+            let index = matched_index.min(commit);
+            if index > core.peers[peer_index].standby.sent_commit {
+                let deadline = old_deadline
+                    .unwrap_or_else(|| core.env.now + core.env.options.commit_notice_delay);
                 if core.env.now >= deadline {
-                    send_heartbeat(core, node, false);
+                    send_compact(
+                        core,
+                        peer_index,
+                        CompactKind::CommitNotice,
+                        index + 1..index + 1,
+                        output,
+                    );
                 } else {
                     self.commit_notice_deadline = Some(deadline);
                 }
@@ -45,49 +58,84 @@ impl Replication {
     }
 }
 
-fn send_new_entries(core: &mut Core, node: NodeId) {
-    if core.raft.get_next_index(node) > core.raft.get_log().get_last_index() {
-        return;
-    }
-    open_window(core, node, None);
+/// Sends what the window has room for, and returns the standby's matched index.
+fn send_new_entries(core: &mut Core, peer_index: usize, output: &mut impl Output) -> u64 {
+    let node = core.peers[peer_index].node;
     loop {
-        let (next_index, log) = (core.raft.get_next_index(node), core.raft.get_log());
-        if core.raft.is_paused(node)
-            || !(log.get_base().index + 1..=log.get_last_index()).contains(&next_index)
-            || log.get_end_offset(next_index - 1) >= log.send_limit
-        {
-            return;
+        let (progress, log) = (core.raft.get_standby_progress(node), core.raft.get_log());
+        let StandbyProgress { matched_index, next_index, .. } = progress;
+        let last_index = log.get_last_index();
+        if next_index > last_index || next_index <= log.get_base().index || progress.is_paused {
+            return matched_index;
         }
-        if let Some(body) = core.raft.try_create_append(node, core.env.options.max_message_bytes) {
-            send_raft_message(core, node, core.raft.get_term(), body);
+        let send_limit = compute_send_limit(core, &core.peers[peer_index], progress, None);
+        let window_bytes = send_limit.saturating_sub(log.get_end_offset(next_index - 1));
+        if window_bytes == 0 {
+            return matched_index;
+        }
+        // After the leader's last entry without data, every entry has its term and configuration.
+        if progress.is_replicating && next_index > log.get_last_empty_index() {
+            let indexes = log.select_range(
+                next_index,
+                last_index,
+                window_bytes.min(core.env.options.max_message_bytes),
+            );
+            core.raft.record_sent_entries(node, indexes.end - 1);
+            send_compact(core, peer_index, CompactKind::Append, indexes.clone(), output);
+            if indexes.end > last_index {
+                return matched_index;
+            }
         } else {
+            core.raft.get_log_mut().send_limit = send_limit;
             core.raft.send_append(node);
             core.collect_raft_output();
         }
     }
 }
 
-/// Limits what Raft can send to `node` next, taking into account its unhandled `response`.
-pub fn open_window(core: &mut Core, node: NodeId, response: Option<&RaftBody>) {
-    let matched = core.raft.get_matched_index(node);
+fn send_compact(
+    core: &mut Core,
+    peer_index: usize,
+    kind: CompactKind,
+    indexes: Range<u64>,
+    output: &mut impl Output,
+) {
+    let (term, commit) = (core.raft.get_term(), core.raft.get_commit_index());
+    let Peer { node, standby, .. } = &mut core.peers[peer_index];
+    standby.sent_commit = standby.sent_commit.max(commit.min(indexes.end - 1));
+    let header = CompactHeader { kind, term, index: indexes.start - 1, commit };
+    core.env.execute_effects(output);
+    output.send_compact(*node, header, core.raft.get_log(), indexes);
+}
+
+/// Limits what Raft can send to `node` when it handles that standby's `response`.
+pub fn open_window(core: &mut Core, node: NodeId, response: &RaftBody) {
+    let peer = core.peers.find_peer(node).expect("a standby is a peer");
+    let progress = core.raft.get_standby_progress(node);
+    core.raft.get_log_mut().send_limit = compute_send_limit(core, peer, progress, Some(response));
+}
+
+/// Returns the offset before which an entry must start to be sent to `peer`.
+fn compute_send_limit(
+    core: &Core,
+    peer: &Peer,
+    progress: StandbyProgress,
+    response: Option<&RaftBody>,
+) -> u64 {
     let matched_index = match response {
-        Some(RaftBody::AppendAccepted { index }) => Some(matched.max(*index)),
-        _ if !core.raft.is_replicating(node) => None,
-        _ if matched == 0 => Some(core.get_inherited_index()),
-        _ => Some(matched),
+        Some(RaftBody::AppendAccepted { index }) => Some(progress.matched_index.max(*index)),
+        _ if !progress.is_replicating => None,
+        _ if progress.matched_index == 0 => Some(core.get_inherited_index()),
+        _ => Some(progress.matched_index),
     };
-    let is_congested = core.peers.find_peer(node).is_some_and(|peer| peer.view.is_congested);
-    let bound = get_send_bound(core, node);
-    let log = core.raft.get_log_mut();
-    log.send_limit = match matched_index {
-        _ if is_congested => 0,
+    let log = core.raft.get_log();
+    let limit = match matched_index {
+        _ if peer.view.is_congested => 0,
         Some(index) => log.get_end_offset(index) + core.env.options.window_bytes,
         // While Raft probes for the matching index, it sends one message at a time.
         None => u64::MAX,
     };
-    if let Some(bound) = bound {
-        log.send_limit = log.send_limit.min(log.get_end_offset(bound));
-    }
+    get_send_bound(core, peer.node).map_or(limit, |bound| limit.min(log.get_end_offset(bound)))
 }
 
 /// Returns the last index that `node` may receive. A nonvoter with an uncommitted entry, such as
@@ -155,24 +203,19 @@ pub fn report_if_behind(core: &mut Core, node: NodeId) {
     }
 }
 
-/// Returns the commit index that `node` may learn without an append.
-fn get_safe_commit(core: &Core, node: NodeId) -> u64 {
-    core.raft.get_matched_index(node).min(core.raft.get_commit_index())
-}
-
 pub fn send_heartbeat(core: &mut Core, node: NodeId, needs_response: bool) {
-    let commit = get_safe_commit(core, node);
+    let commit = core.raft.get_matched_index(node).min(core.raft.get_commit_index());
     let is_behind = commit < core.raft.get_commit_index();
     let body = RaftBody::Heartbeat { commit, needs_response, is_behind };
     send_raft_message(core, node, core.raft.get_term(), body);
 }
 
-fn measure_lag(core: &mut Core, node: NodeId) {
-    let (now, matched_index): (Time, _) = (core.env.now, core.raft.get_matched_index(node));
+fn measure_lag(core: &mut Core, peer_index: usize, matched_index: u64) {
+    let now = core.env.now;
     let last_index = core.raft.get_log().get_last_index();
     // A gap in the history that no replica can fill must not pin the leadership.
     let min_readiness = core.peers.own_readiness.max(Readiness::Backfilling);
-    let peer = core.peers.get_peer_mut(node);
+    let peer = &mut core.peers[peer_index];
     let standby = &mut peer.standby;
     if standby.lag.is_none() {
         standby.lag_marker.get_or_insert((last_index, now));

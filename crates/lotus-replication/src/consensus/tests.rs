@@ -5,12 +5,13 @@ pub(crate) mod probing;
 use std::time::Duration;
 
 use super::*;
-use crate::chunk::ChunkContent;
+use crate::chunk::{ArchiveQuery, ChunkContent};
 use crate::codec::encode_entries;
 use crate::message::ChunkHeader;
 use crate::message::{CopyChunk, ProbeAnswer, RaftBody, VoteKind, VoteRequest, create_entry};
 use crate::{RecoveryPhase, create_configuration};
 use bytes::Bytes;
+use lotus_journal::{Entry, HardState};
 
 const FIRST: NodeId = NodeId(0);
 const SECOND: NodeId = NodeId(1);

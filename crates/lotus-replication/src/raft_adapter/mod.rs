@@ -1,7 +1,7 @@
 //! The only code that reads or writes the fields of the `raft` crate's state machine.
 //!
-//! The `try_` methods are the steady state of replication without that crate's messages and
-//! entries. Each makes exactly the change that `Raft::step` would, or declines and changes nothing.
+//! Steady replication bypasses that crate's messages and entries: its methods here make exactly the
+//! changes that `Raft::step` would.
 //! `journal/replication-fast-path.md` has the reasons.
 
 mod conversion;
@@ -20,6 +20,16 @@ use crate::message::RaftBody;
 
 /// The most unacknowledged appends per standby. The window in bytes is normally reached first.
 const MAX_INFLIGHT_APPENDS: usize = 1024;
+
+/// What a leader knows of one standby's log.
+#[derive(Clone, Copy)]
+pub struct StandbyProgress {
+    pub matched_index: u64,
+    pub next_index: u64,
+    pub is_replicating: bool,
+    /// Whether the leader awaits a response before it sends more.
+    pub is_paused: bool,
+}
 
 /// Raft's state machine, which is never ticked, and the log that it reads.
 pub struct RaftAdapter {
@@ -130,10 +140,6 @@ impl RaftAdapter {
         }
     }
 
-    pub fn has_messages(&self) -> bool {
-        !self.raft.msgs.is_empty()
-    }
-
     /// Returns the receiver, the term and the body of each queued message.
     pub fn take_messages(&mut self) -> impl Iterator<Item = (NodeId, u64, RaftBody)> + use<> {
         std::mem::take(&mut self.raft.msgs).into_iter().map(|message| {
@@ -191,8 +197,16 @@ impl RaftAdapter {
 
     /// Records that the entries up to `index` are durable.
     pub fn raise_durable_index(&mut self, index: u64) {
-        let term = self.get_log().get_position(index).term;
-        self.raft.on_persist_entries(index, term);
+        let last_index = self.get_log().get_last_index();
+        assert!(index <= last_index, "durable index {index} exceeds last index {last_index}");
+        self.raft.raft_log.persisted = index;
+        let id = self.raft.id;
+        if self.is_leader() {
+            let progress = self.raft.mut_prs().get_mut(id).expect("a leader has a progress");
+            if progress.maybe_update(index) && index > self.get_commit_index() {
+                self.raft.maybe_commit();
+            }
+        }
     }
 
     /// Records that no entry after `index` is durable.
@@ -238,9 +252,15 @@ impl RaftAdapter {
         self.get_progress(node).state == ProgressState::Replicate
     }
 
-    /// Returns whether the leader awaits a response before it sends `node` more.
-    pub fn is_paused(&self, node: NodeId) -> bool {
-        self.get_progress(node).is_paused()
+    #[inline]
+    pub fn get_standby_progress(&self, node: NodeId) -> StandbyProgress {
+        let progress = self.get_progress(node);
+        StandbyProgress {
+            matched_index: progress.matched,
+            next_index: progress.next_idx,
+            is_replicating: progress.state == ProgressState::Replicate,
+            is_paused: progress.is_paused(),
+        }
     }
 
     /// Lets a new leader send entries to `node` before its first one is acknowledged. Raft would
@@ -287,15 +307,8 @@ impl RaftAdapter {
         true
     }
 
-    /// Returns an append of the next entries, of which the window must have room for one.
-    pub fn try_create_append(&mut self, node: NodeId, max_bytes: u64) -> Option<RaftBody> {
-        let (progress, log) = (self.get_progress(node), self.get_log());
-        if progress.state != ProgressState::Replicate {
-            return None;
-        }
-        let previous = log.get_position(progress.next_idx - 1);
-        let entries = Vec::from_iter(log.iterate_window(previous.index + 1, u64::MAX, max_bytes));
-        self.get_progress_mut(node).update_state(previous.index + entries.len() as u64);
-        Some(RaftBody::Append { previous, commit: self.get_commit_index(), entries })
+    /// Records that the replicating standby `node` has been sent the entries up to `last_index`.
+    pub fn record_sent_entries(&mut self, node: NodeId, last_index: u64) {
+        self.get_progress_mut(node).update_state(last_index);
     }
 }

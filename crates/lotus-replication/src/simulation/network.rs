@@ -3,11 +3,13 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use lotus_runtime::Time;
 
 use super::Failure;
 use super::world::{Event, World};
-use crate::codec::decode_frame;
+use crate::codec::{decode_frame, decode_group};
+use crate::compact::decode_compact;
 use crate::consensus::PeerView;
 use crate::message::Message;
 use lotus_types::NodeId;
@@ -164,7 +166,15 @@ impl World {
                 let (view, from) = (self.get_running(to).views[from], NodeId(from as u16));
                 self.apply_input(to, |consensus, now| {
                     consensus.update_peer(now, from, view);
-                    consensus.handle_message(now, from, message);
+                    match decode_group(&frame).and_then(|(_, bytes)| decode_compact(bytes)) {
+                        Ok(Some((header, entries))) => consensus.handle_compact(
+                            now,
+                            from,
+                            header,
+                            entries.map(Bytes::copy_from_slice),
+                        ),
+                        _ => consensus.handle_message(now, from, message),
+                    }
                 })
             }
             _ => Ok(()),
