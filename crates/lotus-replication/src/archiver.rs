@@ -149,6 +149,14 @@ impl Archiver {
         self.waiting_updates.push_back((time, update));
     }
 
+    /// Returns whether no job is running, so that a wakeup cannot be for one.
+    pub fn is_idle(&self) -> bool {
+        self.batch_job.is_none()
+            && self.maintenance_job.is_none()
+            && self.update_jobs.is_empty()
+            && self.read_jobs.is_empty()
+    }
+
     /// Queues a message for the bulk connection.
     pub fn queue_message(&mut self, to: NodeId, message: Message) {
         self.outbox.push_back((to, message));

@@ -8,7 +8,7 @@ use lotus_runtime::{Address, Time, Waker};
 
 use super::GroupStatus;
 use super::arena::EntryArena;
-use super::consensus::Consensus;
+use super::consensus::Replica;
 use super::process::ReplicaProcess;
 use lotus_types::NodeId;
 
@@ -20,7 +20,7 @@ pub struct NotLeader;
 /// The state of a replica that outlives its process.
 pub(super) struct GroupState {
     pub id: GroupId,
-    pub consensus: RefCell<Consensus>,
+    pub consensus: RefCell<Replica>,
     pub archive: Archive,
     pub arena: RefCell<EntryArena>,
     pub subscribers: RefCell<Vec<Waker>>,
@@ -34,7 +34,7 @@ pub struct Group {
 }
 
 /// The entries that a replica has in memory.
-pub struct Entries<'a>(Ref<'a, Consensus>);
+pub struct Entries<'a>(Ref<'a, Replica>);
 
 impl Entries<'_> {
     /// Returns the data of the entry at `index`. One that is not committed may still be replaced.
@@ -45,12 +45,12 @@ impl Entries<'_> {
 }
 
 impl Group {
-    fn get_consensus(&self) -> Ref<'_, Consensus> {
+    fn get_consensus(&self) -> Ref<'_, Replica> {
         self.state.consensus.borrow()
     }
 
     /// Runs `function` as part of the replica process, which then executes the effects.
-    fn call<R>(&self, function: impl FnOnce(&mut Consensus, Time) -> R) -> Option<R> {
+    fn call<R>(&self, function: impl FnOnce(&mut Replica, Time) -> R) -> Option<R> {
         let result = self.address.call(|_, context| {
             context.wake();
             function(&mut self.state.consensus.borrow_mut(), context.get_time())
@@ -211,7 +211,7 @@ impl Group {
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].
     pub fn force_recovery(&self) -> bool {
-        self.call(Consensus::force_recovery) == Some(true)
+        self.call(|consensus, now| consensus.force_recovery(now)) == Some(true)
     }
 
     /// An operator's override after the permanent loss of a majority: makes this replica the only
@@ -219,7 +219,7 @@ impl Group {
     /// other target voters have joined. Returns false, and changes nothing, unless
     /// [`GroupStatus::can_force_sole_voter`].
     pub fn force_sole_voter(&self) -> bool {
-        self.call(Consensus::force_sole_voter) == Some(true)
+        self.call(|consensus, now| consensus.force_sole_voter(now)) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

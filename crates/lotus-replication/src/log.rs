@@ -178,9 +178,13 @@ impl Log {
         slot.map_or(self.base_offset, |slot| slot.end_offset)
     }
 
+    pub fn get_last_offset(&self) -> u64 {
+        self.slots.back().map_or(self.base_offset, |slot| slot.end_offset)
+    }
+
     /// Returns the size of the entries in memory after `index`.
     pub fn count_bytes_after(&self, index: u64) -> u64 {
-        self.get_end_offset(u64::MAX) - self.get_end_offset(index)
+        self.get_last_offset() - self.get_end_offset(index)
     }
 
     /// Iterates over the entries in `first_index..=last_index` that start within `max_bytes`.
@@ -257,7 +261,7 @@ impl Log {
             self.last_empty_index = entry.index;
         }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
-        self.slots.push_back(Slot { end_offset: self.get_end_offset(u64::MAX) + size, entry });
+        self.slots.push_back(Slot { end_offset: self.get_last_offset() + size, entry });
     }
 
     /// Drops the first entry from memory. It must be archived.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Time, Waker};
 
 use super::compact::{CompactEntries, CompactHeader};
-use super::consensus::{Consensus, PeerView};
+use super::consensus::{PeerView, Replica};
 use super::effects::EffectExecutor;
 use super::election_log::ElectionLog;
 use super::group::GroupState;
@@ -37,6 +37,8 @@ pub(super) struct ReplicaProcess {
     state: Rc<GroupState>,
     executor: EffectExecutor,
     published: Published,
+    /// Until when the archiver needs no polling.
+    archiver_idle_until: Time,
     /// [`Peers::get_view_version`](lotus_transport::Peers::get_view_version) at the last report of
     /// the peers, unless a link was congested then.
     view_version: Option<u64>,
@@ -51,6 +53,7 @@ impl ReplicaProcess {
             services,
             state,
             published: Published::default(),
+            archiver_idle_until: Time::ZERO,
             view_version: None,
         }
     }
@@ -86,13 +89,18 @@ impl ReplicaProcess {
 
     /// Reports the state of every link, if one has changed. Doing so before each input and each flush guarantees that
     /// no message is attributed to, or sent on, a link other than its own.
-    fn update_peers(&mut self, consensus: &mut Consensus, now: Time) {
-        let peers = &self.services.peers;
-        let version = peers.get_view_version();
-        let has_new_peer = consensus.take_new_peer_flag();
-        if self.view_version.replace(version) == Some(version) && !has_new_peer {
-            return;
+    #[inline]
+    fn update_peers(&mut self, consensus: &mut Replica, now: Time) {
+        let version = self.services.peers.get_view_version();
+        let has_new_peer = !consensus.is_steady(now) && consensus.take_new_peer_flag();
+        if self.view_version.replace(version) != Some(version) || has_new_peer {
+            self.report_peers(consensus, now);
         }
+    }
+
+    #[cold]
+    fn report_peers(&mut self, consensus: &mut Replica, now: Time) {
+        let peers = &self.services.peers;
         consensus.set_link_speed(peers.get_link_speed(peers.get_local_node()));
         for node in consensus.get_peer_nodes().iter() {
             let view = PeerView {
@@ -108,16 +116,6 @@ impl ReplicaProcess {
         }
     }
 
-    fn poll_journal(&mut self, consensus: &mut Consensus, now: Time) {
-        if let Some(number) = self.executor.take_durable_number() {
-            consensus.handle_durable(now, number);
-        }
-        consensus.set_disk_level(self.services.journal.get_disk_status().level);
-        if self.services.journal.is_checkpoint_due(self.state.id) {
-            consensus.request_checkpoint();
-        }
-    }
-
     fn publish_state(&mut self, current: Published) {
         let old = std::mem::replace(&mut self.published, current);
         if old.claimed_term != current.claimed_term {
@@ -129,16 +127,53 @@ impl ReplicaProcess {
             tracing::info!(group, term, leader, is_recovering, "replica state changed");
         }
         if old != current {
-            self.state.subscribers.borrow().iter().for_each(|waker| waker.wake());
+            self.wake_subscribers();
         }
+    }
+
+    fn wake_subscribers(&self) {
+        self.state.subscribers.borrow().iter().for_each(|waker| waker.wake());
     }
 
     fn advance_replica(&mut self, context: &mut Context<Self>) -> Outcome {
         let (now, state) = (context.get_time(), self.state.clone());
         let mut consensus = state.consensus.borrow_mut();
         self.update_peers(&mut consensus, now);
-        self.poll_journal(&mut consensus, now);
-        self.executor.archiver.poll_jobs(&mut consensus, now);
+        if let Some(number) = self.executor.take_durable_number() {
+            consensus.handle_durable(now, number);
+        }
+        if self.services.journal.is_checkpoint_due(state.id) {
+            consensus.request_checkpoint();
+        }
+        if !self.try_steady_flush(&mut consensus, now, context) {
+            self.flush_all(&mut consensus, now, context);
+        }
+        Ok(())
+    }
+
+    /// Flushes a [steady](Replica::is_steady) replica whose archiver is idle.
+    fn try_steady_flush(
+        &mut self,
+        consensus: &mut Replica,
+        now: Time,
+        context: &mut Context<Self>,
+    ) -> bool {
+        if !consensus.is_steady(now) || now >= self.archiver_idle_until {
+            return false;
+        }
+        consensus.flush(now, &mut self.executor);
+        context.set_timer(consensus.get_next_deadline().min(self.archiver_idle_until));
+        let commit_index = consensus.get_log().hard_state.commit;
+        if std::mem::replace(&mut self.published.commit_index, commit_index) != commit_index {
+            self.wake_subscribers();
+        }
+        true
+    }
+
+    #[inline(never)]
+    fn flush_all(&mut self, consensus: &mut Replica, now: Time, context: &mut Context<Self>) {
+        consensus.set_disk_level(self.services.journal.get_disk_status().level);
+        self.executor.archiver.poll_jobs(consensus, now);
         consensus.flush(now, &mut self.executor);
         if let Some(evidence) = consensus.take_loss_evidence() {
             let group = self.state.id.0;
@@ -151,6 +186,8 @@ impl ReplicaProcess {
             self.executor.send_message(to, Service::Bulk, &message);
         }
         let archiver_time = self.executor.archiver.start_due_jobs(now, || context.get_waker());
+        self.archiver_idle_until =
+            if self.executor.archiver.is_idle() { archiver_time } else { Time::ZERO };
         context.set_timer(consensus.get_next_deadline().min(archiver_time));
         if consensus.get_leader() != self.published.leader {
             self.election_log
@@ -167,7 +204,6 @@ impl ReplicaProcess {
             is_settled: consensus.is_settled(),
             is_low_on_space: consensus.is_low_on_space(),
         });
-        Ok(())
     }
 }
 

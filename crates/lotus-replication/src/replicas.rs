@@ -196,7 +196,7 @@ impl Replicas {
         let mut consensus = Consensus::new(now, node, &voters, stored, *options, random);
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));
-        let (consensus, subscribers) = (RefCell::new(consensus), RefCell::default());
+        let (consensus, subscribers) = (RefCell::new(consensus.into()), RefCell::default());
         let state = Rc::new(GroupState {
             id: group,
             consensus,

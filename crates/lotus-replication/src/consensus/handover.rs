@@ -110,6 +110,15 @@ impl Handover {
         self.get_attempt(core).map(|attempt| attempt.deadline)
     }
 
+    /// Returns whether no acknowledgement can start or advance a hand-over.
+    pub fn is_idle(&self, core: &Core) -> bool {
+        let preferred = core.peers.find_peer(core.peers.get_preferred_leader());
+        !self.is_started(core)
+            && core.env.now >= self.request_expiry
+            && self.link_speed != LinkSpeed::Degraded
+            && !preferred.is_some_and(Peer::is_available)
+    }
+
     pub fn set_link_speed(&mut self, speed: LinkSpeed) {
         self.link_speed = speed;
     }

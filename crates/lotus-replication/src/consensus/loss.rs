@@ -43,6 +43,10 @@ impl Loss {
         self.has_diverged
     }
 
+    pub fn has_witnessed_position(&self) -> bool {
+        self.witnessed.is_some()
+    }
+
     pub fn take_required_step(&mut self) -> Option<RequiredStep> {
         self.required_step.take()
     }

@@ -21,12 +21,12 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
+mod steady;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
 mod vote_gate;
 
-use bytes::Bytes;
 use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, StoredGroup};
 use lotus_runtime::Time;
 use lotus_transport::{LinkSpeed, NodeSet};
@@ -41,15 +41,14 @@ use self::recovery::{Markers, Recovery};
 use self::replication::Replication;
 use self::transfer::Transfers;
 use crate::chunk::Chunk;
-use crate::compact::CompactHeader;
-
 use crate::log::Log;
-use crate::message::{Message, create_entry};
+use crate::message::Message;
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
 
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub use self::recovery::{detect_data_loss, is_initial_state};
+pub(super) use self::steady::Replica;
 pub(super) use self::transfer::Priority;
 
 /// One replica of one group.
@@ -129,14 +128,6 @@ impl Consensus {
         consensus
     }
 
-    /// Appends an entry and returns its index, unless this replica is not serving.
-    pub fn propose(&mut self, data: Bytes) -> Option<u64> {
-        let term = reporting::get_serving_term(&self.core, &self.handover)?;
-        let index = self.core.raft.get_log().get_last_index() + 1;
-        self.core.extend_log(create_entry(index, term, data));
-        Some(index)
-    }
-
     /// Handles a message that arrived on the link last reported for `from`.
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         self.core.env.now = now;
@@ -199,23 +190,6 @@ impl Consensus {
         self.run_required_steps();
     }
 
-    /// Equals [`handle_message`](Self::handle_message), and normally does not step Raft.
-    pub fn handle_compact(
-        &mut self,
-        now: Time,
-        from: NodeId,
-        header: CompactHeader,
-        mut entries: impl Iterator<Item = Bytes>,
-    ) {
-        self.core.env.now = now;
-        if self.is_recovering()
-            || self.core.must_drop_messages()
-            || !self.core.try_fast_step(from, header, &mut entries)
-        {
-            self.handle_message(now, from, header.convert_to_message(entries));
-        }
-    }
-
     /// Fires the timers that are due and executes the effects of all inputs so far.
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {
         self.core.env.now = now;
@@ -251,10 +225,14 @@ impl Consensus {
 
     /// Returns when `flush` must run again if no input arrives.
     pub fn get_next_deadline(&self) -> Time {
+        self.get_control_deadline().min(self.replication.get_deadline().unwrap_or(Time::MAX))
+    }
+
+    /// Returns the earliest timer except that of the commit notices.
+    fn get_control_deadline(&self) -> Time {
         [
             self.core.election.get_deadline(),
             self.handover.get_attempt_deadline(&self.core),
-            self.replication.get_deadline(),
             self.core.persistence.get_deadline(),
         ]
         .into_iter()
@@ -442,10 +420,6 @@ impl Consensus {
         self.is_stopping = true;
     }
 
-    pub fn set_applied_index(&mut self, index: u64) {
-        self.core.applied_index = index;
-    }
-
     pub fn get_log(&self) -> &Log {
         self.core.raft.get_log()
     }
@@ -544,10 +518,6 @@ impl Consensus {
 
     pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
         self.transfers.handle_archive_updated(&mut self.core, now, last, is_complete);
-    }
-
-    pub fn take_loss_evidence(&mut self) -> Option<String> {
-        self.recovery.loss.take_loss_evidence()
     }
 
     pub fn report_loss(&mut self, now: Time, evidence: &str) {

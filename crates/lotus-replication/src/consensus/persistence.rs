@@ -151,10 +151,10 @@ impl Persistence {
     }
 
     fn needs_write(&self, raft: &RaftAdapter) -> bool {
-        let (state, written) = (self.get_state_to_write(raft), self.written_state);
+        let get_ballot = |state: HardState| (state.term, state.vote);
         self.first_unwritten_index.is_some()
             || self.is_write_forced
-            || (state.term, state.vote) != (written.term, written.vote)
+            || get_ballot(self.get_state_to_write(raft)) != get_ballot(self.written_state)
     }
 
     /// Returns the number of the write that makes the current state durable.
@@ -268,17 +268,33 @@ impl Persistence {
         if self.checkpoint_index.take_if(|index| *index <= archived_index).is_some() {
             (self.is_log_detached, self.is_write_forced) = (true, true);
         }
+        self.advance_writes(env, raft, gate, output);
+        self.start_archive_batch(env, raft);
+    }
+
+    /// Returns whether a checkpoint or a leader's reservation awaits a flush.
+    pub fn has_pending_request(&self) -> bool {
+        self.checkpoint_index.is_some() || self.reservation.has_requester()
+    }
+
+    /// Writes what has changed, and sends the messages whose writes are durable.
+    pub fn advance_writes(
+        &mut self,
+        env: &mut Environment,
+        raft: &RaftAdapter,
+        gate: &VoteGate,
+        output: &mut impl Output,
+    ) {
         let old_deadline = self.deferral_deadline.take();
         if self.needs_write(raft) {
-            let deadline = old_deadline.unwrap_or(env.now + env.options.commit_notice_delay);
-            if self.may_defer_write(raft, gate) && env.now < deadline {
-                self.deferral_deadline = Some(deadline);
+            let get_deadline = || old_deadline.unwrap_or(env.now + env.options.commit_notice_delay);
+            if self.may_defer_write(raft, gate) && env.now < get_deadline() {
+                self.deferral_deadline = Some(get_deadline());
             } else {
                 self.issue_write(env, raft, output);
             }
         }
         self.release_messages(env, raft, gate, output);
-        self.start_archive_batch(env, raft);
     }
 
     /// Returns whether only the empty first entry after a hand-over awaits a write. The leader

@@ -29,6 +29,10 @@ impl Reservation {
         self.0.map(|reserved| reserved.term)
     }
 
+    pub fn has_requester(&self) -> bool {
+        self.0.is_some_and(|reserved| reserved.requester.is_some())
+    }
+
     /// Reserves `term` from the write `next_write` on, or extends its reservation.
     pub fn reserve_term(
         &mut self,

@@ -11,7 +11,6 @@ use super::disk::Disk;
 use super::network::Packet;
 use super::parameters::ELECTION_TIMEOUT;
 use super::world::World;
-use crate::consensus::Consensus;
 
 /// A change to the world. Each names the nodes that it acts on.
 #[derive(Clone, Copy, Debug)]
@@ -111,7 +110,9 @@ impl World {
             Fault::SetEligible(node, is_eligible) => {
                 self.apply_input(node, |consensus, _| consensus.set_eligible(is_eligible))?;
             }
-            Fault::RequestHandover(node) => self.apply_input(node, Consensus::request_handover)?,
+            Fault::RequestHandover(node) => {
+                self.apply_input(node, |replica, now| replica.request_handover(now))?
+            }
             Fault::RequestCheckpoint(node) => {
                 self.apply_input(node, |consensus, _| consensus.request_checkpoint())?;
             }

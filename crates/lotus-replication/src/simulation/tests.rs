@@ -531,3 +531,24 @@ fn commits_with_one_voter_across_restart() {
     scenario.wait_for_leader(0, 10 * MILLISECOND);
     scenario.finish();
 }
+
+#[test]
+fn replicates_in_steady_periods_also_without_the_preferred_leader() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        parameters.options.archive_batch_bytes = 1000 * ENTRY_BYTES;
+        parameters.options.max_backlog_bytes = 2000 * ENTRY_BYTES;
+    });
+    for first_node in [0, 1] {
+        scenario.advance(2 * ELECTION_TIMEOUT);
+        let (old_count, mut steady_count) = (scenario.0.checker.committed.len(), 0);
+        for _ in 0..100 {
+            scenario.advance(MILLISECOND);
+            let now = scenario.0.now;
+            let is_steady = |node| scenario.0.get_running(node).consensus.is_steady(now);
+            steady_count += u32::from((first_node..3).all(is_steady));
+        }
+        assert!(scenario.0.checker.committed.len() > old_count + 10);
+        assert!(steady_count >= 90, "steady_count {steady_count}");
+        scenario.inject(&[Crash(first_node)]);
+    }
+}

@@ -16,7 +16,7 @@ use super::network::{Network, Packet};
 use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::codec::encode_frame;
-use crate::consensus::{Consensus, Effect, PeerView, Write};
+use crate::consensus::{Consensus, Effect, PeerView, Replica, Write};
 use crate::message::Message;
 use lotus_types::NodeId;
 
@@ -36,7 +36,7 @@ pub(super) enum Event {
 
 /// The state of a running OS process.
 pub(super) struct Running {
-    pub consensus: Consensus,
+    pub consensus: Replica,
     pub views: Vec<PeerView>,
     pub cursor: Cursor,
     pub claimed_term: Option<u64>,
@@ -138,7 +138,7 @@ impl World {
     }
 
     pub fn get_consensus(&self, node: usize) -> Option<&Consensus> {
-        self.nodes[node].running.as_ref().map(|running| &running.consensus)
+        self.nodes[node].running.as_ref().map(|running| &*running.consensus)
     }
 
     pub fn iterate_others(&self, node: usize) -> impl Iterator<Item = usize> + use<> {
@@ -175,7 +175,8 @@ impl World {
                 stored,
                 options,
                 random,
-            ),
+            )
+            .into(),
             views: vec![PeerView::default(); self.nodes.len()],
             cursor: Cursor::default(),
             claimed_term: None,
@@ -280,7 +281,7 @@ impl World {
     fn run_checked(
         &mut self,
         node: usize,
-        function: impl FnOnce(&mut Consensus, Time),
+        function: impl FnOnce(&mut Replica, Time),
     ) -> Result<(), Failure> {
         let Node { running, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
         let Running { consensus, cursor, views, .. } =
@@ -307,7 +308,7 @@ impl World {
     pub fn apply_input(
         &mut self,
         node: usize,
-        input: impl FnOnce(&mut Consensus, Time),
+        input: impl FnOnce(&mut Replica, Time),
     ) -> Result<(), Failure> {
         if !self.is_active(node) {
             return Ok(());
