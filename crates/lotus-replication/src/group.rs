@@ -126,8 +126,11 @@ impl Group {
     ///
     /// The proposal has committed if the committed entry at that index has the serving term.
     pub fn propose(&self, data: &[u8]) -> Result<u64, NotLeader> {
-        let data = self.state.arena.borrow_mut().copy_data(data);
-        self.call(|consensus, _| consensus.propose(data)).flatten().ok_or(NotLeader)
+        self.address
+            .call(|process, context| process.propose(data, context))
+            .ok()
+            .flatten()
+            .ok_or(NotLeader)
     }
 
     /// Returns the last index known to be committed. It never decreases.

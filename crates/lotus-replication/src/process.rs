@@ -1,7 +1,7 @@
 //! The supervised process that connects one replica's state machine to peers, journal and jobs.
 //!
-//! Inputs go to the state machine at once. Their effects are executed at the next wakeup, so the
-//! frames and proposals of one activation share one write and one message to each peer.
+//! Inputs go to the state machine at once. In a steady period so do their effects, which only fill
+//! buffers, and save an activation. Otherwise the effects wait for the next wakeup.
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -84,7 +84,20 @@ impl ReplicaProcess {
         }
         self.update_peers(&mut consensus, now);
         consensus.handle_compact(now, from, header, entries.map(|data| arena.copy_data(data)));
-        context.wake();
+        if !self.try_steady_flush(&mut consensus, now, context) {
+            context.wake();
+        }
+    }
+
+    pub fn propose(&mut self, data: &[u8], context: &mut Context<Self>) -> Option<u64> {
+        let (now, state) = (context.get_time(), self.state.clone());
+        let mut consensus = state.consensus.borrow_mut();
+        let index = consensus.propose(state.arena.borrow_mut().copy_data(data))?;
+        self.update_peers(&mut consensus, now);
+        if !self.try_steady_flush(&mut consensus, now, context) {
+            context.wake();
+        }
+        Some(index)
     }
 
     /// Reports the state of every link, if one has changed. Doing so before each input and each flush guarantees that

@@ -41,6 +41,18 @@ fn wakes_subscriber_of_standby_soon_after_last_commit() {
 }
 
 #[test]
+fn sends_a_proposal_without_an_activation_of_a_steady_replica() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(1);
+    fixture.harness.advance(SECOND);
+    let (leader, standby) = (fixture.voters[0], NodeId(fixture.voters[1] as u16));
+
+    fixture.get_group(leader).propose(&[1; 100]).unwrap();
+
+    assert!(fixture.nodes[leader].peers.get_output_length(standby) > 100);
+}
+
+#[test]
 fn fails_over_when_leader_dies_and_returns_leadership_later() {
     let mut fixture = Fixture::start(3);
     let (preferred, successor) = (fixture.voters[0], fixture.voters[1]);
