@@ -350,6 +350,10 @@ impl Persistence {
             self.held_messages.pop_front_if(|held| held.write_number <= durable_number)
         {
             if let RaftBody::AppendAccepted { index } = body {
+                let is_superseded = self.held_messages.front().is_some_and(|next| self.is_durable(next.write_number) && (next.to, next.term) == (to, term) && matches!(next.body, RaftBody::AppendAccepted { index: later } if later >= index));
+                if is_superseded {
+                    continue;
+                }
                 let header =
                     CompactHeader { kind: CompactKind::Acknowledgement, term, index, commit: 0 };
                 env.execute_effects(output);

@@ -497,3 +497,18 @@ fn stops_the_group_when_a_leader_contradicts_a_committed_entry() {
     assert!(!fixture.has_sent(|body| matches!(body, RaftBody::AppendAccepted { .. })));
     assert!(fixture.sent.contains(&(FIRST, Message::LossProven { term: 1 })));
 }
+
+#[test]
+fn acknowledges_once_for_the_writes_of_one_sync() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.is_disk_hung = true;
+    (1..=3).for_each(|count| fixture.receive_append(1, &vec![1; count], 0));
+    fixture.sent.clear();
+
+    let second_write = fixture.writes[fixture.writes.len() - 2].number;
+    fixture.consensus.handle_durable(fixture.now, second_write);
+    fixture.flush();
+
+    let body = RaftBody::AppendAccepted { index: 4 };
+    assert_eq!(fixture.sent, [(FIRST, Message::Raft { term: 1, body })]);
+}
