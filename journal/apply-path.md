@@ -1,0 +1,64 @@
+# From a committed entry to its published events
+
+**Problem.** Applying a request has a budget of 250 ns on each replica and took 420 to 500 ([order-pool.md](order-pool.md)).
+
+**Result: about a fifth less time, and the budget is still missed.** A temporary patch timed each slice of three real nodes, without
+the slices that were preempted. The old and the new binary ran `throughput` at the same time, on a host with a load of 25 to 75 on 32
+cores. So only the ratios mean anything; nothing was timed on a quiet host.
+
+| Requests/s | Before, ns per request and replica | After |
+|---|---|---|
+| 300,000 | 659, 659, 648 | 509, 535, 508 |
+| 120,000 | 569 | 468 |
+| 30,000 | 1,432, 961 | 1,140, 766 |
+
+Callgrind gives these counts for the whole applier process in `cargo bench -p lotus-sim --bench iteration`. Both tables include the fixed log record.
+
+| Per request and replica | `steady` | `open` | `burst` |
+|---|---|---|---|
+| Instructions | 3,112 to 3,016 | 2,375 to 2,374 | 2,185 to 2,128 |
+| First-level misses on code | 168 to 120 | 49 to 35 | 23 to 14 |
+| First-level misses on data | 79 to 62 | 34 to 30 | 23 to 22 |
+
+## Each change
+
+Figures for a function are `perf` samples per request from one run each. The host's load alone moves them by a tenth or more.
+
+| Change | Effect |
+|---|---|
+| A report is written once, into its ring slot. Copying it had read fields that were just stored one by one, which waits for all earlier stores. | `publish_events` 123 to 67 ns, of which about 8 moved to the leader's encoder |
+| A member's action has its own call to the owner, and is not copied | 108 to 102 ns, within the noise |
+| Prefetching runs in rounds between the requests, and follows makers and emptied levels | matching 26 to 9 ns; for the total see below |
+| The applier borrows entries instead of cloning them | 6 ns, but the entry's own cache miss remains |
+| A feed queue slot has 80 bytes and is prefetched, and the replicas share one staging buffer | no measurable gain: 16 to 19 ns, then 12 to 16. A drop copy now costs an allocation. |
+| A record is decoded in place, and its tail has a length, so that the look-ahead skips it | `apply_entries` 80 to 42 ns. A record with a tail grows by 4 bytes. Format 1 logs are replayed without prefetching. |
+| A slice first prefetches its state and tables | 1,931 to 1,724 ns with 1 or 2 requests, 1,216 to 1,083 with 3 to 8, nothing above 64 |
+| A standby without readers lets small entries wait up to 2 ms | `steady`: 3.5 requests per slice instead of 2.3, and 20% fewer first-level misses; `open`: 13.5 instead of 9.4, and 18% fewer. That comparison may include the previous row. On the loaded host entries were large anyway, and it gained nothing. |
+
+## Prefetching uncommitted entries failed
+
+`9727d2c` ran one round per activation on the entries in flight, so that even a lone request would find its memory loaded. That helped in
+`cargo bench -p lotus-ledger`, where nothing runs between two entries. On real nodes the lines were gone by the next activation, and the
+request then took every miss in sequence. `a00fba4` removes it. The variants alternated every 100 ms inside one process:
+
+| Requests per slice | 1-2 | 3-8 | 9-64 | More |
+|---|---|---|---|---|
+| No prefetching | 2,800 | 1,930 | 1,435 | 930 |
+| Continued across slices, with uncommitted entries | 2,649 | 1,509 | 1,060 | 537 |
+| **Restarted in each slice** | 2,120 | 1,174 | 743 | 454 |
+
+The host's load was 85. A quiet machine keeps more in its caches, but only the restart does not depend on that.
+
+## What remains
+
+- **Address translation.** A prefetched random line still takes 13 to 22 ns on this virtual machine, and the samples fall on the prefetch
+  instruction, so it probably waits for the page walk. A request touches about 22 lines that are not in the first-level cache.
+- **Instructions.** In `burst` about 580 prefetch, 600 change the book, 285 number and store the output, 210 admit and check, 165 decode and 105 send.
+  No source line has more than 2%.
+- **A slice** costs about 1 µs for cold code and tables.
+
+**Wrong guesses.** Rounds of 2, 4, 8 and 16 requests take the same time, within 5%. Decoding twice instead of keeping decoded commands, and the
+shorter report path, were expected to halve the instructions; the longer prefetch chains used up what they saved.
+
+**Not built.** A standby still stores full reports, and each event is copied to the feed queue. A 64-byte event from which both are derived
+would save about two of the 22 lines, and needs a second layout for trades, replaces and labels.
