@@ -17,7 +17,10 @@ impl EntryArena {
         if self.0.capacity() < data.len() {
             self.0 = BytesMut::with_capacity(BLOCK_LENGTH);
         }
-        self.0.extend_from_slice(data);
-        self.0.split().freeze()
+        // Splitting is an atomic operation, which would wait for the cache misses of an earlier copy.
+        let rest = self.0.split_off(data.len());
+        let mut entry = std::mem::replace(&mut self.0, rest);
+        entry.extend_from_slice(data);
+        entry.freeze()
     }
 }

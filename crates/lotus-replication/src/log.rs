@@ -178,6 +178,10 @@ impl Log {
         slot.map_or(self.base_offset, |slot| slot.end_offset)
     }
 
+    pub fn prefetch_last_entry(&self) {
+        self.slots.back().into_iter().for_each(lotus_types::prefetch);
+    }
+
     pub fn get_last_offset(&self) -> u64 {
         self.slots.back().map_or(self.base_offset, |slot| slot.end_offset)
     }

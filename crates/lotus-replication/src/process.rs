@@ -16,7 +16,7 @@ use super::group::GroupState;
 use super::message::Message;
 use super::replicas::Services;
 use lotus_transport::Service;
-use lotus_types::NodeId;
+use lotus_types::{NodeId, prefetch};
 
 /// The values whose change wakes subscribers.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -79,6 +79,7 @@ impl ReplicaProcess {
     ) {
         let (now, state) = (context.get_time(), self.state.clone());
         let (mut consensus, mut arena) = (state.consensus.borrow_mut(), state.arena.borrow_mut());
+        consensus.prefetch_queues();
         if !consensus.has_peer(from) {
             consensus.update_peer(now, from, PeerView::default());
         }
@@ -91,7 +92,9 @@ impl ReplicaProcess {
 
     pub fn propose(&mut self, data: &[u8], context: &mut Context<Self>) -> Option<u64> {
         let (now, state) = (context.get_time(), self.state.clone());
+        prefetch(&*state);
         let mut consensus = state.consensus.borrow_mut();
+        consensus.prefetch_queues();
         let index = consensus.propose(state.arena.borrow_mut().copy_data(data))?;
         self.update_peers(&mut consensus, now);
         if !self.try_steady_flush(&mut consensus, now, context) {
@@ -150,7 +153,9 @@ impl ReplicaProcess {
 
     fn advance_replica(&mut self, context: &mut Context<Self>) -> Outcome {
         let (now, state) = (context.get_time(), self.state.clone());
+        prefetch(&*state);
         let mut consensus = state.consensus.borrow_mut();
+        consensus.prefetch_queues();
         self.update_peers(&mut consensus, now);
         if let Some(number) = self.executor.take_durable_number() {
             consensus.handle_durable(now, number);

@@ -18,7 +18,7 @@ use super::process::ReplicaProcess;
 use super::tombstones::{TombstoneProcess, Tombstones};
 use super::witness::{CommittedPositions, WitnessProcess};
 use lotus_transport::{PeerHandler, Peers, Service};
-use lotus_types::NodeId;
+use lotus_types::{NodeId, prefetch};
 
 /// What the replicas of a node share.
 pub(super) struct Services {
@@ -42,7 +42,10 @@ impl Router {
     /// A replica that is not running misses the frame and requests a resync when it starts.
     fn route_frame(&self, from: NodeId, frame: &[u8]) -> Result<(), DecodeError> {
         let (group, bytes) = decode_group(frame)?;
-        let address = self.groups.borrow().get(&group).map(|group| group.address.clone());
+        let address = self.groups.borrow().get(&group).map(|group| {
+            prefetch(&*group.state);
+            group.address.clone()
+        });
         if let Some((header, entries)) = decode_compact(bytes)? {
             if let Some(address) = address {
                 let _ = address.call(|process, context| {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use lotus_journal::{ArchiveEnd, DiskLevel, HardState, StoredGroup};
 use lotus_runtime::Time;
-use lotus_types::NodeId;
+use lotus_types::{NodeId, prefetch};
 
 use super::environment::Environment;
 use super::recovery::Markers;
@@ -79,6 +79,12 @@ impl Persistence {
 
     pub fn get_deadline(&self) -> Option<Time> {
         self.deferral_deadline
+    }
+
+    pub fn prefetch_queues(&self) {
+        let (held, writes) = (&self.held_messages, &self.pending_writes);
+        held.front().into_iter().chain(held.back()).for_each(prefetch);
+        writes.front().into_iter().chain(writes.back()).for_each(prefetch);
     }
 
     pub fn get_disk_level(&self) -> DiskLevel {

@@ -11,7 +11,7 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use lotus_runtime::Time;
-use lotus_types::NodeId;
+use lotus_types::{NodeId, prefetch};
 
 use super::core::Core;
 use super::{Consensus, Output, PeerView};
@@ -55,6 +55,14 @@ impl Replica {
     /// Returns whether only the log and its commit index have changed since the last full flush.
     pub fn is_steady(&self, now: Time) -> bool {
         now < self.end_time
+    }
+
+    /// Starts the cache misses of the next input together, which would otherwise follow each other.
+    pub fn prefetch_queues(&self) {
+        let Core { raft, peers, persistence, .. } = &self.consensus.core;
+        peers.iter().for_each(prefetch);
+        raft.get_log().prefetch_last_entry();
+        persistence.prefetch_queues();
     }
 
     pub fn get_serving_term(&self) -> Option<u64> {
