@@ -26,9 +26,6 @@ pub struct VenueOptions {
     /// The most unanswered orders of one firm from one gateway to one partition. Cancels have a
     /// separate limit that is four times as high.
     pub firm_window: u32,
-    /// A deliberate defect, for showing that a checker detects it.
-    #[cfg(feature = "planted-bugs")]
-    pub planted_bug: Option<PlantedBug>,
 }
 
 /// Cancels have this many times the capacity of orders in every queue.
@@ -45,47 +42,6 @@ impl Default for VenueOptions {
             commit_window: 8192,
             mailbox_capacity: 8192,
             firm_window: 4096,
-            #[cfg(feature = "planted-bugs")]
-            planted_bug: None,
         }
-    }
-}
-
-/// A deliberate defect. Only a build with the `planted-bugs` feature can select one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PlantedBug {
-    /// A gateway refuses the requests in flight when their stream closes, without a fence.
-    RefuseInDoubt,
-    /// Requests are applied whatever their gateway epoch.
-    IgnoreGatewayEpoch,
-    /// Requests are applied whatever their session epoch.
-    IgnoreSessionEpoch,
-    /// Orders are sequenced after their deadline.
-    IgnoreDeadline,
-    /// A cancel overtakes the order that it names.
-    CancelOvertakesTarget,
-    /// A new leader does not resend the reports that a gateway missed.
-    SkipMissedReports,
-    /// A gateway refuses resent FIX requests without waiting for the replay.
-    RefuseResentEarly,
-    /// One partition, instead of a majority, completes a read or write of a FIX checkpoint.
-    CheckpointMinority,
-    /// The orders that a mass cancel overtakes are still sequenced.
-    MassCancelMissesQueuedOrders,
-    /// A gateway resends the requests behind an unanswered attach although it has seen a report.
-    ResendBehindUnansweredAttach,
-    /// A cancel that passes a replay leaves the held orders that it selects.
-    CancelMissesHeldOrders,
-}
-
-impl VenueOptions {
-    /// Returns whether `bug` is selected, which is constantly false in a normal build.
-    #[inline(always)]
-    pub fn has_bug(&self, bug: PlantedBug) -> bool {
-        #[cfg(feature = "planted-bugs")]
-        let selected = self.planted_bug;
-        #[cfg(not(feature = "planted-bugs"))]
-        let selected = None;
-        selected == Some(bug)
     }
 }

@@ -14,7 +14,7 @@ use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{Command, EntryHeader};
-use lotus_options::{CANCEL_CAPACITY_FACTOR, PlantedBug};
+use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason, charge_reductions};
 use rustc_hash::FxHashSet;
@@ -151,9 +151,6 @@ impl Sequencer {
         now: Time,
         is_live: impl Fn(OrderId) -> bool,
     ) {
-        if self.partition.options.has_bug(PlantedBug::IgnoreDeadline) {
-            submission.deadline = Time::MAX;
-        }
         let action = &submission.command.action;
         if !action.is_cancel() {
             if self.is_low_on_space {
@@ -199,10 +196,8 @@ impl Sequencer {
         ) = cancel.command.action
         {
             // It may span instruments, so it passes through no owner's mailbox.
-            if !options.has_bug(PlantedBug::MassCancelMissesQueuedOrders) {
-                self.barrier_end = now + options.order_deadline * 2;
-                self.barriers.insert(&cancel.command, now, self.barrier_end);
-            }
+            self.barrier_end = now + options.order_deadline * 2;
+            self.barriers.insert(&cancel.command, now, self.barrier_end);
             return self.sequence_request(cancel, now);
         }
         if cancel.command.action.is_status_request() {
@@ -218,9 +213,7 @@ impl Sequencer {
                 return self.sequence_request(cancel, now);
             }
         }
-        let target = self.queued.find_target(&cancel);
-        let rejected = match target.filter(|_| !options.has_bug(PlantedBug::CancelOvertakesTarget))
-        {
+        let rejected = match self.queued.find_target(&cancel) {
             None => {
                 let owner = self.partition.owners.get(cancel.command.instrument);
                 let result = owner.send(Lane::Urgent, cancel);

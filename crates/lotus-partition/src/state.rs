@@ -205,6 +205,6 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
-        self.streams.handle_fence(gateway, nonce, state, Some(self.reports));
+        self.streams.handle_fence(gateway, nonce, state, self.reports);
     }
 }

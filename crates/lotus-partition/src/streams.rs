@@ -122,7 +122,7 @@ impl Streams {
         gateway: NodeId,
         nonce: u64,
         state: GatewayState,
-        reports: Option<&Ring<RoutedReport>>,
+        reports: &Ring<RoutedReport>,
     ) {
         let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
         let received = match stream.state {
@@ -146,23 +146,23 @@ impl Streams {
         }
         stream.state = StreamState::Open { gateway_epoch: epoch };
         let received = received.unwrap_or(position);
-        let is_complete = received.generation == position.generation
-            && reports.is_none_or(|reports| {
-                let missed_count = (stream_number - received.stream_number) as usize;
-                if missed_count > MAX_RESENT_COUNT {
-                    return false;
-                }
-                let mut visited_count = 0;
-                let visited = reports.iterate_newest_first().inspect(|_| visited_count += 1);
-                let routed = visited.filter(|routed| routed.gateway == gateway);
-                let missed: Vec<_> = routed.take(missed_count).collect();
-                charge_reductions(visited_count / 16 + missed.len());
-                let is_complete = missed.len() == missed_count;
-                if is_complete {
-                    missed.into_iter().rev().for_each(|routed| self.send_report(routed));
-                }
-                is_complete
-            });
+        let mut resend_missed_reports = || {
+            let missed_count = (stream_number - received.stream_number) as usize;
+            if missed_count > MAX_RESENT_COUNT {
+                return false;
+            }
+            let mut visited_count = 0;
+            let visited = reports.iterate_newest_first().inspect(|_| visited_count += 1);
+            let routed = visited.filter(|routed| routed.gateway == gateway);
+            let missed: Vec<_> = routed.take(missed_count).collect();
+            charge_reductions(visited_count / 16 + missed.len());
+            let is_complete = missed.len() == missed_count;
+            if is_complete {
+                missed.into_iter().rev().for_each(|routed| self.send_report(routed));
+            }
+            is_complete
+        };
+        let is_complete = received.generation == position.generation && resend_missed_reports();
         self.send(gateway, &Downstream::Opened { position, is_complete });
     }
 

@@ -349,7 +349,6 @@ fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOpti
         commit_window: random.draw_logarithmic(1..=4096) as u32,
         mailbox_capacity: random.draw_logarithmic(2..=4096) as usize,
         firm_window: random.draw_logarithmic(4..=4096) as u32,
-        ..VenueOptions::default()
     }
 }
 
