@@ -22,4 +22,4 @@ The three changes were not measured separately. The latency of the whole path im
 simulator runs the fast path in every seed.
 
 The risk of a second path showed at once. Raft's step had just begun to renew the evidence behind a feed's `is_current`, and the fast path did not, so busy
-replicas rejected subscribers. Whatever `step_raft` records for an append or an acknowledgement must be recorded in `fast_path.rs` too.
+replicas rejected subscribers. Both paths now call the same two functions for that ([steady-replication.md](steady-replication.md)).
