@@ -58,7 +58,9 @@ The host's load was 85. A quiet machine keeps more in its caches, but only the r
 - **A slice** costs about 1 µs for cold code and tables.
 
 **Wrong guesses.** Rounds of 2, 4, 8 and 16 requests take the same time, within 5%. Decoding twice instead of keeping decoded commands, and the
-shorter report path, were expected to halve the instructions; the longer prefetch chains used up what they saved.
+shorter report path, were expected to halve the instructions; the longer prefetch chains used up what they saved. Two more variants alternated
+with the final code, which took 443, 495 and 477 ns in those runs: prefetching further towards the next best level gave 445, 485 and 488,
+and non-temporal prefetches for the report ring 442, 506 and 485. Neither is kept.
 
 **Not built.** A standby still stores full reports, and each event is copied to the feed queue. A 64-byte event from which both are derived
 would save about two of the 22 lines, and needs a second layout for trades, replaces and labels.
