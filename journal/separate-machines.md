@@ -7,7 +7,8 @@ throughput grows with the number of machines.
 
 ## Method
 
-The procedure and timeouts are those of [deployment.md](../docs/operators/deployment.md), with TLS. Every machine had the whole cluster
+The procedure is that of [deployment.md](../docs/operators/deployment.md), with TLS, `order_deadline=250ms`, `failure_timeout=500ms`,
+`peer_heartbeat_interval=50ms` and `election_timeout=1500ms`. Every machine had the whole cluster
 directory, so the seed could issue a joining node's certificate. Each node had an AMD EPYC
 virtual machine with 4 vCPUs, and twelve more with 6 vCPUs offered the load. An idle TCP connect took 2.7 to 3.6 ms,
 3.2 ms at the median. Traffic passed through user-space tunnels on the machines' own cores, and processor speeds
@@ -89,7 +90,7 @@ Starting at boot was not tested.
 
 ## Results of release 0.1.0
 
-These are single runs with TLS and the timeouts of the [deployment example](../docs/operators/deployment.md#create-and-start). Each node had an AMD EPYC virtual machine with 4 vCPUs, whose
+These are single runs with TLS and the timeouts above. Each node had an AMD EPYC virtual machine with 4 vCPUs, whose
 speeds may differ by a factor of 2. The network was tunnelled in user space on the same cores, with an idle round trip
 of 3.2 ms. No history had a violation.
 
@@ -116,3 +117,79 @@ The three nodes that hold the busiest instrument saturate first.
 On one host, 64 nodes have run with 40,000 instruments and 250,000 sessions, at 330 MB per node. A login costs three logged
 commands plus one for each partition that its session has used. After its gateway has failed, it costs one for every partition. A gateway
 sends at most 16,000 of those per second in the background. An idle node uses about 3% of a core, with 16 to 64 nodes. [The journal](cluster-size.md) has the command and the cost per node.
+
+## The second design
+
+The short timeouts and the shared gateway health were tuned on loopback. These runs test them on a network, with TLS.
+
+Sixteen nodes had 4 vCPUs each, and four load machines had 8. The tunnelled round trip was 2.9 ms idle and 4.3 ms under load,
+as the median TCP connect. Every figure is a single run, on builds from `d916d48` to `746a1ad`. Two checkers took turns:
+
+- `lotus bench --record` and `lotus journal check`, with `steady`: 120,000 requests/s from 60,000 sessions.
+- The [independent check](../docs/internals/fault-check.md) with `--host`, which now also covers halts, reopening auctions, a firm's kill switch and its drop copy.
+
+No run gave a wrong answer. They found three failures of availability.
+
+### Default settings
+
+| `order_deadline=5ms` | Before | After |
+|---|---|---|
+| 12,000/s from 8,000 sessions: elections, the start included | 101, and half of the nodes led nothing | 15 |
+| The same: disconnects of one load machine in 12 s | 223 | 1,287 |
+| `steady`: disconnects of one load machine in 20 s | 187,760 | 4,010 |
+| `steady`: refused | 94% | 59% |
+| `lotus status` under `steady` | | each node: `order_deadline=5ms is too short for round trips of 6.2ms`, and suggests 124 ms |
+
+**Leaders piled up.** One threshold, half of the deadline, separated fast from degraded nodes, and the round trips were around it.
+A node is now fast only if its median round trip is below a quarter of the deadline. Calling the others slow would also have stopped
+leadership from returning after a failure, so they are *marginal*: they keep their share and take no more. The simulator's test
+has 2,439 session moves in one second without that margin, and none with it.
+
+**Sessions moved without end.** Each login erased the evidence against its gateway, so some gateway always looked better. That evidence
+now survives a login, and sessions stay once it covers most gateways. Keeping it for 2 s gave 15,828 disconnects. Refusals now count for 15 s,
+because an emptied gateway gives no new evidence. Sessions can still try each gateway once in that time. The light load has more moves than before,
+and their cause was not isolated.
+
+The deadline does not adapt by itself, because it is a promise to members. It is the only setting that had to change:
+with `order_deadline=100ms`, `steady` had no refusal, election or disconnect in 12 s. Its p50 was 17.6 ms, or 4.1 loaded round trips where
+the path has 3, and its p99 40 ms. So on this network nearly every request misses 5 ms, and the table below counts refusals.
+
+### A login storm that never ended
+
+A zone was cut off from its peers for 5 s. Afterwards 40% of all requests were refused for the remaining 110 s. Two of the four load machines
+each made 10,000 connection attempts a second, of which 13% logged in. The library paced TLS handshakes by its own CPU time, but here they
+waited elsewhere, and for longer than the login timeout. The 14 s of run A above probably had the same cause.
+
+A poller now keeps at most 16 unanswered TLS connections, so it reconnects at the rate at which they are answered. One that is older than 100 ms
+no longer counts, or a silent node would block the rest. The same fault then cost 7,300 refusals within 3 s. No other limit was tried.
+The Python library has no such limit.
+
+### Cost of each fault
+
+Refusals are of `steady` with `order_deadline=100ms`. The outage is the longest time in which a partition accepted no order. It comes from
+the independent check at 40,000 requests/s, where it is 25 to 60 ms without a fault.
+
+| Fault | Refused | Outage, ms |
+|---|---|---|
+| A node is paused for 3 s | 5,300 | 101 |
+| A node cannot send, or cannot receive, for 3 s | 1,600; 1,100 | 110; 114 |
+| 100 ms of delay on one node for 4 s | 11,600 | 128 |
+| One disk at 20 operations/s for 4 s | 870 | 112 |
+| One machine without power for 3 s | 1,400 | 153 |
+| A zone is cut off from its peers, or from the clients too | 7,300; 11,500 | not measured; 130 |
+| A machine is destroyed; its empty replacement starts | 3,100; 0 | not measured |
+| A drain; a rolling restart of two nodes | 1,200; 1 | not measured |
+| All machines without power for 3 s | 905,000 and 940,000 | 4,800, by probes |
+
+After that last fault, trading resumed within 2 s of the restart, and under 1% was refused after 9 s. The end of the rolling restart overlapped
+a power loss, whose 1,800 refusals are not counted for it. The drain predates the slower planned moves. The three histories had 14.7, 12.4 and 10.6 million requests.
+In the first, 7,178 requests of the sessions that the storm kept out had no answer by the end.
+
+The independent check passed two runs of 3 minutes with 47 random faults, among them 5% loss, duplication and reordering. At 120,000 requests/s
+it checked 25 million requests through a replacement and a total power loss. Only the gap rule failed, once per partition, at that power loss. But requests waited about
+a second even between faults, probably in the tunnel of its single load machine, so that run says nothing about latency.
+
+| `throughput`, `order_deadline=100ms` | Offered, thousands/s (share refused) | Most acknowledged |
+|---|---|---|
+| 4 nodes | 200 (0), 400 (5.8%), 600 (16%), 900 (45%) | 506 |
+| 8 nodes | 400 (0), 900 (8.1%), 1,400 (32%) | 949, or 94% of linear |
