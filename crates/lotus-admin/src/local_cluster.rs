@@ -73,7 +73,7 @@ impl LocalCluster {
     pub fn open(directory: &Path) -> Result<Self> {
         let config = load_cluster_config(directory)?;
         // Binding fails if another process controls this cluster and holds the reservations.
-        let addresses = config.nodes.iter().map(|node| node.peer_address);
+        let addresses = config.nodes.iter().map(|node| node.order_address);
         let loopback_addresses = addresses.filter(|address| address.ip().is_loopback());
         let reservations = loopback_addresses.flat_map(UdpSocket::bind).collect();
         Self::new(config, reservations)

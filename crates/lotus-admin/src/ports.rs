@@ -1,8 +1,8 @@
 //! Chooses loopback ports for a local cluster.
 //!
 //! A node takes an aligned block of TCP ports below the ephemeral range, so no outgoing
-//! connection can take them while the node is down. Binding the block's first port for UDP reserves
-//! the block against other clusters without preventing the node's own TCP listeners.
+//! connection can take them while the node is down. Binding the block's order port for UDP reserves
+//! the block against other clusters without preventing the node's own sockets.
 
 use anyhow::{Result, anyhow, bail};
 use lotus_config::{NODE_PORT_COUNT, NodeAddresses};
@@ -23,7 +23,7 @@ pub fn reserve_addresses() -> Result<(NodeAddresses, UdpSocket)> {
         let addresses: NodeAddresses = std::array::from_fn(|offset| {
             SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + offset as u16))
         });
-        if let Ok(reservation) = UdpSocket::bind(addresses[0])
+        if let Ok(reservation) = UdpSocket::bind(addresses[1])
             && addresses.iter().all(|address| TcpListener::bind(address).is_ok())
         {
             return Ok((addresses, reservation));
@@ -43,6 +43,13 @@ fn get_port_limit() -> u16 {
 mod tests {
     use super::*;
     use std::collections::BTreeSet;
+
+    #[test]
+    fn leaves_the_peer_port_free_for_datagrams() {
+        let ([peer_address, ..], _reservation) = reserve_addresses().unwrap();
+
+        assert!(UdpSocket::bind(peer_address).is_ok());
+    }
 
     #[test]
     fn never_returns_a_reserved_block_again() {
