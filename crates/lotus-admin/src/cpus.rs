@@ -104,6 +104,17 @@ pub fn avoid_pinned_cpus(own_cpu: usize) -> Result<()> {
     Ok(())
 }
 
+/// Runs `function` under [`avoid_pinned_cpus`], and then restores the calling thread's CPUs.
+pub fn run_on_unpinned_cpus<R>(function: impl FnOnce() -> Result<R>) -> Result<R> {
+    #[cfg(target_os = "linux")]
+    let cpus = sched_getaffinity(None)?;
+    avoid_pinned_cpus(usize::MAX)?;
+    let result = function();
+    #[cfg(target_os = "linux")]
+    sched_setaffinity(None, &cpus)?;
+    result
+}
+
 /// Confines the calling thread, and the threads that it starts later, to `cpu`.
 #[cfg(target_os = "linux")]
 pub fn pin_thread(cpu: usize) -> Result<()> {

@@ -26,7 +26,7 @@ mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
 pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
-pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus};
+pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use inspection::{

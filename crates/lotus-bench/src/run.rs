@@ -133,7 +133,9 @@ impl Benchmark {
             wait_for_preferred_leaders(&cluster, check_cluster)?;
         }
         eprintln!("Applying the load for {duration:.1?}");
-        let mut outcome = apply_load(&cluster, &mut workers, &options, duration, interrupt)?;
+        let mut outcome = lotus_admin::run_on_unpinned_cpus(|| {
+            apply_load(&cluster, &mut workers, &options, duration, interrupt)
+        })?;
         if is_fresh {
             cluster.stop()?;
         } else {

@@ -80,7 +80,14 @@ fn run_command_line() -> ExitCode {
     let matches = create_parser().get_matches();
     output::set_json(help::has_json_flag(&matches));
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    run_command(command).unwrap_or_else(|error| {
+    let result = match command {
+        // These often run on a node's machine, where they must not preempt its scheduler.
+        Command::Admin(_) | Command::Status(_) | Command::Console(_) => {
+            lotus_admin::run_on_unpinned_cpus(|| run_command(command))
+        }
+        _ => run_command(command),
+    };
+    result.unwrap_or_else(|error| {
         // The reader of standard output has what it needs, as in `lotus feed | head`. A socket
         // error has context attached, so it is not the outermost error.
         let io_error = error.chain().next().and_then(|cause| cause.downcast_ref::<io::Error>());

@@ -98,10 +98,7 @@ trait Worker {
 /// `start_heap_thread` runs before the worker is pinned to a CPU.
 pub fn run_worker(start_heap_thread: fn() -> std::io::Result<()>) -> Result<()> {
     let (environment, role): (Environment, Role) = read_message(&mut std::io::stdin())?;
-    // Readers are busy and have no CPU of their own.
-    if environment.cpu.is_some() || matches!(role, Role::FeedReaders(_)) {
-        lotus_admin::avoid_pinned_cpus(environment.cpu.unwrap_or(usize::MAX))?;
-    }
+    lotus_admin::avoid_pinned_cpus(environment.cpu.unwrap_or(usize::MAX))?;
     start_heap_thread()?;
     let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
