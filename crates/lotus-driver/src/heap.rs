@@ -13,8 +13,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::Thread;
 
 use mimalloc::MiMalloc;
+#[cfg(target_os = "linux")]
+use rustix::mm::Advice;
 
 const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// mimalloc reserves 1 GiB at a time.
+#[cfg(target_os = "linux")]
+const ARENA_PAGE_COUNT: usize = 512;
 /// Covers 16 GiB of consecutive addresses. In a larger heap, collisions cause needless wakeups.
 const SLOT_COUNT: usize = 8192;
 
@@ -33,6 +38,11 @@ impl Heap {
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
         #[cfg(target_os = "linux")]
         {
+            if lotus_types::get_experiment_value(12, 1) == 1 {
+                // A thread that overtakes the populating one then takes many short page faults.
+                let page = std::ptr::from_ref(&*Box::new(0)).addr() / HUGE_PAGE_SIZE;
+                advise_pages(page, ARENA_PAGE_COUNT, Advice::LinuxNoHugepage);
+            }
             let thread = std::thread::Builder::new().name("heap".into()).spawn(populate_pages)?;
             POPULATING_THREAD.get_or_init(|| thread.thread().clone()).unpark();
         }
@@ -90,6 +100,7 @@ fn populate_pages() {
     const PAGES_PER_REGION: usize = 16;
 
     let (mut handled_pages, mut used_page_count) = (vec![0; SLOT_COUNT], 0);
+    let mut populated_pages = vec![0; SLOT_COUNT];
     loop {
         std::thread::park();
         for (slot, handled_page) in USED_PAGES.iter().zip(&mut handled_pages) {
@@ -103,6 +114,9 @@ fn populate_pages() {
                     ..=page
                         + lotus_types::get_experiment_value(5, lead_page_count as u64) as usize)
                     .chain([next_region])
+                    .filter(|&page| {
+                        std::mem::replace(&mut populated_pages[page % SLOT_COUNT], page) != page
+                    })
                     .for_each(populate_page);
             }
         }
@@ -111,10 +125,19 @@ fn populate_pages() {
 
 #[cfg(target_os = "linux")]
 fn populate_page(page: usize) {
-    use rustix::mm::{Advice, madvise};
+    if lotus_types::get_experiment_value(12, 1) == 0 {
+        return advise_pages(page, 1, Advice::LinuxPopulateWrite);
+    }
+    // The last advice keeps a huge page, and stops the kernel from collapsing small ones later.
+    for advice in [Advice::LinuxHugepage, Advice::LinuxPopulateWrite, Advice::LinuxNoHugepage] {
+        advise_pages(page, 1, advice);
+    }
+}
 
-    let address = std::ptr::without_provenance_mut(page * HUGE_PAGE_SIZE);
-    // SAFETY: this advice changes no contents and no protection, whatever is mapped at `address`.
-    // It fails on an unmapped range and before Linux 5.14, which only leaves the page fault.
-    let _ = unsafe { madvise(address, HUGE_PAGE_SIZE, Advice::LinuxPopulateWrite) };
+#[cfg(target_os = "linux")]
+fn advise_pages(first_page: usize, page_count: usize, advice: Advice) {
+    let address = std::ptr::without_provenance_mut(first_page * HUGE_PAGE_SIZE);
+    // SAFETY: this module's advice changes no contents and no protection, whatever is mapped at
+    // `address`. It fails on an unmapped range and on an old kernel, which only leaves a page fault.
+    let _ = unsafe { rustix::mm::madvise(address, page_count * HUGE_PAGE_SIZE, advice) };
 }
