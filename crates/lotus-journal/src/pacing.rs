@@ -26,7 +26,9 @@ impl Pacing {
     /// Starts with the piece size for opening a store, which has no live writes of its own yet but
     /// may share its disk.
     pub fn new() -> Self {
-        let recent_bytes = Arc::new(AtomicUsize::new(4 * MIN_PIECE_SIZE));
+        let recent_bytes = Arc::new(AtomicUsize::new(
+            lotus_types::get_experiment_value(13, 1) as usize * MIN_PIECE_SIZE,
+        ));
         Self { recent_bytes, min_piece_size: MIN_PIECE_SIZE }
     }
 

@@ -82,6 +82,10 @@ impl FileSystem for OsFileSystem {
     }
 }
 
+/// The kernel queues a whole read at once, and live log writes wait behind it
+/// (`journal/planned-operations.md`).
+const MAX_READ_SIZE: usize = 32 << 10;
+
 struct OsFile {
     file: fs::File,
     is_direct: bool,
@@ -97,7 +101,8 @@ impl File for OsFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        (buffer.chunks_mut(MAX_READ_SIZE).zip((offset..).step_by(MAX_READ_SIZE)))
+            .try_for_each(|(piece, offset)| self.file.read_exact_at(piece, offset))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
