@@ -185,10 +185,8 @@ impl Process for Receiver {
         server.signal.set_armed(is_idle);
         let interval = match is_idle && was_armed {
             true => REPORT_INTERVAL * 4,
-            false => MAX_POLL_INTERVAL.min(
-                MIN_POLL_INTERVAL * lotus_types::get_experiment_value(11, 400) as u32 / 400
-                    + POLL_INTERVAL_PER_READER * inbox.reader_count as u32,
-            ),
+            false => MAX_POLL_INTERVAL
+                .min(MIN_POLL_INTERVAL + POLL_INTERVAL_PER_READER * inbox.reader_count as u32),
         };
         context.set_timer(now + interval);
         Ok(())

@@ -26,8 +26,7 @@ impl Applier {
         let (commit_index, entries) = (group.get_commit_index(), group.borrow_entries());
         let lengths = (ledger.applied_index + 1..=commit_index)
             .map(|index| entries.get_data(index).map_or(MAX_BATCH_BYTES, <[u8]>::len));
-        (1..lotus_types::get_experiment_value(9, MAX_BATCH_ENTRY_COUNT))
-            .contains(&commit_index.saturating_sub(ledger.applied_index))
+        (1..MAX_BATCH_ENTRY_COUNT).contains(&commit_index.saturating_sub(ledger.applied_index))
             && !ledger.is_paused()
             && lengths.sum::<usize>() < MAX_BATCH_BYTES
     }

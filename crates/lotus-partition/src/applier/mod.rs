@@ -373,9 +373,7 @@ impl Applier {
                 self.slice_count = if is_inside_command { self.slice_count + 1 } else { 0 };
                 if progress == Progress::Behind
                     || (self.slice_count > SINGLE_SLICE_COUNT
-                        && !self
-                            .slice_count
-                            .is_multiple_of(lotus_types::get_experiment_value(10, SLICES_PER_TURN)))
+                        && !self.slice_count.is_multiple_of(SLICES_PER_TURN))
                 {
                     context.wake();
                 } else if is_inside_command {
