@@ -1,6 +1,5 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
-mod batching;
 mod generation;
 mod intake;
 
@@ -408,10 +407,7 @@ impl Process for Applier {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        if self.can_delay_applying() {
-            context.set_timer(context.get_time() + batching::MAX_BATCH_DELAY);
-            return Ok(());
-        } else if matches!(self.phase, Phase::Capturing(..)) {
+        if matches!(self.phase, Phase::Capturing(..)) {
             self.continue_capture();
         }
         self.poll_rebuild(context)?;

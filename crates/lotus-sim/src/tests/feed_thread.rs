@@ -270,34 +270,3 @@ fn wakes_the_feed_thread_for_output_only_while_its_channel_has_a_reader() {
     });
     assert_eq!(violations, [""; 0]);
 }
-
-#[test]
-fn delays_applying_only_on_a_standby_without_readers_and_for_at_most_two_milliseconds() {
-    const STEP: u64 = MILLISECOND / 10;
-    let count_lagging_steps = |simulation: &mut Simulation, node, order_id| {
-        let symbol = simulation.plan.instruments[0].symbol;
-        simulation.access_member(simulation.plan.member_count, |member, context| {
-            member.send_request(symbol, create_order(order_id, Side::Buy, 10), context);
-        });
-        let first_index = get_status(simulation, node).applied_index;
-        let is_lagging = |_: &u64| {
-            simulation.run_for(STEP).unwrap();
-            let status = get_status(simulation, node);
-            status.applied_index < status.commit_index
-        };
-        let step_count = (0..ROUND_TRIP / STEP).filter(is_lagging).count();
-        assert!(get_status(simulation, node).applied_index > first_index);
-        step_count
-    };
-    run_feed_script(|simulation, node| {
-        wait_for_quiet_links(simulation)?;
-        let leader = simulation.find_leader(PARTITION).unwrap();
-        assert_eq!(count_lagging_steps(simulation, leader, 1), 0);
-        let step_count = count_lagging_steps(simulation, node, 2);
-        assert!((19..=21).contains(&step_count), "{step_count} steps");
-        let mut readers = [Reader::open(simulation, node, false, create_subscription(0))];
-        receive_input(simulation, &mut readers, 100 * MILLISECOND)?;
-        assert_eq!(count_lagging_steps(simulation, node, 3), 0);
-        Ok(())
-    });
-}
