@@ -40,11 +40,7 @@ impl NodeConfig {
         NodeConfig {
             id,
             zone: id % ZONE_COUNT,
-            roles: match lotus_types::get_experiment_value(6, 0) as u16 {
-                0 => list_all_roles(),
-                count if id < count => [crate::Role::Matching].into(),
-                _ => [crate::Role::Gateway].into(),
-            },
+            roles: list_all_roles(),
             peer_address,
             order_address,
             feed_address,

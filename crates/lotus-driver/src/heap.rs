@@ -3,7 +3,7 @@
 //! The system allocator takes a lock when one thread frees another's memory, so a preempted job
 //! thread can stop the scheduler. mimalloc takes none, and uses huge pages. But on a virtual machine
 //! the first write to a huge page takes up to 10 ms, so a thread populates the pages that follow
-//! the newest allocations before they are needed.
+//! the newest allocations before they are needed. All other memory has small pages.
 
 #![allow(unsafe_code)]
 
@@ -38,11 +38,9 @@ impl Heap {
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
         #[cfg(target_os = "linux")]
         {
-            if lotus_types::get_experiment_value(12, 1) == 1 {
-                // A thread that overtakes the populating one then takes many short page faults.
-                let page = std::ptr::from_ref(&*Box::new(0)).addr() / HUGE_PAGE_SIZE;
-                advise_pages(page, ARENA_PAGE_COUNT, Advice::LinuxNoHugepage);
-            }
+            // A thread that overtakes the populating one then takes many short page faults.
+            let page = std::ptr::from_ref(&*Box::new(0)).addr() / HUGE_PAGE_SIZE;
+            advise_pages(page, ARENA_PAGE_COUNT, Advice::LinuxNoHugepage);
             let thread = std::thread::Builder::new().name("heap".into()).spawn(populate_pages)?;
             POPULATING_THREAD.get_or_init(|| thread.thread().clone()).unpark();
         }
@@ -110,9 +108,7 @@ fn populate_pages() {
                 let lead_page_count = (used_page_count / LEAD_DIVISOR)
                     .clamp(MIN_LEAD_PAGE_COUNT, MAX_LEAD_PAGE_COUNT);
                 let next_region = (page + 1).next_multiple_of(PAGES_PER_REGION);
-                (page + 1
-                    ..=page
-                        + lotus_types::get_experiment_value(5, lead_page_count as u64) as usize)
+                (page + 1..=page + lead_page_count)
                     .chain([next_region])
                     .filter(|&page| {
                         std::mem::replace(&mut populated_pages[page % SLOT_COUNT], page) != page
@@ -125,7 +121,8 @@ fn populate_pages() {
 
 #[cfg(target_os = "linux")]
 fn populate_page(page: usize) {
-    if lotus_types::get_experiment_value(12, 1) == 0 {
+    // A thread that reached the page while it is advised as huge would take the long fault.
+    if (page - 1..=page).any(|page| USED_PAGES[page % SLOT_COUNT].load(Ordering::Relaxed) == page) {
         return advise_pages(page, 1, Advice::LinuxPopulateWrite);
     }
     // The last advice keeps a huge page, and stops the kernel from collapsing small ones later.

@@ -23,23 +23,14 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    /// Starts with the piece size for opening a store, which has no live writes of its own yet but
-    /// may share its disk.
+    /// Starts with the smallest piece size, because a store that is opening may share its disk.
     pub fn new() -> Self {
-        let recent_bytes = Arc::new(AtomicUsize::new(
-            lotus_types::get_experiment_value(13, 1) as usize * MIN_PIECE_SIZE,
-        ));
-        Self { recent_bytes, min_piece_size: MIN_PIECE_SIZE }
+        Self { recent_bytes: Arc::default(), min_piece_size: MIN_PIECE_SIZE }
     }
 
     /// Returns the pacing of writers that copy history, whose rate is far above the live rate.
     pub fn to_bulk(&self) -> Self {
         Self { min_piece_size: MIN_BULK_PIECE_SIZE, ..self.clone() }
-    }
-
-    /// Returns to the smallest piece size.
-    pub fn reset(&self) {
-        self.recent_bytes.store(0, Ordering::Relaxed);
     }
 
     /// Only the scheduler thread calls this.

@@ -8,7 +8,6 @@ mod audit;
 mod cache;
 mod disconnect;
 mod encoding;
-mod experiment;
 mod feed;
 mod fork;
 mod label;
@@ -28,7 +27,6 @@ pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
-pub use experiment::get_experiment_value;
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
 pub use label::{

@@ -23,9 +23,9 @@ impl SendLimiter {
     #[inline]
     pub fn get_send_time(&self, byte_count: usize) -> u64 {
         match byte_count {
-            1..LARGE_OUTPUT_BYTES => self
-                .schedule_end
-                .saturating_sub(crate::get_experiment_value(4, SEND_INTERVAL_NS) * BURST_COUNT),
+            1..LARGE_OUTPUT_BYTES => {
+                self.schedule_end.saturating_sub(SEND_INTERVAL_NS * BURST_COUNT)
+            }
             _ => 0,
         }
     }
@@ -34,8 +34,7 @@ impl SendLimiter {
     #[inline]
     pub fn record_send(&mut self, now: u64) {
         if now >= self.get_send_time(1) {
-            self.schedule_end =
-                self.schedule_end.max(now) + crate::get_experiment_value(4, SEND_INTERVAL_NS);
+            self.schedule_end = self.schedule_end.max(now) + SEND_INTERVAL_NS;
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 
 use lotus_runtime::{SocketPort, Time};
-use lotus_types::get_experiment_value;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
@@ -228,8 +227,7 @@ impl Connection {
             let length = self.port.get_output_length();
             if length > 0 && !self.is_closing {
                 let send_time = Time(self.send_limiter.get_send_time(length));
-                let is_exempt = stream.dual_path.is_some() && get_experiment_value(1, 0) == 1;
-                if now < send_time && !is_exempt {
+                if now < send_time {
                     return WriteResult::DelayedUntil(send_time);
                 }
                 self.send_limiter.record_send(now.0);

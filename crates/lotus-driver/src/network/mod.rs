@@ -11,13 +11,13 @@ mod faults;
 mod handshakes;
 mod limits;
 mod listener;
+mod peer_datagrams;
 mod stream;
 mod warning_limiter;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 
 pub use faults::PeerFaults;
 pub(crate) use handshakes::Handshakes;
@@ -25,24 +25,21 @@ pub use handshakes::NodeTls;
 use lotus_runtime::{
     Counter, CounterFamily, ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time,
 };
-use lotus_types::get_experiment_value;
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
 
 use connection::{Connection, ReadResult, WriteResult};
 use datagram::{DATAGRAM_TOKEN, DatagramSockets};
-use dual_path::{DualPath, PeerSocket};
+use dual_path::PeerSocket;
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
 pub(crate) use limits::ConnectionBudget;
 use listener::Listener;
-use stream::Stream;
 
 /// The most bytes read from one socket in an iteration.
 const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
-const MAX_PEER_DATAGRAM_READS: usize = 256;
 /// The budgets of one iteration for all clients together.
 const MAX_CLIENT_READS: u32 = 128;
 const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
@@ -89,12 +86,6 @@ pub(crate) struct OsNetwork {
     faults: PeerFaults,
     read_buffer: Box<[u8]>,
     warning_limiter: warning_limiter::WarningLimiter,
-}
-
-/// Returns how many of `waiting_count` clients one iteration serves.
-fn compute_share(waiting_count: usize) -> usize {
-    let divisor = get_experiment_value(2, 1) as usize;
-    waiting_count.div_ceil(divisor).max(get_experiment_value(3, 3) as usize).min(waiting_count)
 }
 
 impl OsNetwork {
@@ -144,19 +135,6 @@ impl OsNetwork {
         let listeners = self.listeners.iter().filter(|&(key, _)| self.can_accept(key));
         let accept_times = listeners.filter_map(|(_, entry)| entry.get_accept_time());
         accept_times.chain(self.write_timers.peek().map(|&Reverse((time, _))| time)).min()
-    }
-
-    /// Returns the socket for peers' datagrams. It is read in every iteration, because registering
-    /// it with the poller would make each sender take the poller's locks.
-    pub fn get_peer_socket(&self) -> Option<BorrowedFd<'_>> {
-        self.peer_socket.as_ref().map(|socket| socket.socket.as_fd())
-    }
-
-    /// Records that no datagram that is new to the peer socket had arrived by `earliest_time`.
-    pub fn date_peer_datagrams(&mut self, earliest_time: Time) {
-        if let Some(socket) = &mut self.peer_socket {
-            socket.input_time.get_or_insert(earliest_time);
-        }
     }
 
     /// Records `event`, which reports nothing that had arrived by `earliest_time`.
@@ -215,8 +193,7 @@ impl OsNetwork {
             self.accept_connections(listener_key, now);
         }
         let (mut read_count, mut byte_count) = (0, 0);
-        let max_read_count =
-            compute_share(self.client_reads.len()).min(MAX_CLIENT_READS as usize) as u32;
+        let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
         while read_count < max_read_count
             && byte_count < MAX_CLIENT_READ_BYTES
             && let Some(key) = self.client_reads.pop_front()
@@ -255,12 +232,7 @@ impl OsNetwork {
                 self.schedule_write(key);
             }
         }
-        let write_count = compute_share(self.client_writes.len() + network.count_dirty_sockets());
         for index in 0..MAX_CLIENT_WRITES {
-            if index == write_count {
-                self.backlogged_iteration_count = 0;
-                return network.has_work() || !self.client_writes.is_empty();
-            }
             // The two sources alternate, so that thousands of closes do not delay responses.
             let mut pop_scheduled = || self.client_writes.pop_front().map(Some);
             let pop_dirty = || network.pop_dirty_socket().map(|port| port.get_token());
@@ -381,47 +353,6 @@ impl OsNetwork {
         port.set_token(Some(self.connections.vacant_key()));
         self.budget.set_count(self.connections.len() + 1);
         self.connections.insert(Connection::new(port))
-    }
-
-    /// Binds the UDP socket if that has not succeeded yet. Without it, connections use only TCP.
-    fn create_dual_path(&mut self, key: usize, is_dialer: bool) -> Option<Box<DualPath>> {
-        let address = self.peer_address.filter(|_| get_experiment_value(0, 1) == 1)?;
-        if self.peer_socket.is_none() {
-            match PeerSocket::bind(address, &self.registry) {
-                Ok(socket) => self.peer_socket = Some(socket),
-                Err(error) if self.warning_limiter.admit_warning(self.system.get_time()) => {
-                    tracing::warn!("cannot bind UDP address {address}, so links use TCP: {error}");
-                }
-                Err(_) => {}
-            }
-        }
-        Some(DualPath::new(self.peer_socket.as_ref(), key, is_dialer))
-    }
-
-    fn read_peer_datagrams(&mut self) {
-        for _ in 0..MAX_PEER_DATAGRAM_READS {
-            let Some(socket) = &mut self.peer_socket else { return };
-            let Some((datagram, time)) = socket.read_datagram(&mut self.read_buffer) else {
-                return;
-            };
-            self.udp_read_count.increment();
-            if let Some(key) = DualPath::read_key(datagram)
-                && let Some(connection) = self.connections.get_mut(key)
-            {
-                match connection.handle_datagram(datagram, time, &self.faults) {
-                    Ok(()) => self.schedule_retransmission(key),
-                    Err(_) => self.remove_connection(key),
-                }
-            }
-        }
-    }
-
-    /// Input can report a gap, which makes a retransmission due at once.
-    fn schedule_retransmission(&mut self, key: usize) {
-        let stream = self.connections.get(key).and_then(|connection| connection.stream.as_ref());
-        if let Some(time) = stream.and_then(Stream::get_timeout) {
-            self.set_write_timer(key, time);
-        }
     }
 
     fn set_write_timer(&mut self, key: usize, time: Time) {

@@ -73,7 +73,6 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     pub fn new(factory: SegmentFactory, segments: Vec<Segment>, manifest: &Manifest) -> Self {
-        factory.directory.pacing.reset();
         let options = factory.options;
         let segment_size = options.segment_size as usize;
         let write_depth =

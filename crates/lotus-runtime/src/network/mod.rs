@@ -86,11 +86,6 @@ impl Network {
         pop_clean(&self.0.dirty_peer_sockets)
     }
 
-    /// For drivers: returns the number of dirty sockets without a peer tag.
-    pub fn count_dirty_sockets(&self) -> usize {
-        self.0.dirty_client_sockets.borrow().len()
-    }
-
     /// For drivers: returns whether a command or a dirty socket is waiting.
     pub fn has_work(&self) -> bool {
         !(self.0.commands.borrow().is_empty()

@@ -20,6 +20,8 @@ const MAX_CREDIT: u8 = 64;
 const PROBE_CREDIT: u8 = 4;
 /// A probe accompanies one in this many closely spaced TCP writes, so an idle link sends none.
 const WRITES_PER_PROBE: u32 = 32;
+/// Exceeds a round trip, so that the answer to one probe is not taken for that of the next.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The sending side of the datagram path.
 pub(super) trait DatagramPath {
@@ -43,6 +45,7 @@ pub(super) struct Sender {
     credit: u8,
     last_write_time: Time,
     busy_write_count: u32,
+    probe_time: Option<Time>,
 }
 
 impl Sender {
@@ -66,7 +69,10 @@ impl Sender {
         self.last_write_time = now;
         if self.credit == 0 && is_busy && datagrams.get_max_length() > 0 {
             self.busy_write_count = (self.busy_write_count + 1) % WRITES_PER_PROBE;
-            if self.busy_write_count == 0 {
+            if self.busy_write_count == 0
+                && self.probe_time.is_none_or(|time| now - time >= MIN_PROBE_INTERVAL)
+            {
+                self.probe_time = Some(now);
                 datagrams.send_segment(&create_header(0.into()), &[]);
             }
         }
@@ -110,7 +116,12 @@ impl Sender {
             while self.timeouts.pop_front_if(|&mut (end, _)| end <= offset.get()).is_some() {}
             self.credit = MAX_CREDIT.min(self.credit + 1);
         }
-        if flags & PROBE_RECEIVED != 0 {
+        // After a late answer every datagram would time out, and so be sent twice.
+        if flags & PROBE_RECEIVED != 0
+            && self
+                .probe_time
+                .is_some_and(|time| self.last_write_time - time < RETRANSMISSION_TIMEOUT)
+        {
             self.credit = self.credit.max(PROBE_CREDIT);
         }
         // A gap before `pending_bytes` is one that TCP is already filling.

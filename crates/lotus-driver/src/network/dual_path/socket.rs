@@ -2,20 +2,16 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use lotus_runtime::Time;
 use mio::net::{TcpStream, UdpSocket};
-use mio::{Interest, Registry, Token};
 use socket2::SockRef;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::receiver::Receiver;
 use super::sender::{DatagramPath, Sender};
 use super::{ConnectionId, MAGIC, Preamble, SegmentHeader};
-use crate::network::LISTENER_TOKEN_OFFSET;
 
-pub(crate) const PEER_DATAGRAM_TOKEN: Token = Token(LISTENER_TOKEN_OFFSET - 2);
 /// The kernel lowers this to `net.core.rmem_max`.
 const RECEIVE_BUFFER_SIZE: usize = 4 << 20;
 /// A datagram is also no longer than the connection's TCP segments, so it is not fragmented.
@@ -23,26 +19,23 @@ const MAX_DATAGRAM_LENGTH: usize = 8960;
 
 /// The UDP socket at the node's peer address.
 pub(crate) struct PeerSocket {
-    pub socket: Arc<UdpSocket>,
-    port: u16,
+    pub socket: UdpSocket,
+    address: SocketAddr,
     /// `Some` if the kernel may hold datagrams, none of which is older than this time.
     pub input_time: Option<Time>,
 }
 
 impl PeerSocket {
-    pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
-        let mut socket = UdpSocket::bind(address)?;
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
-        if lotus_types::get_experiment_value(8, 0) == 1 {
-            registry.register(&mut socket, PEER_DATAGRAM_TOKEN, Interest::READABLE)?;
-        }
-        Ok(Self { port: socket.local_addr()?.port(), socket: Arc::new(socket), input_time: None })
+        Ok(Self { address: socket.local_addr()?, socket, input_time: None })
     }
 
     /// Returns the next datagram and its earliest arrival time.
     pub fn read_datagram<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Time)> {
         let input_time = self.input_time?;
-        match rustix::net::recv(&*self.socket, &mut *buffer, rustix::net::RecvFlags::empty()) {
+        match rustix::net::recv(&self.socket, &mut *buffer, rustix::net::RecvFlags::empty()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.input_time = None;
                 None
@@ -54,8 +47,9 @@ impl PeerSocket {
 
 /// Where the datagrams of one connection go.
 struct Destination {
-    socket: Arc<UdpSocket>,
-    connected_socket: Option<UdpSocket>,
+    /// Opened by the first datagram. A connected socket keeps its route and has its own buffer.
+    socket: Option<UdpSocket>,
+    local_address: SocketAddr,
     address: SocketAddr,
     max_length: usize,
     /// Starts with the remote [`ConnectionId`].
@@ -68,23 +62,19 @@ impl DatagramPath for Option<Destination> {
     }
 
     fn send_segment(&mut self, header: &SegmentHeader, payload: &[u8]) {
-        let Some(Destination { socket, connected_socket, address, buffer, .. }) = self else {
+        let Some(Destination { socket, local_address, address, buffer, .. }) = self else {
             return;
         };
         buffer.truncate(size_of::<ConnectionId>());
         buffer.extend_from_slice(header.as_bytes());
         buffer.extend_from_slice(payload);
         // A failure is a lost datagram.
-        if lotus_types::get_experiment_value(7, 0) == 1 {
-            return drop(socket.send_to(buffer, *address));
-        }
-        if connected_socket.is_none() {
-            *connected_socket = (socket.local_addr())
-                .and_then(|local| UdpSocket::bind(SocketAddr::new(local.ip(), 0)))
+        if socket.is_none() {
+            *socket = UdpSocket::bind(*local_address)
                 .and_then(|socket| socket.connect(*address).map(|()| socket))
                 .ok();
         }
-        if let Some(socket) = connected_socket {
+        if let Some(socket) = socket {
             let _ = rustix::net::send(socket, buffer, rustix::net::SendFlags::empty());
         }
     }
@@ -93,7 +83,7 @@ impl DatagramPath for Option<Destination> {
 /// One connection's state.
 pub(crate) struct DualPath {
     /// `None` if the node has no UDP socket.
-    local: Option<(Arc<UdpSocket>, Preamble)>,
+    local: Option<(SocketAddr, Preamble)>,
     is_dialer: bool,
     /// Whether the output has segments. The first write decides: an acceptor follows its dialer.
     has_segments: Option<bool>,
@@ -106,7 +96,7 @@ impl DualPath {
     pub fn new(socket: Option<&PeerSocket>, key: usize, is_dialer: bool) -> Box<Self> {
         let local = socket.zip(getrandom::u64().ok()).map(|(local, nonce)| {
             let id = ConnectionId { key: (key as u32).into(), nonce: nonce.into() };
-            (local.socket.clone(), Preamble { magic: MAGIC, id, port: local.port.into() })
+            (local.address, Preamble { magic: MAGIC, id, port: local.address.port().into() })
         });
         Box::new(Self {
             local,
@@ -138,15 +128,15 @@ impl DualPath {
         self.receiver.handle_tcp_input(bytes, &mut self.sender, deliver)?;
         // A socket without an address has been reset, which a later read reports.
         if let Some(remote) = self.receiver.remote_preamble.take()
-            && let Some((datagram_socket, _)) = &self.local
+            && let Some((local_address, _)) = &self.local
             && let Ok(address) = socket.peer_addr()
             && let Ok(segment_size) = SockRef::from(socket).tcp_mss()
         {
             let header_length = size_of::<(ConnectionId, SegmentHeader)>();
             let datagram_length = MAX_DATAGRAM_LENGTH.min(segment_size as usize);
             self.destination = Some(Destination {
-                socket: datagram_socket.clone(),
-                connected_socket: None,
+                socket: None,
+                local_address: SocketAddr::new(local_address.ip(), 0),
                 address: SocketAddr::new(address.ip(), remote.port.get()),
                 max_length: datagram_length.saturating_sub(header_length),
                 buffer: remote.id.as_bytes().to_vec(),

@@ -170,6 +170,23 @@ fn stops_sending_datagrams_to_a_silent_peer() {
 }
 
 #[test]
+fn sends_only_probes_if_the_round_trip_exceeds_the_timeout() {
+    let [mut first, mut second] = [Endpoint::new(), Endpoint::new()];
+    let mut lengths = Vec::new();
+    for index in 1..=1000 {
+        first.write_bytes(b"a", Time::ZERO + STEP * index);
+        if index % 100 == 0 {
+            lengths.extend(first.datagrams.iter().map(Vec::len));
+            second.receive_all(&mut first);
+            second.write_bytes(b"b", Time::ZERO + STEP * index);
+            first.receive_all(&mut second);
+        }
+    }
+
+    assert_eq!(lengths, [size_of::<SegmentHeader>(); 2]);
+}
+
+#[test]
 fn passes_on_a_stream_without_a_preamble() {
     let mut endpoint = Endpoint::new();
     for part in ["LOT", "US and", " more"] {
