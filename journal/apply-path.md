@@ -64,3 +64,5 @@ and non-temporal prefetches for the report ring 442, 506 and 485. Neither is kep
 
 **Not built.** A standby still stores full reports, and each event is copied to the feed queue. A 64-byte event from which both are derived
 would save about two of the 22 lines, and needs a second layout for trades, replaces and labels.
+
+On real nodes the standbys' batches gained nothing ([peer-datagrams.md](peer-datagrams.md)). They are in `7f16b4a`, and were removed.

@@ -31,3 +31,10 @@ contended host it would let a job hold an unpinned scheduler's CPU for 20 ms.
 
 Every few seconds one pinned process waits 70 to 100 ms for its CPU. The guests run the kernel's memory monitor, `kdamond`, whose CPU time
 averages 85 ms in 5 s, so that is the likely cause. One sample of 30 s showed a burst every 5 s, but of only 13 to 29 ms, so it is not proven. On a generator it shows as one late burst, and on a node as a failover.
+
+## The benchmark's own threads
+
+A profile by CPU showed short-lived threads holding a scheduler's CPU for 4 to 6 ms, twice a second. They were the benchmark's status requests, and its unpinned
+workers did the same. Each stall also made the scheduler sleep instead of poll for 200 ms, and with a 5 ms leader timeout it caused elections. I had blamed the
+host for these. The coordinator, all workers, and `lotus admin`, `status` and `console` now avoid the pinned CPUs. With this and
+[the heap's change](heap.md), a large sweep went from 14 and 18 leader changes to 8 with the heap's change alone, and to none with both (one run each).

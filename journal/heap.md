@@ -27,3 +27,13 @@ all background threads to other CPUs did not remove them.
 
 [request-path.md](request-path.md) has the gain of populating by itself, and [cache-misses.md](cache-misses.md) that of the allocator
 together with five other changes. The cost is about 50 MB on a small node, and a node never returns memory to the system.
+
+## A scheduler that overtakes the populating thread
+
+A sweep of 100,000 icebergs caused 14 and 18 leader changes. A profile by CPU showed each leader in turn clearing huge pages for about 5 ms at a time, from
+a `memmove` into fresh memory. No lead is long enough for a buffer that doubles, and the populating thread is no faster than the scheduler.
+
+The heap's first GiB is now advised as small pages, and the thread advises a page as huge only while it populates it. It then withdraws the advice,
+because the kernel would otherwise collapse a partly used page later, and block its users meanwhile. The next trace had no such stall, and 6,400 short faults.
+At a peak of 900,000/s two schedulers still met the thread on the page that it had just advised, so a page next to a used one now stays small.
+Memory that a rebuild takes faster than the thread keeps small pages; that cost was not measured. Beyond the first GiB the long faults remain.

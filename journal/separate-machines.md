@@ -193,3 +193,16 @@ a second even between faults, probably in the tunnel of its single load machine,
 |---|---|---|
 | 4 nodes | 200 (0), 400 (5.8%), 600 (16%), 900 (45%) | 506 |
 | 8 nodes | 400 (0), 900 (8.1%), 1,400 (32%) | 949, or 94% of linear |
+
+### From 4 to 32 machines
+
+One run per rate, on another set of machines, with eight load machines. No history had a violation. The median was 43 ms or more at every rate, so these are rates at saturation.
+
+| Nodes | Offered, thousands/s (share refused) | Most acknowledged | Of linear |
+|---|---|---|---|
+| 4 | 300 (11%), 700 (41%), 1,000 (56%) | 438 | |
+| 8 | 1,200 (36%), 1,800 (55%) | 817 | 93% |
+| 16 | 2,200 (20%), 3,200 (50%) | 1,755 | 100% |
+| 32 | 3,600 (14%), 5,600 (38%) | 3,476 | 99% |
+
+Against the 506 above, 32 machines reach 86%. A node carries about a third of what it does on loopback; the tunnels are the likely cause, which was not profiled.
