@@ -9,6 +9,7 @@ use crate::file_system::DirectoryLock;
 use crate::format::{FileLabel, decode_file, encode_file_header};
 use crate::open_file::OpenFile;
 use crate::pacing::Pacing;
+use crate::throttle::{PIECE_SIZE, Throttle};
 use crate::{Error, FileSystem, Identity, OpenMode, Result};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -112,7 +113,11 @@ impl Directory {
     pub fn read_file(&self, name: &str) -> Result<Vec<u8>> {
         let handle = self.open_file(name, OpenMode::Read)?;
         let mut bytes = vec![0; handle.get_length()? as usize];
-        handle.file.read_at(&mut bytes, 0).add_context("read", &handle.path)?;
+        let mut throttle = Throttle::new();
+        for (piece, offset) in bytes.chunks_mut(PIECE_SIZE).zip((0..).step_by(PIECE_SIZE)) {
+            handle.file.read_at(piece, offset).add_context("read", &handle.path)?;
+            throttle.complete_piece();
+        }
         Ok(bytes)
     }
 

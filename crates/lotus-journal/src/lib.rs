@@ -27,6 +27,7 @@ mod read_window;
 mod restore;
 mod state_file;
 mod store;
+mod throttle;
 mod types;
 
 pub use archive::{Archive, ArchiveCopy, ArchiveEnd, Archives, Coverage, SnapshotPart};

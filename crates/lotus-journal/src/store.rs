@@ -91,9 +91,9 @@ pub fn open_store(
         );
         scan.manifest.groups.values_mut().for_each(|group| group.is_damaged = true);
     }
-    // Allocated first, so that a manifest whose segments are all missing always means damage.
+    // Written first, so that a manifest whose segments are all missing always means damage.
     let factory = SegmentFactory { directory: log.clone(), options };
-    let first_segment = factory.allocate_segment(scan.next_generation)?;
+    factory.write_placeholder(scan.next_generation)?;
     scan.manifest.first_generation = Some(scan.next_generation);
     scan.manifest.write_as(&log, MANIFEST_NAME)?;
     log.remove_file(INITIAL_MANIFEST_NAME)?;
@@ -106,8 +106,8 @@ pub fn open_store(
     if options.durability == Durability::Written {
         write_marker(&log)?;
     }
-    let segments =
-        factory.prepare_initial_segments(first_segment, scan.manifest.quarantine_generation)?;
+    let segments = factory
+        .prepare_initial_segments(scan.next_generation, scan.manifest.quarantine_generation)?;
     let is_direct = segments[0].file.file.get_direct_descriptor().is_some();
     let writer = LogWriter::new(factory, segments, &scan.manifest);
     let contents = StoreContents::new(root, scan, Some(options));

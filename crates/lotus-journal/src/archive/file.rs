@@ -114,15 +114,14 @@ pub(super) fn new_unreadable_entry(path: &Path, index: u64) -> Error {
     Error::new_damage(path, format!("entry {index} is unreadable"))
 }
 
-/// Visits the valid frames within `offsets` until `visit` breaks. Callers check continuity.
+/// Visits the valid frames of `window` from `offset` until `visit` breaks. Callers check continuity.
 pub(super) fn visit_frames(
-    handle: &OpenFile,
+    mut window: ReadWindow,
     label: FileLabel,
-    offsets: Range<u64>,
+    mut offset: u64,
     mut visit: impl FnMut(&Frame) -> Result<ControlFlow<()>>,
 ) -> Result<()> {
-    let (codec, mut offset) = (create_codec(label), offsets.start);
-    let mut window = ReadWindow::new(handle, offsets.end)?;
+    let codec = create_codec(label);
     while let Some(header) = window.read(offset, FRAME_HEADER_SIZE)? {
         let bytes = match codec.peek_frame_length(header) {
             Some(length) => window.read(offset, length)?,

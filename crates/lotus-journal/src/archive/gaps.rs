@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use super::file::{EntriesFile, decode_entries, visit_frames};
 use super::{Archive, lock};
 use crate::format::encode_file_header;
+use crate::read_window::ReadWindow;
 use crate::types::assert_consecutive;
 use crate::{Entry, OpenMode, Result};
 
@@ -101,7 +102,7 @@ impl Archive {
         });
         lock(&self.0.cursors).clear();
         let Some((handle, label)) = damaged else { return Ok(()) };
-        visit_frames(&handle, label, 0..u64::MAX, |frame| {
+        visit_frames(ReadWindow::new(&handle, u64::MAX)?, label, 0, |frame| {
             self.write_gap_entries(gap_file, &decode_entries(frame).unwrap_or_default())?;
             Ok(ControlFlow::Continue(()))
         })?;

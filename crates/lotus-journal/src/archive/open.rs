@@ -9,6 +9,7 @@ use super::file::{EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, 
 use super::retention::START_MARKER_PREFIX;
 use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name};
 use crate::directory::Directory;
+use crate::read_window::ReadWindow;
 use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result};
 
 pub(crate) struct ArchiveScan {
@@ -76,7 +77,9 @@ fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result
         // succeed. Only a read from the disk shows what an earlier writer has really stored.
         handle.evict_cache()?;
         handle.read_header(label)?;
-        visit_frames(&handle, label, 0..u64::MAX, |frame| {
+        // The replica's rebuild reads this file next.
+        let window = ReadWindow::new(&handle, u64::MAX)?.without_eviction();
+        visit_frames(window, label, 0, |frame| {
             let next_index = intact.last_index + 1;
             let entries = decode_entries(frame).filter(|_| frame.header.position == next_index);
             if let Some(last) = entries.as_ref().and_then(|entries| entries.last()) {

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use super::file::{EntriesFile, decode_entries, new_unreadable_entry, visit_frames};
 use super::{Archive, lock};
 use crate::format::FILE_HEADER_SIZE;
+use crate::read_window::ReadWindow;
 use crate::{Entry, Error, OpenMode, Result};
 
 const CURSOR_COUNT: usize = 16;
@@ -86,8 +87,8 @@ impl Archive {
         }
         let (mut cursor, mut flow) =
             (self.find_cursor(file, *next_index), ControlFlow::Continue(()));
-        let offsets = cursor.offset..file.open_length.unwrap_or(u64::MAX);
-        visit_frames(&handle, label, offsets, |frame| {
+        let window = ReadWindow::new(&handle, file.open_length.unwrap_or(u64::MAX))?;
+        visit_frames(window, label, cursor.offset, |frame| {
             let index = frame.header.position;
             let Some(entries) = decode_entries(frame).filter(|_| index <= *next_index) else {
                 return Ok(ControlFlow::Break(()));

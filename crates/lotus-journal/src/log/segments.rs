@@ -13,6 +13,7 @@ use crate::directory::Directory;
 use crate::error::IoContext;
 use crate::format::{FileKind, FileLabel, FrameCodec, decode_file, encode_file_header};
 use crate::open_file::OpenFile;
+use crate::throttle::{PIECE_SIZE, Throttle};
 use crate::{Durability, Error, OpenMode, Result, StoreOptions};
 
 /// Segments that a store starts with: three for what replay needs, and one spare.
@@ -63,24 +64,41 @@ pub(crate) struct SegmentFactory {
 }
 
 impl SegmentFactory {
-    /// Returns the file header and the body.
-    fn encode_header(&self) -> Vec<u8> {
-        let body = self.options.segment_size.to_le_bytes();
+    /// Returns the file header and the body of a segment of `size` bytes.
+    fn encode_header(&self, size: u64) -> Vec<u8> {
+        let body = size.to_le_bytes();
         [&encode_file_header(get_segment_label(&self.directory), &body)[..], &body].concat()
+    }
+
+    /// Writes a valid segment without space for frames. It holds the name of `generation` until
+    /// [`prepare_initial_segments`](Self::prepare_initial_segments) replaces it atomically.
+    pub fn write_placeholder(&self, generation: u64) -> Result<()> {
+        self.write_zeros(generation, self.options.block_size as u64, None)
     }
 
     /// Writes a whole segment of zeros. A synchronous write to an extent that is merely allocated
     /// would also have to commit the file system's metadata.
-    pub fn allocate_segment(&self, generation: u64) -> Result<Segment> {
-        let header = self.encode_header();
-        let size = self.options.segment_size as usize;
-        let zeros = vec![0; size.min(1 << 20)];
+    fn allocate_segment(&self, generation: u64, throttle: Option<Throttle>) -> Result<Segment> {
+        self.write_zeros(generation, self.options.segment_size, throttle)?;
+        self.open_segment(generation)
+    }
+
+    fn write_zeros(
+        &self,
+        generation: u64,
+        size: u64,
+        mut throttle: Option<Throttle>,
+    ) -> Result<()> {
+        let (header, size) = (self.encode_header(size), size as usize);
+        let zeros = vec![0; size.min(PIECE_SIZE)];
         let pieces = (0..size).step_by(zeros.len()).map(|offset| {
+            if let Some(throttle) = throttle.as_mut().filter(|_| offset > 0) {
+                throttle.complete_piece();
+            }
             &zeros[offset.max(header.len()) - offset..zeros.len().min(size - offset)]
         });
         self.directory
-            .write_file(&get_segment_name(generation), [&header[..]].into_iter().chain(pieces))?;
-        self.open_segment(generation)
+            .write_file(&get_segment_name(generation), [&header[..]].into_iter().chain(pieces))
     }
 
     /// Gives an obsolete segment's file a new generation.
@@ -105,15 +123,14 @@ impl SegmentFactory {
         Segment { generation, file: Arc::new(file), codec }
     }
 
-    /// Completes the set of segments that begins with `first`, once a durable manifest has made
-    /// all earlier ones obsolete.
+    /// Returns the segments from `first_generation`, once a durable manifest has made all
+    /// earlier ones obsolete.
     pub fn prepare_initial_segments(
         &self,
-        first: Segment,
+        first_generation: u64,
         quarantine_generation: u64,
     ) -> Result<Vec<Segment>> {
-        let first_generation = first.generation;
-        let (mut segments, header) = (vec![first], self.encode_header());
+        let (mut segments, header) = (Vec::new(), self.encode_header(self.options.segment_size));
         for old_generation in list_generations(&self.directory)? {
             let name = get_segment_name(old_generation);
             if old_generation < quarantine_generation {
@@ -133,7 +150,8 @@ impl SegmentFactory {
             }
         }
         while segments.len() < INITIAL_SEGMENT_COUNT {
-            segments.push(self.allocate_segment(first_generation + segments.len() as u64)?);
+            let generation = first_generation + segments.len() as u64;
+            segments.push(self.allocate_segment(generation, Some(Throttle::new()))?);
         }
         Ok(segments)
     }
@@ -150,7 +168,7 @@ pub(crate) struct PrepareTask {
 impl PrepareTask {
     pub fn run(self) -> Result<Vec<Segment>> {
         if self.obsolete_segments.is_empty() {
-            return match self.factory.allocate_segment(self.first_generation) {
+            return match self.factory.allocate_segment(self.first_generation, None) {
                 Err(error) if error.is_disk_full() => Ok(Vec::new()),
                 result => Ok(vec![result?]),
             };

@@ -247,3 +247,16 @@ fn rejects_an_append_that_leaves_a_gap() {
 
     node.journal.append(GROUP, None, &create_entries([3], 1));
 }
+
+#[test]
+fn reopens_without_allocating_a_segment() {
+    let (disk, segment_size) = (create_disk(), StoreOptions::for_simulation().segment_size);
+    drop(open(&disk).unwrap());
+    disk.set_capacity(Some(disk.get_used_bytes() + segment_size / 2));
+
+    let store = open(&disk).unwrap();
+
+    assert!(!store.get_group(GROUP).is_damaged);
+    let segments = disk.list_files().into_iter().filter(|(_, length)| *length == segment_size);
+    assert_eq!(Vec::from_iter(segments.map(|(path, _)| path)), find_files(&disk, "segment-"));
+}
