@@ -240,7 +240,10 @@ impl Connection {
             queue.release_chunks(now - link.delay, |bytes| stream.send(bytes, is_full, now));
             queue.take_output(&self.port, now);
             match queue.get_oldest_time() {
-                Some(time) if !*is_full => return WriteResult::DelayedUntil(time + link.delay),
+                Some(time) if !*is_full => {
+                    let timeout = stream.get_timeout().unwrap_or(Time::MAX);
+                    return WriteResult::DelayedUntil(timeout.min(time + link.delay));
+                }
                 Some(_) => {}
                 None => self.delay_queue = None,
             }

@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub(super) use socket::{DualPath, PeerSocket};
 
 const MAGIC: [u8; 8] = *b"LOTUSDP1";
-/// The receiver has got a probe, which is a datagram without a payload.
+/// The receiver has received a probe, which is a datagram without a payload.
 const PROBE_RECEIVED: u8 = 1;
 /// The receiver holds datagrams that follow a gap.
 const GAP_DETECTED: u8 = 2;

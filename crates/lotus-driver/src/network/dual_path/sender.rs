@@ -108,9 +108,10 @@ impl Sender {
         Ok(())
     }
 
-    /// Can make the timeout earlier.
+    /// Can make the timeout earlier. Ignores an `offset` beyond the stream, which would otherwise
+    /// discard the only copy of a lost datagram.
     pub fn handle_acknowledgement(&mut self, Acknowledgement { offset, flags }: Acknowledgement) {
-        let unacknowledged_length = self.end_offset.saturating_sub(offset.get());
+        let Some(unacknowledged_length) = self.end_offset.checked_sub(offset.get()) else { return };
         if unacknowledged_length < self.pending_bytes.len() as u64 {
             self.pending_bytes.drain(..self.pending_bytes.len() - unacknowledged_length as usize);
             while self.timeouts.pop_front_if(|&mut (end, _)| end <= offset.get()).is_some() {}

@@ -128,16 +128,19 @@ impl DualPath {
         self.receiver.handle_tcp_input(bytes, &mut self.sender, deliver)?;
         // A socket without an address has been reset, which a later read reports.
         if let Some(remote) = self.receiver.remote_preamble.take()
-            && let Some((local_address, _)) = &self.local
-            && let Ok(address) = socket.peer_addr()
+            && let Some((mut local_address, _)) = self.local
+            && let Ok(mut address) = socket.peer_addr()
             && let Ok(segment_size) = SockRef::from(socket).tcp_mss()
         {
             let header_length = size_of::<(ConnectionId, SegmentHeader)>();
             let datagram_length = MAX_DATAGRAM_LENGTH.min(segment_size as usize);
+            // This keeps the scope id of a link-local IPv6 address.
+            local_address.set_port(0);
+            address.set_port(remote.port.get());
             self.destination = Some(Destination {
                 socket: None,
-                local_address: SocketAddr::new(local_address.ip(), 0),
-                address: SocketAddr::new(address.ip(), remote.port.get()),
+                local_address,
+                address,
                 max_length: datagram_length.saturating_sub(header_length),
                 buffer: remote.id.as_bytes().to_vec(),
             });

@@ -147,6 +147,36 @@ fn repeats_a_lost_datagram_as_soon_as_the_receiver_reports_the_gap() {
 }
 
 #[test]
+fn repeats_a_lost_datagram_despite_an_acknowledgement_beyond_the_stream() {
+    let ([mut first, mut second], now) = create_busy_endpoints();
+    first.write_bytes(b"lost", now);
+    assert!(first.datagrams.pop().is_some());
+
+    first.sender.handle_acknowledgement(Acknowledgement { offset: 105.into(), flags: 0 });
+    first.flush(now + RETRANSMISSION_TIMEOUT);
+    second.receive_all(&mut first);
+
+    assert_eq!(first.written_bytes.len(), 104);
+    assert_eq!(second.received_bytes, first.written_bytes);
+}
+
+#[test]
+fn ignores_truncated_and_extended_datagrams() {
+    let ([mut first, mut second], now) = create_busy_endpoints();
+    first.write_bytes(b"payload", now);
+    let length = first.datagrams[0].len();
+    let extended = [&first.datagrams[0][..], b"extra"].concat();
+
+    for wrong_length in (0..length).chain(length + 1..=extended.len()) {
+        second.receive_datagram(&extended[..wrong_length]);
+        assert_eq!(second.received_bytes, [b'a'; 100], "length {wrong_length}");
+    }
+    second.receive_all(&mut first);
+
+    assert_eq!(second.received_bytes, first.written_bytes);
+}
+
+#[test]
 fn delays_nothing_if_no_datagram_arrives() {
     let [mut first, mut second] = [Endpoint::new(), Endpoint::new()];
     for index in 0..200 {
