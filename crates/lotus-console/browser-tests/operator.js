@@ -89,6 +89,7 @@ async function checkDelisting(page) {
   await clickButton(page, "Confirm");
   await waitForText(page, "#notice", "AAPL is delisted");
   await waitForText(page, "#quote", "Delisted");
+  await waitForText(page, "#summary", "300 instruments");
   await page.locator("#depth", { hasNotText: "187.50" }).waitFor();
   assert.equal(await page.locator("#instrument-actions button").count(), 0);
 }

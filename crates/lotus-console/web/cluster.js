@@ -41,6 +41,7 @@ function renderSummary(overview) {
   const phases = new Set(
     markets.map((market) => `Day ${market.day_number} · ${formatName(market.phase)}`),
   );
+  const instrumentCount = markets.reduce((sum, market) => sum + market.listed_instrument_count, 0);
   const allInterruptions = markets.flatMap((market) => market.interruptions);
   const interruptions = allInterruptions.filter((found) => !found.is_halted_with_all);
   const haltedCount = allInterruptions.length - interruptions.length;
@@ -49,7 +50,7 @@ function renderSummary(overview) {
   document.title = `${label} · Lotus Exchange`;
   renderChildren("summary", [
     createElement(`span.badge.dot.${tone}`, label),
-    ...[name, `${formatCount(overview.symbol_count)} instruments`, ...phases].map((text) =>
+    ...[name, `${formatCount(instrumentCount)} instruments`, ...phases].map((text) =>
       createElement("span.muted", text),
     ),
     ...(haltedCount

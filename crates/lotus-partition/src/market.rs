@@ -379,8 +379,10 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
     charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
-    let interruptions = (indexes.clone().filter(|&index| !ledger.is_delisted(index)))
-        .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]))
+    let listed = (indexes.clone().filter(|&index| !ledger.is_delisted(index)))
+        .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]));
+    let tradable = listed.clone().filter(|(_, instrument)| !instrument.symbol.is_reserved());
+    let interruptions = listed
         .filter(|(state, _)| state.phase == TradingPhase::Halted || state.auction_end.is_some())
         .map(|(state, instrument)| Interruption {
             symbol: instrument.symbol,
@@ -396,6 +398,7 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         day_number: day.get_day_number(),
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
+        listed_instrument_count: tradable.count(),
         pending_instrument_count: indexes.filter_map(|index| day.find_step(index, now)).count(),
         unhalted_instrument_count: iterate_unhalted_instruments(ledger).count(),
         cut_count: day.journal_cuts.len() as u32,

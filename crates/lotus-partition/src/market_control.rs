@@ -60,6 +60,8 @@ pub struct MarketStatus {
     pub is_ending_day: bool,
     /// Whether the market has had a phase other than closed on that day.
     pub has_day_opened: bool,
+    /// The instruments other than probes and delisted ones.
+    pub listed_instrument_count: usize,
     /// The instruments that have yet to take a step that is due, such as their uncross.
     pub pending_instrument_count: usize,
     /// The instruments that are not halted.

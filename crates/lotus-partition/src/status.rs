@@ -11,7 +11,7 @@ pub struct PartitionStatus {
     pub partition: PartitionId,
     /// What the replica does with its log.
     pub phase: PartitionPhase,
-    /// The number of listed instruments.
+    /// The number of instruments, including probes and delisted ones.
     pub instrument_count: usize,
     /// The number of the last feed message.
     pub feed_number: u64,

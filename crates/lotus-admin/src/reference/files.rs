@@ -131,8 +131,8 @@ impl ReferenceFiles {
         instruments.chain(firms).chain(logins)
     }
 
-    /// Compares these files and the settings of `config` with `directory`. The row of a delisted or
-    /// revoked record may be present or absent.
+    /// Compares these files and the settings of `config` with `directory`. The row of a probe
+    /// instrument, or of a delisted or revoked record, may be present or absent.
     pub fn list_differences(
         &self,
         config: &ClusterConfig,
@@ -153,7 +153,9 @@ impl ReferenceFiles {
         }
         for record in directory.iterate_records() {
             let key = record.get_key();
-            if self.has_file(key) && !keys.contains(&key) && directory.is_active(record) {
+            let is_probe = matches!(key, RecordKey::Instrument(symbol) if symbol.is_reserved());
+            let needs_row = self.has_file(key) && !is_probe && directory.is_active(record);
+            if needs_row && !keys.contains(&key) {
                 differences.extend(describe_missing_row(key));
             }
         }

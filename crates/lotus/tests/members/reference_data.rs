@@ -192,6 +192,17 @@ fn reports_edited_files_and_obeys_them_only_on_command() {
 }
 
 #[test]
+fn lists_instruments_without_probes_as_a_file_that_agrees_with_the_venue() {
+    let venue = Venue::start_with(&[SYMBOL, "_0".parse().unwrap()], |_| {});
+
+    let listing = venue.run_command("admin instruments", 0);
+
+    assert_eq!(listing, "symbol,tick_size,lot_size\nAAPL,0.01,1\n");
+    edit_file(&venue, "instruments.csv", |_| listing.clone());
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}
+
+#[test]
 fn revokes_a_firm_whose_connections_exceed_one_slice() {
     let venue = Venue::start();
     let rows = String::from_iter((100..3000).map(|session| format!("{session},2,\n")));

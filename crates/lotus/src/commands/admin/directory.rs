@@ -42,6 +42,9 @@ pub fn run(command: Command) -> Result<()> {
             for record in directory.iterate_records().filter(|record| directory.is_active(record)) {
                 let ReferenceRecord::Listing(listing) = record else { continue };
                 let Instrument { symbol, tick_size, lot_size } = listing.instrument;
+                if symbol.is_reserved() {
+                    continue;
+                }
                 let (symbol, tick_size) = (symbol.to_string(), tick_size.format_decimal());
                 let price = listing.reference_price.map(|price| price.format_decimal());
                 rows.push(json!({
