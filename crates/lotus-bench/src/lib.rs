@@ -30,7 +30,7 @@ pub use history::check_recording_files;
 pub use options::{BenchOptions, HeavyMemberKind, Protocol, Scenario};
 #[cfg(feature = "fuzzing")]
 pub use plan::check_script;
-pub use plan::{FeedLoad, SCRIPT_COLUMNS, find_probe_symbols};
+pub use plan::{FeedLoad, SCRIPT_COLUMNS};
 pub use report::BenchReport;
 pub use run::Benchmark;
 pub use worker::{WORKER_COMMAND, run_worker};

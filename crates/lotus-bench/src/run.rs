@@ -91,7 +91,7 @@ impl Benchmark {
     /// leaves no process that it started, and no file outside `--dir` and `--record`.
     pub fn run(self, interrupt: &Interrupt) -> Result<BenchReport> {
         let Self { options, mut plan, target } = self;
-        let is_fresh = matches!(target, Target::New(_));
+        let is_new_cluster = matches!(target, Target::New(_));
         // A path that cannot be written must not cost a whole run.
         let create_file = |path: &PathBuf| {
             File::create(path)
@@ -120,7 +120,7 @@ impl Benchmark {
         let subscriber_count = count_subscribers(&options, &plan, cluster.get_config());
         let pinned_count = subscriber_count + plan.load.generators.len();
         let cpus = should_pin(&options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
-        if is_fresh {
+        if is_new_cluster {
             cluster.start()?;
         }
         let check_cluster = || check_nodes(&cluster, &options, interrupt);
@@ -129,14 +129,14 @@ impl Benchmark {
         let (duration, symbols) = (plan.load.duration, plan.load.symbols.clone());
         let mut workers = start_workers(&options, plan, cluster.get_config(), cpus)?;
         workers.wait_until_ready(check_cluster)?;
-        if is_fresh {
+        if is_new_cluster {
             wait_for_preferred_leaders(&cluster, check_cluster)?;
         }
         eprintln!("Applying the load for {duration:.1?}");
         let mut outcome = lotus_admin::run_on_unpinned_cpus(|| {
             apply_load(&cluster, &mut workers, &options, duration, interrupt)
         })?;
-        if is_fresh {
+        if is_new_cluster {
             cluster.stop()?;
         } else {
             cluster.detach()?;
@@ -160,7 +160,7 @@ impl Benchmark {
         }
         eprintln!("Checking the history");
         let check_options = CheckOptions {
-            has_unrecorded_history: !is_fresh
+            has_unrecorded_history: !is_new_cluster
                 || options.heavy_member == Some(crate::HeavyMemberKind::MaxRequestId),
             delivery_end_time: Some(outcome.delivery_end_time),
             ..CheckOptions::default()

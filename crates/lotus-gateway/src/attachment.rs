@@ -370,13 +370,13 @@ impl Member {
             self.get_attachment(partition).require_again();
             return;
         };
-        let has_room = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
+        let has_capacity = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
         let had_gap = self.get_attachment(partition).has_gap();
         for LabeledReport { report, labels } in reports {
             charge_reductions(usize::from(is_replay));
             let attachment = self.get_attachment(partition);
             attachment.known = attachment.known.max(report.number);
-            if has_room && report.number == attachment.delivered + 1 {
+            if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
                 self.send_report(report, labels);
                 let is_rejection = matches!(report.kind, ReportKind::Rejected { .. });

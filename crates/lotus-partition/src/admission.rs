@@ -114,7 +114,7 @@ impl QueuedOrders {
     }
 
     /// Returns whether `cancel` may wait behind the queued request `target`.
-    pub fn has_room_behind(&self, target: RequestId, cancel: &Submission) -> bool {
+    pub fn has_capacity_behind(&self, target: RequestId, cancel: &Submission) -> bool {
         let RequestCommand { session, gateway_epoch, action, .. } = cancel.command;
         let count = self.waiting_cancels.get(&(session, gateway_epoch, target)).map_or(0, Vec::len);
         count < MAX_FOLLOWER_COUNT / if action.is_status_request() { 2 } else { 1 }
@@ -257,7 +257,7 @@ mod tests {
             for request_id in 2..1000 {
                 let mut follower = create_submission(1, request_id, 10);
                 follower.command.action = action;
-                if queued.has_room_behind(RequestId(1), &follower) {
+                if queued.has_capacity_behind(RequestId(1), &follower) {
                     queued.insert_cancel(follower, RequestId(1));
                 }
             }

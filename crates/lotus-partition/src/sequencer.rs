@@ -10,7 +10,7 @@ use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
 use super::symbol_cache::SymbolCache;
-use lotus_frames::{DeclineReason, Downstream, StreamId, send_downstream};
+use lotus_frames::{DeclineReason, Downstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{Command, EntryHeader};
@@ -223,7 +223,7 @@ impl Sequencer {
             Some(target) => {
                 let capacity = options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize;
                 if self.queued.get_waiting_cancel_count() < capacity
-                    && self.queued.has_room_behind(target, &cancel)
+                    && self.queued.has_capacity_behind(target, &cancel)
                 {
                     return self.queued.insert_cancel(cancel, target);
                 }
@@ -293,15 +293,13 @@ impl Sequencer {
     }
 
     fn decline(&self, submission: &Submission, reason: DeclineReason) {
-        let (gateway, nonce) = submission.origin;
         let declined = Downstream::Declined {
             session: submission.command.session,
             login_token: submission.command.login_token,
             request_id: submission.command.request_id,
             reason,
         };
-        let stream = StreamId { partition: self.partition.id, nonce };
-        send_downstream(&self.partition.peers, gateway, stream, &declined);
+        self.partition.send_unbuffered(submission.origin, &declined);
     }
 
     /// Adds a command to the batch, whatever the state of the window.

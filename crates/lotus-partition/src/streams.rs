@@ -6,9 +6,10 @@
 //! Requests may follow a fence that is only proposed. They get the epoch after the applied one. If
 //! another fence comes first, that epoch is too low: they have no effect, and the stream closes.
 
+use crate::Partition;
 use crate::history::Ring;
 use lotus_frames::{
-    Downstream, FrameBuffers, FrameHeader, StreamId, StreamPosition, append_report,
+    Downstream, FrameBuffers, FrameHeader, StreamId, StreamPosition, append_report, send_downstream,
 };
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, Ledger, RoutedReport};
@@ -49,6 +50,14 @@ pub(super) struct Streams {
     pub generation: u64,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
     pub loss_evidence: Option<String>,
+}
+
+impl Partition {
+    /// Sends `item` in its own frame, whatever the state of the stream that `gateway` names `nonce`.
+    #[inline(never)]
+    pub(super) fn send_unbuffered(&self, (gateway, nonce): (NodeId, u64), item: &Downstream) {
+        send_downstream(&self.peers, gateway, StreamId { partition: self.id, nonce }, item);
+    }
 }
 
 impl Streams {
@@ -92,7 +101,8 @@ impl Streams {
     /// one they are dropped, and that stream never opens.
     #[inline]
     pub fn admit_requests(&mut self, gateway: NodeId, nonce: u64) -> Option<u32> {
-        let stream = self.streams.get_mut(gateway.get_index()).filter(|it| it.nonce == nonce)?;
+        let stream =
+            self.streams.get_mut(gateway.get_index()).filter(|stream| stream.nonce == nonce)?;
         match &mut stream.state {
             StreamState::Open { gateway_epoch } => Some(*gateway_epoch),
             StreamState::Requested { expected_epoch: Some(epoch), has_requests, .. } => {

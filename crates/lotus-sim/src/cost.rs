@@ -3,13 +3,11 @@
 //! The inputs of every turn are a function of the [`Load`] alone, and no system call is included.
 
 use crate::network::NetworkOptions;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
-use lotus_types::{
-    Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce,
-};
+use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -125,17 +123,7 @@ fn send_requests(
 }
 
 fn configure_plan(plan: &mut Plan, load: Load) {
-    let create_node =
-        |index| NodePlan { zone: index % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
-    let create_instrument = |index| Instrument {
-        symbol: format!("S{index}").parse().expect("the symbol is valid"),
-        tick_size: Price(1),
-        lot_size: Quantity(1),
-    };
-    plan.nodes = (0..load.node_count).map(create_node).collect();
-    plan.partition_count = load.partition_count;
-    plan.probe_symbols = list_probe_symbols(load.partition_count);
-    plan.instruments = (0..INSTRUMENT_COUNT).map(create_instrument).collect();
+    plan.set_size(load.node_count, load.partition_count, INSTRUMENT_COUNT);
     (plan.member_count, plan.subscriber_count) = (load.session_count, 1);
     plan.network = NetworkOptions {
         latency: 10 * MICROSECOND,

@@ -7,7 +7,7 @@
 use crate::diagnostics::Position;
 use crate::fault::{Fault, list_two_way_links};
 use crate::network::HostIndex;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{Action, Instrument, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
@@ -20,6 +20,23 @@ const MAX_REACTION_TIME: u64 = 100 * MILLISECOND;
 /// A fault that comes and goes is told from single stalls after this many periods.
 const EVIDENCE_PERIOD_COUNT: u64 = 3;
 
+impl Simulation {
+    /// Has a random member send an immediate-or-cancel order in a random instrument.
+    pub(crate) fn send_random_order(&mut self, random: &mut Random) {
+        let symbol = random.choose(&self.plan.instruments).symbol;
+        let order = Action::New {
+            order_id: OrderId(self.now),
+            side: Side::Buy,
+            price: Some(Price(50)),
+            quantity: Quantity(10),
+            time_in_force: TimeInForce::ImmediateOrCancel,
+            options: OrderOptions::NONE,
+        };
+        let index = random.draw_index(self.plan.member_count);
+        self.access_member(index, |member, context| member.send_request(symbol, order, context));
+    }
+}
+
 impl Plan {
     /// Sets the default limits, a round trip of about 0.1 ms, and syncs of up to `max_sync_latency`.
     pub fn set_typical_timing(&mut self, max_sync_latency: u64) {
@@ -31,14 +48,12 @@ impl Plan {
 
     /// Makes each of `node_count` nodes a gateway and the leader of a partition with one instrument.
     pub fn set_uniform_nodes(&mut self, node_count: u16) {
-        let create_node =
-            |id| NodePlan { zone: id % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
-        self.nodes = (0..node_count).map(create_node).collect();
-        (self.partition_count, self.probe_symbols) = (node_count, list_probe_symbols(node_count));
+        let template = self.instruments[0];
+        self.set_size(node_count, node_count, 0);
         let create_instrument = |partition| {
             let mut symbols = (0..).filter_map(|index: u32| format!("S{index}").parse().ok());
             let symbol = symbols.find(|&symbol| self.get_partition(symbol) == partition)?;
-            Some(Instrument { symbol, ..self.instruments[0] })
+            Some(Instrument { symbol, ..template })
         };
         self.instruments = self.iterate_partitions().filter_map(create_instrument).collect();
     }
@@ -73,19 +88,7 @@ impl SteadyFlow {
     pub fn run_for(&mut self, simulation: &mut Simulation, duration: u64) -> Verdict {
         let interval = ORDER_INTERVAL / u64::from(simulation.plan.partition_count);
         for _ in 0..duration / interval {
-            let symbol = self.random.choose(&simulation.plan.instruments).symbol;
-            let order = Action::New {
-                order_id: OrderId(simulation.now),
-                side: Side::Buy,
-                price: Some(Price(50)),
-                quantity: Quantity(10),
-                time_in_force: TimeInForce::ImmediateOrCancel,
-                options: OrderOptions::NONE,
-            };
-            let index = self.random.draw_index(simulation.plan.member_count);
-            simulation.access_member(index, |member, context| {
-                member.send_request(symbol, order, context)
-            });
+            simulation.send_random_order(&mut self.random);
             self.sent_count += 1;
             simulation.run_for(interval)?;
         }

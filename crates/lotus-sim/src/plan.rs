@@ -102,7 +102,7 @@ impl Plan {
             control: ControlOptions { snapshot_interval: 3, ..ControlOptions::default() },
             partition_count,
             instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
-            probe_symbols: list_probe_symbols(partition_count),
+            probe_symbols: Symbol::list_probes(partition_count),
             member_count: random.draw_uniform(1..=4) as usize,
             subscriber_count: random.draw_uniform(1..=2) as usize,
             traffic: MemberOptions {
@@ -147,11 +147,26 @@ impl Plan {
         plan
     }
 
+    /// Spreads `node_count` nodes with both roles over three zones, and lists `S0`, `S1`, ...
+    pub fn set_size(&mut self, node_count: u16, partition_count: u16, instrument_count: usize) {
+        let create_node =
+            |index| NodePlan { zone: index % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
+        let create_instrument = |index| Instrument {
+            symbol: format!("S{index}").parse().expect("the symbol is valid"),
+            tick_size: Price(1),
+            lot_size: Quantity(1),
+        };
+        self.nodes = (0..node_count).map(create_node).collect();
+        self.partition_count = partition_count;
+        self.probe_symbols = Symbol::list_probes(partition_count);
+        self.instruments = (0..instrument_count).map(create_instrument).collect();
+    }
+
     /// Makes members trade rarely in many partitions and log in often, so that first requests in a
     /// partition coincide with faults and logins.
     pub fn enable_sparse_traffic(&mut self, random: &mut Random) {
         self.partition_count = random.choose(&[5, 7, 10]);
-        self.probe_symbols = list_probe_symbols(self.partition_count);
+        self.probe_symbols = Symbol::list_probes(self.partition_count);
         self.instruments = (0..30).map(create_instrument).collect();
         self.member_count = random.choose(&[4, 8]);
         self.traffic = MemberOptions {
@@ -319,14 +334,6 @@ fn generate_nodes(random: &mut Random) -> Vec<NodePlan> {
         drift_ppm: random.draw_uniform(0..=2 * max_drift_ppm) as i64 - max_drift_ppm as i64,
     };
     (0..matching_count + gateway_only_count).map(create_node).collect()
-}
-
-pub(crate) fn list_probe_symbols(partition_count: u16) -> Vec<Symbol> {
-    let find_symbol = |partition| {
-        let mut symbols = (0..).filter_map(|index: u32| format!("_{index}").parse::<Symbol>().ok());
-        symbols.find(|symbol| symbol.get_partition(partition_count).0 == partition)
-    };
-    (0..partition_count).filter_map(find_symbol).collect()
 }
 
 fn generate_store_options(random: &mut Random) -> StoreOptions {

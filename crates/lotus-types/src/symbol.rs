@@ -61,6 +61,19 @@ impl Symbol {
     pub fn is_reserved(self) -> bool {
         self.0[0] == b'_'
     }
+
+    /// Returns the first of `_0`, `_1`, ... that falls in each partition, in partition order.
+    pub fn list_probes(partition_count: u16) -> Vec<Self> {
+        let mut symbols = std::collections::BTreeMap::new();
+        let mut index = 0;
+        while symbols.len() < usize::from(partition_count) {
+            let symbol: Self =
+                format!("_{index}").parse().expect("seven digits reach every partition");
+            symbols.entry(symbol.get_partition(partition_count)).or_insert(symbol);
+            index += 1;
+        }
+        symbols.into_values().collect()
+    }
 }
 
 /// Hashes one integer. An array would also hash its length.

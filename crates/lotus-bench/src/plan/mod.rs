@@ -6,7 +6,6 @@ mod scenario;
 mod script;
 
 pub use feed_load::FeedLoad;
-pub use roster::find_probe_symbols;
 pub(crate) use scenario::get_open_second;
 pub use script::SCRIPT_COLUMNS;
 #[cfg(feature = "fuzzing")]

@@ -118,7 +118,7 @@ impl Roster {
 
     /// Lists and returns one reserved symbol per partition, in partition order.
     pub fn list_reserved_symbols(&mut self, partition_count: u16) -> Result<Vec<Symbol>> {
-        let symbols = find_probe_symbols(partition_count);
+        let symbols = Symbol::list_probes(partition_count);
         self.list_symbols(&symbols, Price(1)).context(
             "faults, --probe and --replay-loop need a reserved symbol in every partition",
         )?;
@@ -134,17 +134,4 @@ impl Roster {
             logins: self.taken_logins.into_values().collect(),
         }
     }
-}
-
-/// Returns the first of `_0`, `_1`, ... that falls in each partition, in partition order.
-pub fn find_probe_symbols(partition_count: u16) -> Vec<Symbol> {
-    let mut symbols = BTreeMap::new();
-    let mut index = 0;
-    while symbols.len() < usize::from(partition_count) {
-        let symbol: Symbol =
-            format!("_{index}").parse().expect("seven digits reach every partition");
-        symbols.entry(symbol.get_partition(partition_count)).or_insert(symbol);
-        index += 1;
-    }
-    symbols.into_values().collect()
 }

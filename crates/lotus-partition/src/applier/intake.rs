@@ -4,9 +4,7 @@ use super::Applier;
 use crate::admission::Submission;
 use crate::replays::ReplayQuery;
 use crate::sequencer::Sequencer;
-use lotus_frames::{
-    DeclineReason, Downstream, RequestEnvelope, StreamId, Upstream, send_downstream,
-};
+use lotus_frames::{DeclineReason, Downstream, RequestEnvelope, Upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{
@@ -36,7 +34,7 @@ impl Applier {
                 });
                 items = result.unwrap_or(Ok(&[]))?;
             } else {
-                self.send_at_once(gateway, nonce, &Downstream::Closed);
+                self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
                 break;
             }
         }
@@ -103,22 +101,22 @@ impl Applier {
                 self.streams.handle_request(gateway, nonce, received);
                 self.propose_fences();
             }
-            (_, None) => self.send_at_once(gateway, nonce, &Downstream::Closed),
+            (_, None) => self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed),
             (Upstream::Attach(batch), Some(_)) => self.submit_attaches(gateway, batch, admit_login),
             (Upstream::CheckClaim(claim), Some(_)) => {
                 let is_valid = self.get_state().is_some_and(|state| {
                     state.ledger.check_report_number(claim.session, claim.number).is_ok()
                 });
                 let answer = Downstream::ClaimChecked(claim, is_valid.then_some(Ok(())));
-                self.send_at_once(gateway, nonce, &answer);
+                self.partition.send_unbuffered((gateway, nonce), &answer);
                 if !is_valid {
                     let command = Command::CheckClaim(gateway, claim);
-                    self.call_sequencer(|sequencer| sequencer.append_command(&command));
+                    self.propose_command(&command);
                 }
             }
             (Upstream::Checkpoint(request), Some(_)) => {
                 let command = Command::Checkpoint(gateway, request);
-                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+                self.propose_command(&command);
             }
             (Upstream::Undelivered(session, report), Some(_)) => {
                 self.replays.keep_report(session, *report, &self.partition);
@@ -148,7 +146,7 @@ impl Applier {
             self.streams.send(gateway, &refusal);
             false
         });
-        self.call_sequencer(|sequencer| sequencer.append_command(&Command::Attach(gateway, batch)));
+        self.propose_command(&Command::Attach(gateway, batch));
     }
 
     /// Decodes a request, and makes every admission decision for it.
@@ -178,7 +176,7 @@ impl Applier {
         });
         let decline_request = |reason| {
             let declined = Downstream::Declined { session, login_token, request_id, reason };
-            self.send_at_once(origin.0, origin.1, &declined)
+            self.partition.send_unbuffered(origin, &declined)
         };
         let Some(instrument) = instrument else {
             return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));
@@ -200,11 +198,5 @@ impl Applier {
         sequencer.admit_request(submission, now, |order_id| {
             self.read_book(instrument, |book| book.contains_order(session, order_id)) == Some(true)
         });
-    }
-
-    #[inline(never)]
-    fn send_at_once(&self, gateway: NodeId, nonce: u64, item: &Downstream) {
-        let stream = StreamId { partition: self.partition.id, nonce };
-        send_downstream(&self.partition.peers, gateway, stream, item);
     }
 }

@@ -144,7 +144,7 @@ impl Applier {
     ) {
         if let (Some(term), Some(state)) = (self.serving_term, self.get_state()) {
             for command in decide(term, &state.ledger) {
-                self.call_sequencer(|sequencer| sequencer.append_command(&command));
+                self.propose_command(&command);
             }
         }
     }
@@ -153,9 +153,7 @@ impl Applier {
     pub fn poison_instrument(&mut self, symbol: Symbol) -> bool {
         let instrument = self.get_state().and_then(|state| state.ledger.find_instrument(symbol));
         let command = instrument.filter(|_| self.serving_term.is_some()).map(Command::Poison);
-        command
-            .map(|command| self.call_sequencer(|sequencer| sequencer.append_command(&command)))
-            .is_some()
+        command.map(|command| self.propose_command(&command)).is_some()
     }
 
     /// Closes the stream from `node`, whose link went up or down.
@@ -181,6 +179,10 @@ impl Applier {
     #[inline]
     fn call_sequencer<R>(&self, function: impl FnOnce(&mut Sequencer) -> R) -> Option<R> {
         self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
+    }
+
+    fn propose_command(&self, command: &Command) {
+        self.call_sequencer(|sequencer| sequencer.append_command(command));
     }
 
     /// A new partition accepts no gateway until its log has the instruments and the settings.

@@ -3,7 +3,7 @@
 use crate::administration::{AdminAction, add_spare_node};
 use crate::fault::Fault;
 use crate::node::Damage;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::{NodePlan, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
@@ -11,7 +11,7 @@ use lotus_journal::Durability;
 use lotus_placement::{Change, ChangeError, Control, RecordWrite};
 use lotus_transport::handshake::VersionRange;
 use lotus_transport::{CONTROL_GROUP, GroupId};
-use lotus_types::{NodeId, PartitionId};
+use lotus_types::{NodeId, PartitionId, Symbol};
 use std::time::Duration;
 
 /// Runs `script` under load on a healthy cluster in three zones, and checks the history.
@@ -25,7 +25,7 @@ pub(super) fn run_cluster(
             |id| NodePlan { zone: id % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
         plan.nodes = (0..node_count).map(create_node).collect();
         plan.partition_count = partition_count;
-        plan.probe_symbols = list_probe_symbols(partition_count);
+        plan.probe_symbols = Symbol::list_probes(partition_count);
         plan.store.durability = Durability::Synced;
         adjust_plan(plan);
     };

@@ -4,11 +4,11 @@ use super::scenarios::{
     GATEWAY, PARTITION, ROUND_TRIP, create_order, find_violations, get_status, run_fault,
 };
 use crate::fault::Fault;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::{NodePlan, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::Simulation;
 use lotus_options::VenueOptions;
-use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side};
+use lotus_types::{Action, OrderId, Price, Quantity, ReportKind, Side, Symbol};
 
 /// Makes member 0 use FIX, with only scripted damage and no refusals caused by small windows.
 fn enable_scripted_fix(plan: &mut Plan) {
@@ -86,7 +86,7 @@ fn logs_on_while_a_partition_that_holds_its_checkpoint_is_unavailable() {
             drift_ppm: 0,
         };
         plan.nodes = (0..10).map(create_node).collect();
-        (plan.partition_count, plan.probe_symbols) = (3, list_probe_symbols(3));
+        (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
         plan.fix_garble_percent = Some(0);
     };
     let violations = find_violations(0, set_topology, |simulation, roles| {

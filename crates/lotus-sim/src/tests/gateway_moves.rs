@@ -6,12 +6,12 @@ use crate::administration::{AdminAction, add_spare_node};
 use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::market_data::MarketDataPlan;
 use crate::network::{HostIndex, Service, get_address};
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::{NodePlan, Plan};
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::Node;
-use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, TimeInForce};
+use lotus_types::Symbol;
 
 /// The first three nodes only match, so that no fault of a gateway causes an election.
 const FIRST_GATEWAY: HostIndex = 3;
@@ -29,7 +29,7 @@ fn run_gateways(
         let create_node =
             |id| NodePlan { zone: id % 3, is_matching: id < 3, is_gateway: id >= 3, drift_ppm: 0 };
         plan.nodes = (0..3 + gateway_count).map(create_node).collect();
-        (plan.partition_count, plan.probe_symbols) = (2, list_probe_symbols(2));
+        (plan.partition_count, plan.probe_symbols) = (2, Symbol::list_probes(2));
         plan.set_typical_timing(400 * MICROSECOND);
         (plan.member_count, plan.subscriber_count) = (SESSION_COUNT, 1);
         adjust_plan(plan);
@@ -53,21 +53,7 @@ fn count_misses(simulation: &mut Simulation, duration: u64) -> Result<usize, Vec
     let (mut random, request_count) = (Random::new(simulation.now), duration / REQUEST_INTERVAL);
     simulation.members.iter_mut().for_each(|member| member.latencies.clear());
     for _ in 0..request_count {
-        let symbol = random.choose(&simulation.plan.instruments).symbol;
-        let order = Action::New {
-            order_id: OrderId(simulation.now),
-            side: Side::Buy,
-            price: Some(Price(50)),
-            quantity: Quantity(10),
-            time_in_force: TimeInForce::ImmediateOrCancel,
-            options: OrderOptions::NONE,
-        };
-        simulation.access_member(
-            random.draw_index(simulation.plan.member_count),
-            |member, context| {
-                member.send_request(symbol, order, context);
-            },
-        );
+        simulation.send_random_order(&mut random);
         simulation.run_for(REQUEST_INTERVAL)?;
     }
     simulation.run_for(MAX_LATENCY)?;

@@ -11,7 +11,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_partition::MarketRequest;
 use lotus_runtime::JobQueue;
-use lotus_types::{JournalRecord, OrderId, ReportKind, Side, TradingPhase};
+use lotus_types::{JournalRecord, OrderId, ReportKind, Side, Symbol, TradingPhase};
 
 pub(super) fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
     let leader = simulation.find_leader(PARTITION).expect("the partition has a leader");
@@ -423,7 +423,7 @@ fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() 
             drift_ppm: 0,
         };
         plan.nodes = (0..10).map(create_node).collect();
-        (plan.partition_count, plan.probe_symbols) = (3, crate::plan::list_probe_symbols(3));
+        (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
         plan.fix_garble_percent = Some(0);
     };
     let violations = run_script(0, adjust_plan, |simulation, _| {

@@ -6,12 +6,12 @@ use super::scenarios::{
     list_reports, run_fault,
 };
 use crate::network::HostIndex;
-use crate::plan::{Plan, list_probe_symbols};
+use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::Node;
 use lotus_transport::GroupId;
-use lotus_types::{Instrument, NodeId, Side};
+use lotus_types::{Instrument, NodeId, Side, Symbol};
 
 const SEED_COUNT: u64 = 40;
 const ORDER_INTERVAL: u64 = 50 * MICROSECOND;
@@ -26,7 +26,7 @@ pub(super) fn set_typical_timing(plan: &mut Plan) {
 /// Adds a partition whose orders keep every disk busy, so that each write queues behind another.
 fn set_busy_disks(plan: &mut Plan) {
     set_typical_timing(plan);
-    (plan.partition_count, plan.probe_symbols) = (2, list_probe_symbols(2));
+    (plan.partition_count, plan.probe_symbols) = (2, Symbol::list_probes(2));
     let mut symbols = (0..).map(|index| format!("S{index}").parse().unwrap());
     let symbol = symbols.find(|&symbol| plan.get_partition(symbol) == PARTITION).unwrap();
     plan.instruments = vec![Instrument { symbol, ..plan.instruments[0] }];

@@ -5,7 +5,7 @@
 use super::scenarios::{ROUND_TRIP, create_kill, create_order, run_script};
 use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
-use crate::plan::{NodePlan, Plan, SECRET, list_probe_symbols};
+use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_options::VenueOptions;
@@ -14,7 +14,7 @@ use lotus_protocol::{
 };
 use lotus_types::{
     Action, CancelScope, JournalRecord, OrderId, PartitionId, ProtectionAction, ProtectionEvent,
-    Request, RequestId, SessionId, Side,
+    Request, RequestId, SessionId, Side, Symbol,
 };
 use std::time::Duration;
 
@@ -134,7 +134,7 @@ fn run_script_with_options(
         };
         plan.nodes = (0..PARTITION_COUNT + 2).map(create_node).collect();
         plan.partition_count = PARTITION_COUNT;
-        plan.probe_symbols = list_probe_symbols(PARTITION_COUNT);
+        plan.probe_symbols = Symbol::list_probes(PARTITION_COUNT);
         plan.replica.leader_return_delay = Duration::from_millis(100);
         plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);

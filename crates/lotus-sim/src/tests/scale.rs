@@ -2,12 +2,12 @@
 //! most 256, so `lotus bench` covers large session counts instead.
 
 use crate::fault::Fault;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::Plan;
 use crate::random::MILLISECOND;
 use crate::runner::run_simulation;
 use lotus_journal::Durability;
 use lotus_options::VenueOptions;
-use lotus_types::{Instrument, PartitionId, Price, Quantity};
+use lotus_types::{PartitionId, Symbol};
 
 const NODE_COUNT: u16 = 64;
 const PARTITION_COUNT: u16 = 256;
@@ -15,17 +15,7 @@ const INSTRUMENT_COUNT: usize = 40_000;
 const MEMBER_COUNT: usize = 64;
 
 fn enlarge_plan(plan: &mut Plan) {
-    let create_node =
-        |index| NodePlan { zone: index % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
-    let create_instrument = |index| Instrument {
-        symbol: format!("S{index}").parse().expect("the symbol is valid"),
-        tick_size: Price(1),
-        lot_size: Quantity(1),
-    };
-    plan.nodes = (0..NODE_COUNT).map(create_node).collect();
-    plan.partition_count = PARTITION_COUNT;
-    plan.probe_symbols = list_probe_symbols(PARTITION_COUNT);
-    plan.instruments = (0..INSTRUMENT_COUNT).map(create_instrument).collect();
+    plan.set_size(NODE_COUNT, PARTITION_COUNT, INSTRUMENT_COUNT);
     plan.member_count = MEMBER_COUNT;
     plan.store.durability = Durability::Synced;
     plan.venue = VenueOptions { ring_capacity: 256, ..VenueOptions::default() };
@@ -54,7 +44,7 @@ fn rebuilds_a_partition_of_10_000_instruments_within_the_activation_budget() {
         plan.nodes.truncate(3);
         plan.instruments.truncate(10_000);
         (plan.partition_count, plan.member_count) = (1, 2);
-        plan.probe_symbols = list_probe_symbols(1);
+        plan.probe_symbols = Symbol::list_probes(1);
     };
     let result = run_simulation(0, adjust_plan, |simulation, _| {
         simulation.wait_until_healthy()?;

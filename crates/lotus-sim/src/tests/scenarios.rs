@@ -4,7 +4,7 @@
 
 use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::network::HostIndex;
-use crate::plan::{NodePlan, Plan, list_probe_symbols};
+use crate::plan::{NodePlan, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
@@ -14,7 +14,7 @@ use lotus_options::VenueOptions;
 use lotus_replication::GroupStatus;
 use lotus_types::{
     Action, Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RejectReason,
-    ReportKind, Side, TimeInForce,
+    ReportKind, Side, Symbol, TimeInForce,
 };
 
 pub(super) const PARTITION: PartitionId = PartitionId(0);
@@ -58,7 +58,7 @@ pub(super) fn run_script(
             drift_ppm: 0,
         };
         plan.nodes = (0..4).map(create_node).collect();
-        (plan.partition_count, plan.probe_symbols) = (1, list_probe_symbols(1));
+        (plan.partition_count, plan.probe_symbols) = (1, Symbol::list_probes(1));
         plan.store.durability = Durability::Synced;
         let VenueOptions { order_deadline, cancel_deadline, .. } = VenueOptions::default();
         (plan.venue.order_deadline, plan.venue.cancel_deadline) = (order_deadline, cancel_deadline);

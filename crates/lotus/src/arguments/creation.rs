@@ -118,7 +118,7 @@ impl CreationArguments {
 
 /// `lotus bench --cluster` measures outages on these instruments.
 fn list_probe_instruments(options: &mut LocalClusterOptions) {
-    let symbols = lotus_bench::find_probe_symbols(options.get_partition_count());
+    let symbols = lotus_types::Symbol::list_probes(options.get_partition_count());
     let instruments = &mut options.reference_data.instruments;
     instruments.retain(|instrument| !symbols.contains(&instrument.symbol));
     let create_instrument =
