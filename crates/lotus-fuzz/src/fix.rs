@@ -27,7 +27,11 @@ impl Gateway {
         let now = output.now;
         match &mut self.acceptor {
             Some(acceptor) => {
-                if acceptor.handle_message(&mut self.context, message, now).is_err() {
+                let mut result = acceptor.handle_message(&mut self.context, message, now);
+                while result.is_ok() && acceptor.has_ready_message() {
+                    result = acceptor.handle_ready_message(&mut self.context);
+                }
+                if result.is_err() {
                     self.close_connection();
                 }
             }

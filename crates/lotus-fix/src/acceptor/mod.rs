@@ -39,6 +39,8 @@ pub struct AcceptorContext {
     pub output: Output,
     /// Work for the venue, in order.
     pub effects: VecDeque<Effect>,
+    /// Whether the caller's time slice has ended. [`Acceptor::poll`] then postpones resends.
+    pub should_yield: bool,
     store: MessageStore,
     next_confirmation_time: u64,
 }
@@ -104,6 +106,7 @@ impl Acceptor {
             output.now,
         );
         link.set_outbound_limit(0);
+        link.enable_incremental_drain();
         let application = Application::new(logon, checkpoint, output);
         Ok(Self { link, application, is_logged_on: false, is_storing: false })
     }
@@ -118,7 +121,13 @@ impl Acceptor {
         self.is_logged_on
     }
 
-    /// Returns whether [`handle_message`](Self::handle_message) may be called.
+    /// Returns whether a message that waited for a gap is next. It must be passed on with
+    /// [`handle_ready_message`](Self::handle_ready_message) before any other is read.
+    pub fn has_ready_message(&self) -> bool {
+        self.link.has_ready_message()
+    }
+
+    /// Returns whether another message may be handled.
     pub fn can_read(&self) -> bool {
         let in_doubt = &self.application.in_doubt;
         self.is_logged_on && !in_doubt.is_full() && in_doubt.resume_time.is_none()
@@ -160,7 +169,7 @@ impl Acceptor {
         });
         if let Some(expected) = logon.next_expected.filter(|first| (1..number).contains(first)) {
             self.application
-                .resend_messages(&mut context.create_sender(&mut self.link), expected..number + 1);
+                .queue_resend(&mut context.create_sender(&mut self.link), expected..number + 1);
         }
         Ok(())
     }
@@ -178,6 +187,17 @@ impl Acceptor {
         self.application.failure.clone().map_or(Ok(()), Err)
     }
 
+    /// Handles the next message that waited for a gap.
+    pub fn handle_ready_message(
+        &mut self,
+        context: &mut AcceptorContext,
+    ) -> Result<(), Disconnect> {
+        let AcceptorContext { output, effects, store, .. } = context;
+        let handler = &mut Receiver { application: &mut self.application, effects, store };
+        self.link.drain_queue(output, handler);
+        self.application.failure.clone().map_or(Ok(()), Err)
+    }
+
     /// Does what is due, and returns when to call it again. Call it also after any other input, once
     /// the effects are executed. `oldest_number` is the lowest `message_number` without an outcome.
     pub fn poll(
@@ -191,12 +211,23 @@ impl Acceptor {
         if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
             self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
         }
-        let resend_time = self.application.poll_resends(&mut context.create_sender(&mut self.link));
+        let resend_time = if self.application.resend_queue.is_empty() {
+            u64::MAX
+        } else if context.should_yield {
+            context.output.now + 1
+        } else {
+            self.application.poll_resends(&mut context.create_sender(&mut self.link))
+        };
         self.application.failure.clone().map_or(Ok(()), Err)?;
         let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
         let Application { logout_deadline, confirmation, in_doubt, .. } = &self.application;
         let now = context.output.now;
-        if logout_deadline.is_some_and(|time| now >= time || confirmation.is_complete()) {
+        let is_idle = || {
+            confirmation.is_complete()
+                && !self.application.resend_queue.is_answering()
+                && !self.link.has_ready_message()
+        };
+        if logout_deadline.is_some_and(|time| now >= time || is_idle()) {
             return Err(Disconnect::Requested);
         }
         let deadline = logout_deadline
@@ -218,6 +249,10 @@ impl Acceptor {
         let (now, next_inbound) = (context.output.now, link.get_next_inbound());
         // A request that has not been resent yet may have a report within `report_numbers`.
         if next_inbound <= in_doubt.numbers.end {
+            return None;
+        }
+        // A gap fill can advance `next_inbound` past a queued request that has no response yet.
+        if link.has_ready_message() {
             return None;
         }
         if !in_doubt.numbers.is_empty()
@@ -248,12 +283,14 @@ impl Acceptor {
         if !self.is_logged_on {
             return None;
         }
+        // The member recovers the rest of an unfinished resend as it does any lost message.
+        self.link.release_new_messages(output);
         if let Some(explanation) = explanation {
             self.link.send_logout(output, explanation);
         }
         let Application { mut checkpoint, confirmation, .. } = self.application;
         checkpoint.next_outbound = self.link.get_next_outbound();
-        if confirmation.is_complete() {
+        if confirmation.is_complete() && !self.link.has_ready_message() {
             checkpoint.confirmed.inbound_number = self.link.get_next_inbound();
         }
         postcard::to_stdvec(&checkpoint).ok()

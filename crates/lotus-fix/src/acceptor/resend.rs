@@ -2,10 +2,16 @@
 //!
 //! Messages keep their numbers if all the requested reports are still in memory. Otherwise one gap
 //! fill covers everything sent so far, and the responses and reports follow under new numbers.
+//!
+//! The start of an answer makes all its changes to the session's state, and copies its frames. They
+//! are then written in steps. New messages wait in the link, so the member receives numbers in order.
 
-use super::application::{Application, Delivery};
+use super::application::Application;
+use super::store::StoredMessage;
 use super::{Effect, Sender};
+use crate::link::charge_frame;
 use crate::{Disconnect, Frame, MILLISECOND, Message, Writer, split_frame, tag};
+use lotus_types::{charge_bytes, get_reduction_count};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -15,6 +21,8 @@ const TIME_PER_MESSAGE: u64 = MILLISECOND / 20;
 const BURST_TIME: u64 = 100 * MILLISECOND;
 /// Overflow ends the connection.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
+/// A step of an answer ends after this many reductions.
+const STEP_REDUCTIONS: u64 = 512;
 
 /// Paces the answers, because a request of 80 bytes can cost 400 KB. Some engines repeat their
 /// request for each message that arrives during a gap, and those copies get one answer.
@@ -23,6 +31,70 @@ pub(super) struct ResendQueue {
     requests: VecDeque<Range<u32>>,
     /// When the rate has paid for the answers so far.
     idle_time: u64,
+    answer: Option<Box<Answer>>,
+}
+
+impl ResendQueue {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && !self.is_answering()
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.answer.is_some()
+    }
+}
+
+/// The unsent part of an answer. It owns its frames, because other sessions overwrite the store.
+#[derive(Debug)]
+struct Answer {
+    frames: Vec<u8>,
+    /// The number of each message, and its range in `frames`.
+    messages: VecDeque<(u32, Range<usize>)>,
+    /// The numbers that still need a duplicate or a gap fill. `None` if `messages` have new numbers.
+    duplicate_numbers: Option<Range<u32>>,
+}
+
+impl Answer {
+    fn new(messages: &[StoredMessage], duplicate_numbers: Option<Range<u32>>) -> Self {
+        let mut frames = Vec::with_capacity(messages.iter().map(|stored| stored.frame.len()).sum());
+        let copy_frame = |stored: &StoredMessage| {
+            frames.extend_from_slice(stored.frame);
+            (stored.number, frames.len() - stored.frame.len()..frames.len())
+        };
+        let messages = messages.iter().map(copy_frame).collect();
+        charge_bytes(frames.len());
+        Self { frames, messages, duplicate_numbers }
+    }
+
+    /// Sends the next messages, and returns whether the answer is complete.
+    fn send_step(&mut self, Sender { link, output, .. }: &mut Sender) -> bool {
+        let step_end = get_reduction_count() + STEP_REDUCTIONS;
+        while get_reduction_count() < step_end {
+            let Some((number, range)) = self.messages.pop_front() else {
+                link.send_gap_fill(output, self.duplicate_numbers.take().unwrap_or_default());
+                return true;
+            };
+            let message = parse_stored_frame(&self.frames[range]);
+            charge_frame(message.get_bytes());
+            let is_resend = message.get_flag(tag::POSS_RESEND) == Ok(true)
+                || message.get_field(tag::MSG_SEQ_NUM) != Ok(number);
+            let write_body = |writer: &mut Writer| {
+                writer.put_optional(tag::POSS_RESEND, is_resend.then_some(true));
+                copy_body(&message, writer);
+            };
+            let header = (message.get_type(), number);
+            if let Some(numbers) = &mut self.duplicate_numbers {
+                link.send_gap_fill(output, numbers.start..number);
+                let original_time =
+                    message.get_field(tag::SENDING_TIME).unwrap_or(output.wall_time);
+                link.resend_message(output, header, original_time, write_body);
+                numbers.start = number + 1;
+            } else {
+                link.send_numbered_message(output, header, write_body);
+            }
+        }
+        false
+    }
 }
 
 impl Application {
@@ -40,22 +112,33 @@ impl Application {
         self.poll_resends(sender);
     }
 
-    /// Answers the oldest queued request if that is due, and returns when the next one is.
+    /// Sends one step of the current answer, or of the next one if that is due. Returns when to call
+    /// it again.
     pub fn poll_resends(&mut self, sender: &mut Sender) -> u64 {
         let (now, queue) = (sender.output.now, &mut self.resend_queue);
-        if queue.idle_time <= now + BURST_TIME
+        if !queue.is_answering()
+            && queue.idle_time <= now + BURST_TIME
             && let Some(numbers) = queue.requests.pop_front()
         {
             queue.idle_time = queue.idle_time.max(now);
-            self.resend_messages(sender, numbers);
+            self.start_answer(sender, numbers);
         }
-        match self.resend_queue.requests.is_empty() {
+        let queue = &mut self.resend_queue;
+        if let Some(answer) = &mut queue.answer {
+            if !answer.send_step(sender) {
+                sender.link.defer_new_messages();
+                return now + 1;
+            }
+            queue.answer = None;
+            sender.link.release_new_messages(sender.output);
+        }
+        match queue.requests.is_empty() {
             true => u64::MAX,
-            false => self.resend_queue.idle_time.saturating_sub(BURST_TIME).max(now + 1),
+            false => queue.idle_time.saturating_sub(BURST_TIME).max(now + 1),
         }
     }
 
-    pub fn resend_messages(&mut self, sender: &mut Sender, numbers: Range<u32>) {
+    fn start_answer(&mut self, sender: &mut Sender, numbers: Range<u32>) {
         if numbers.is_empty() || self.failure.is_some() {
             return;
         }
@@ -82,43 +165,29 @@ impl Application {
             // Later gap fills cover the whole rewound range, including its part before `numbers`.
             let first_unconfirmed = self.checkpoint.confirmed.outbound_number.max(start);
             // The copies replace the originals, so that another rewind repeats each response once.
-            let (messages, _) = store
+            let (mut messages, _) = store
                 .find_messages(&mut self.stored_responses, first_number.min(first_unconfirmed));
             // A gap fill that ended earlier would release the reports that the member has queued
             // after it, ahead of the missing ones.
             link.send_gap_fill(output, numbers.start..next_outbound);
-            let frames = Vec::from_iter(messages.iter().rev().map(|stored| stored.frame.to_vec()));
-            return frames.iter().for_each(|frame| self.repeat_response(sender, frame));
+            messages.reverse();
+            let mut answer = Answer::new(&messages, None);
+            charge_bytes(answer.frames.len());
+            answer.messages.retain_mut(|(number, range)| {
+                let Some(new_number) = link.allocate_number() else { return false };
+                *number = new_number;
+                let copy =
+                    StoredMessage { number: new_number, frame: &answer.frames[range.clone()] };
+                store.insert(&mut self.stored_responses, copy);
+                true
+            });
+            return self.resend_queue.answer = Some(Box::new(answer));
         }
         messages.extend(reports);
+        messages.retain(|stored| stored.number < numbers.end);
         messages.sort_by_key(|stored| stored.number);
-        let mut next_number = numbers.start;
-        for stored in messages.iter().take_while(|stored| stored.number < numbers.end) {
-            let message = parse_stored_frame(stored.frame);
-            link.send_gap_fill(output, next_number..stored.number);
-            let original_time = message.get_field(tag::SENDING_TIME).unwrap_or(output.wall_time);
-            link.resend_message(
-                output,
-                (message.get_type(), stored.number),
-                original_time,
-                |writer| {
-                    let is_resend = message.get_flag(tag::POSS_RESEND) == Ok(true);
-                    copy_body(
-                        &message,
-                        writer.put_optional(tag::POSS_RESEND, is_resend.then_some(true)),
-                    );
-                },
-            );
-            next_number = stored.number + 1;
-        }
-        link.send_gap_fill(output, next_number..numbers.end.max(first_number));
-    }
-
-    /// Sends a stored response again under a new number.
-    fn repeat_response(&mut self, sender: &mut Sender, frame: &[u8]) {
-        let message = parse_stored_frame(frame);
-        let header = (message.get_type(), Delivery { is_report: false, is_resend: true });
-        self.send_response(sender, header, |writer| copy_body(&message, writer));
+        let duplicate_numbers = numbers.start..numbers.end.max(first_number);
+        self.resend_queue.answer = Some(Box::new(Answer::new(&messages, Some(duplicate_numbers))));
     }
 
     /// Goes back to the latest known position before the message `first_number`, and returns its

@@ -5,7 +5,7 @@ const CAPACITY: u64 = 16 << 20;
 const BLOCK_LENGTH: u64 = 64 << 10;
 /// The position and number of the previous message, and the frame's length.
 const HEADER_LENGTH: usize = 8 + 4 + 2;
-/// These bound the time that one resend takes on the scheduler.
+/// These bound the time that the start of a resend takes on the scheduler.
 const MAX_RESEND_COUNT: usize = 1024;
 const MAX_RESEND_BYTES: usize = 512 << 10;
 
@@ -18,6 +18,7 @@ pub(super) struct StoreLink {
 }
 
 pub(super) struct StoredMessage<'a> {
+    /// Differs from the frame's `MsgSeqNum` if a rewind has repeated the message.
     pub number: u32,
     pub frame: &'a [u8],
 }
@@ -70,6 +71,7 @@ impl MessageStore {
             let record = &self.blocks[index][start..];
             let frame_length = u16::from_le_bytes(get_array(record, 12));
             let frame = &record[HEADER_LENGTH..][..frame_length.into()];
+            lotus_types::charge_reductions(1);
             byte_count += frame.len();
             messages.push(StoredMessage { number: link.number, frame });
             link.position = u64::from_le_bytes(get_array(record, 0));

@@ -1,6 +1,6 @@
 //! Passes each received number on at most once, and in order.
 
-use super::{Disconnect, Link, Output, RESEND_INTERVAL};
+use super::{Disconnect, Link, Output, RESEND_INTERVAL, charge_frame};
 use crate::message_type::{LOGON, LOGOUT, RESEND_REQUEST, SEQUENCE_RESET};
 use crate::{FieldError, FieldProblem, Frame, Message, SECOND, split_frame, tag};
 use lotus_types::Timestamp;
@@ -218,9 +218,16 @@ impl Link {
         Ok(())
     }
 
+    /// Returns whether a queued message no longer waits for an earlier one.
+    pub(crate) fn has_ready_message(&self) -> bool {
+        let first_entry = self.inbound.gap.as_ref().and_then(|gap| gap.queue.first_key_value());
+        first_entry.is_some_and(|(&number, _)| number <= self.inbound.next_number)
+    }
+
     /// Passes on the queued messages up to the next number. That includes those that a gap fill has
     /// skipped, unless `discards_skipped_messages` is set: the peer expects their responses.
-    fn drain_queue(&mut self, output: &mut Output, handler: &mut impl Handler) {
+    pub(crate) fn drain_queue(&mut self, output: &mut Output, handler: &mut impl Handler) {
+        let mut drained_count = 0;
         while let Inbound { gap: Some(gap), next_number, last_arrival_time } = &mut self.inbound {
             if gap.attempt_count > 0 {
                 (gap.request_time, gap.attempt_count) = (output.now + RESEND_INTERVAL, 1);
@@ -232,7 +239,12 @@ impl Link {
                 }
                 return;
             };
+            if drained_count == self.max_drain_count {
+                return;
+            }
+            drained_count += 1;
             let (number, (frame, arrival_time)) = entry.remove_entry();
+            charge_frame(&frame);
             gap.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
             if number < *next_number && self.discards_skipped_messages {
                 continue;

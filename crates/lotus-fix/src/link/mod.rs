@@ -19,6 +19,11 @@ const MAX_RESEND_ATTEMPT_COUNT: u32 = 10;
 /// A `Reject` omits a longer `MsgType`, which could make it too long itself.
 const MAX_ECHOED_TYPE_LENGTH: usize = 32;
 
+/// Charges for parsing a stored `frame` and for handling or rewriting it.
+pub(crate) fn charge_frame(frame: &[u8]) {
+    lotus_types::charge_reductions(4 + frame.len() / 32);
+}
+
 /// The name of one side of a session.
 pub type CompId = ArrayString<32>;
 
@@ -62,6 +67,10 @@ pub struct Link {
     remote_id: CompId,
     inbound: Inbound,
     discards_skipped_messages: bool,
+    /// The most queued messages that one call passes on.
+    max_drain_count: usize,
+    /// New messages that wait for the end of a resend.
+    deferred_bytes: Option<Vec<u8>>,
     next_outbound: u32,
     /// No message is sent with this number or a higher one.
     outbound_limit: u32,
@@ -87,6 +96,8 @@ impl Link {
             remote_id,
             inbound: Inbound::new(next_inbound),
             discards_skipped_messages: false,
+            max_drain_count: usize::MAX,
+            deferred_bytes: None,
             next_outbound,
             outbound_limit: u32::MAX,
             is_exhausted: false,
@@ -122,10 +133,47 @@ impl Link {
         self.outbound_limit = outbound_limit;
     }
 
+    /// Makes each call pass on at most one queued message. The caller continues with `drain_queue`.
+    pub(crate) fn enable_incremental_drain(&mut self) {
+        self.max_drain_count = 1;
+    }
+
+    /// Buffers the output of `send_message` until `release_new_messages`.
+    pub(crate) fn defer_new_messages(&mut self) {
+        self.deferred_bytes.get_or_insert_default();
+    }
+
+    pub(crate) fn release_new_messages(&mut self, output: &mut Output) {
+        let bytes = self.deferred_bytes.take().unwrap_or_default();
+        lotus_types::charge_bytes(bytes.len());
+        output.bytes.extend(bytes);
+    }
+
+    /// Takes the next outbound number, unless none is left.
+    pub(crate) fn allocate_number(&mut self) -> Option<u32> {
+        self.is_exhausted |= self.next_outbound >= self.outbound_limit;
+        if self.is_exhausted {
+            return None;
+        }
+        self.next_outbound += 1;
+        Some(self.next_outbound - 1)
+    }
+
+    /// Sends a message whose number is already allocated, ahead of the deferred messages.
+    pub(crate) fn send_numbered_message(
+        &mut self,
+        output: &mut Output,
+        type_and_number: (&str, u32),
+        write_fields: impl FnOnce(&mut Writer),
+    ) {
+        self.write_message(output, type_and_number, false, write_fields);
+    }
+
     fn write_message<'a>(
         &mut self,
         output: &'a mut Output,
         (message_type, number): (&str, u32),
+        is_new: bool,
         write_fields: impl FnOnce(&mut Writer),
     ) -> &'a [u8] {
         self.last_send_time = output.now;
@@ -135,7 +183,8 @@ impl Link {
         writer.put_value(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, output.wall_time);
         write_fields(writer);
         let frame = writer.finish_message();
-        output.bytes.extend_from_slice(frame);
+        let deferred_bytes = self.deferred_bytes.as_mut().filter(|_| is_new);
+        deferred_bytes.unwrap_or(&mut output.bytes).extend_from_slice(frame);
         frame
     }
 
@@ -147,12 +196,8 @@ impl Link {
         message_type: &str,
         write_fields: impl FnOnce(&mut Writer),
     ) -> Option<&'a [u8]> {
-        self.is_exhausted |= self.next_outbound >= self.outbound_limit;
-        if self.is_exhausted {
-            return None;
-        }
-        self.next_outbound += 1;
-        Some(self.write_message(output, (message_type, self.next_outbound - 1), write_fields))
+        let number = self.allocate_number()?;
+        Some(self.write_message(output, (message_type, number), true, write_fields))
     }
 
     /// Sends a message again under its type and number, as a possible duplicate.
@@ -165,7 +210,7 @@ impl Link {
     ) {
         // The receiver logs out if the original is later, as it is after a step of the clock.
         let original_time = original_time.min(output.wall_time);
-        self.write_message(output, type_and_number, |writer| {
+        self.send_numbered_message(output, type_and_number, |writer| {
             writer
                 .put_value(tag::POSS_DUP_FLAG, true)
                 .put_time(tag::ORIG_SENDING_TIME, original_time);
@@ -238,6 +283,9 @@ impl Link {
 
     /// Sends a `ResendRequest` if one is due, and returns when the next one is.
     fn request_missing_messages(&mut self, output: &mut Output) -> Result<u64, Disconnect> {
+        if self.has_ready_message() {
+            return Ok(u64::MAX);
+        }
         let first_missing = self.inbound.next_number;
         let Some(gap) = &mut self.inbound.gap else { return Ok(u64::MAX) };
         if output.now < gap.request_time {

@@ -36,6 +36,8 @@ pub struct Gateway {
     pub is_cut_off: bool,
     /// Whether reports are of commands that were logged in format 1.
     pub is_format_1: bool,
+    /// The most reductions that one call of `run` has taken.
+    pub max_reduction_count: u64,
 }
 
 impl Gateway {
@@ -75,6 +77,7 @@ impl Gateway {
         step: impl FnOnce(&mut Acceptor, &mut AcceptorContext) -> Result<(), Disconnect>,
     ) {
         let (acceptor, context) = (self.acceptor.as_mut().expect("connected"), &mut self.context);
+        let start_count = get_reduction_count();
         let mut result = step(acceptor, context);
         if let Some(checkpoint) = acceptor.take_checkpoint().filter(|_| !self.is_cut_off) {
             self.checkpoint = checkpoint;
@@ -91,6 +94,8 @@ impl Gateway {
                 self.checkpoint = checkpoint;
             }
         }
+        self.max_reduction_count =
+            self.max_reduction_count.max(get_reduction_count() - start_count);
     }
 
     pub fn send_bytes(&mut self, mut bytes: &[u8]) {
@@ -101,6 +106,9 @@ impl Gateway {
                     self.run(|acceptor, context| {
                         acceptor.handle_message(context, &message, context.output.now)
                     });
+                    while self.acceptor.as_ref().is_some_and(Acceptor::has_ready_message) {
+                        self.run(Acceptor::handle_ready_message);
+                    }
                     message.get_bytes().len()
                 }
                 frame => panic!("{frame:?}"),

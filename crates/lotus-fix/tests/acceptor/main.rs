@@ -1,5 +1,6 @@
 //! The venue's side of a FIX session, driven by literal messages in virtual time.
 
+mod bounded_work;
 mod expiry;
 mod fixture;
 mod recovery;

@@ -272,7 +272,7 @@ fn merges_redundant_resend_requests_and_keeps_trading() {
 
     assert_eq!((gateway.take_messages().len(), take_names(&mut gateway).len()), (3000, 1));
     for expected_count in [1000, 0] {
-        gateway.advance_time(100);
+        (0..100).for_each(|_| gateway.advance_time(1));
         assert_eq!(gateway.take_messages().len(), expected_count);
     }
 }

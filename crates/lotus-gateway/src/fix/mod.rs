@@ -54,6 +54,10 @@ impl FixState {
         }
     }
 
+    fn has_ready_message(&self) -> bool {
+        matches!(self, Self::Open(open) if open.1.has_ready_message())
+    }
+
     /// Executes the acceptor's effects and passes it the member's events, until neither has any.
     fn exchange_events(
         &mut self,
@@ -220,6 +224,9 @@ impl Session {
             for _ in 0..MESSAGES_PER_ACTIVATION {
                 result = match split_frame(&bytes[offset..]) {
                     _ if !self.fix.as_ref().is_some_and(FixState::can_read) => Ok(false),
+                    _ if self.fix.as_ref().is_some_and(FixState::has_ready_message) => {
+                        self.handle_ready_message().map(|()| true)
+                    }
                     Frame::Incomplete => Ok(false),
                     Frame::Garbled(_) if self.member.is_none() => {
                         Err(Logout::for_unexpected_message("Logon"))
@@ -247,6 +254,17 @@ impl Session {
             offset
         });
         result
+    }
+
+    #[cold]
+    fn handle_ready_message(&mut self) -> Result<(), Logout> {
+        let result = self.run_fix(|state, member, shared| {
+            if let FixState::Open(open) = state {
+                open.1.handle_ready_message(shared).map_err(convert_disconnect)?;
+            }
+            state.exchange_events(member, shared)
+        });
+        result.unwrap_or(Ok(()))
     }
 
     fn handle_fix_message(
@@ -284,6 +302,7 @@ impl Session {
             context.set_timer(pending.register.poll(&self.gateway));
         }
         let result = self.run_fix(|state, member, shared| {
+            shared.should_yield = member.gateway.system.should_yield();
             let could_read = state.can_read();
             context.set_timer(state.poll(member, shared)?);
             if !could_read && state.can_read() {
