@@ -60,7 +60,7 @@ impl SocketState {
 
 #[inline]
 fn get_length(slot: &BufferSlot) -> usize {
-    slot.borrow().as_ref().map_or(0, |buffer| buffer.get_queued().len())
+    slot.borrow().as_ref().map_or(0, |buffer| buffer.get_length())
 }
 
 /// Passes the queued bytes of `slot` to `reader` and removes as many as it returns.
@@ -180,7 +180,8 @@ impl Socket {
             state.network.push_dirty_socket(self.get_port());
         }
         let mut output = state.output.borrow_mut();
-        let bytes = &mut output.get_or_insert_with(|| state.network.0.buffers.acquire()).bytes;
+        let bytes =
+            output.get_or_insert_with(|| state.network.0.buffers.acquire()).prepare_append();
         let mut append = PendingAppend { committed_length: bytes.len(), bytes };
         writer(append.bytes);
         append.committed_length = append.bytes.len();
@@ -343,10 +344,21 @@ impl SocketPort {
     }
 
     /// Passes the unsent output, possibly none, to `sender`, which returns how many bytes it sent.
-    /// Returns that count. The driver must remember a socket whose output it left unsent.
+    /// A long output takes one call per segment, until one is not sent completely. Returns the total.
+    /// The driver must remember a socket whose output it left unsent.
     #[inline]
-    pub fn drain_output(&self, sender: impl FnOnce(&[u8]) -> usize) -> usize {
-        let count = consume_with(&self.0.network, &self.0.output, sender);
+    pub fn drain_output(&self, mut sender: impl FnMut(&[u8]) -> usize) -> usize {
+        let (mut count, mut is_segment_sent) = (0, false);
+        loop {
+            count += consume_with(&self.0.network, &self.0.output, |bytes| {
+                let sent_count = sender(bytes);
+                is_segment_sent = sent_count == bytes.len();
+                sent_count
+            });
+            if !is_segment_sent || self.get_output_length() == 0 {
+                break;
+            }
+        }
         if self.get_output_length() == 0 && self.0.is_awaiting_drain.take() {
             self.0.wake();
         }

@@ -126,6 +126,23 @@ fn writes_fail_above_the_output_limit_until_the_output_drains() {
 }
 
 #[test]
+fn one_drain_sends_every_segment_of_a_long_output() {
+    let fixture = Fixture::new();
+    let (socket, port) = create_port(&fixture);
+    let (expected, mut actual) = (b"abcdefg".repeat(140_000), Vec::new());
+    expected.chunks(1000).for_each(|bytes| write_bytes(&socket, bytes).unwrap());
+
+    let sent_count = port.drain_output(|bytes| {
+        assert!(bytes.len() <= 256 << 10, "a segment has {} bytes", bytes.len());
+        actual.extend_from_slice(bytes);
+        bytes.len()
+    });
+
+    assert_eq!((sent_count, port.get_output_length()), (expected.len(), 0));
+    assert!(actual == expected, "the sent bytes differ from the written bytes");
+}
+
+#[test]
 fn panicking_writer_leaves_no_partial_frame() {
     let (mut harness, _listener, client, server) = connect_nodes();
     write_bytes(&client, b"first").unwrap();
