@@ -36,6 +36,10 @@ pub(super) struct Adapter {
 }
 
 impl Adapter {
+    pub fn into_labels(self) -> impl ExactSizeIterator {
+        self.labels.into_values()
+    }
+
     pub fn get_label(&self, request_id: RequestId) -> Option<&RequestLabel> {
         self.labels.get(&request_id).map(|(_, label)| &**label)
     }

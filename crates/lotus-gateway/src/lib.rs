@@ -16,6 +16,8 @@ mod adapter;
 mod attacher;
 mod attachment;
 mod claims;
+mod directory;
+mod drop_queue;
 mod fix;
 mod forwarder;
 mod inspection;
@@ -80,7 +82,7 @@ pub struct Gateway {
     /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
-    directory: RefCell<FxHashMap<SessionId, Address<Session>>>,
+    directory: RefCell<directory::Directory<Address<Session>>>,
     active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
@@ -89,6 +91,8 @@ pub struct Gateway {
     pub announcements: Rc<Announcements>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
+    /// The watchdog empties it.
+    drop_queue: RefCell<drop_queue::DropQueue>,
     listing: RefCell<moves::GatewayListing>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
     /// The connections whose login is being checked, by token. They are not in `directory`.
@@ -131,6 +135,7 @@ impl Gateway {
             login_throttle: Default::default(),
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
+            drop_queue: RefCell::default(),
             listing: moves::GatewayListing::new(address_book).into(),
             fix_context: RefCell::default(),
             pending_logons: RefCell::default(),

@@ -245,5 +245,15 @@ impl Drop for Member {
         if let Some(serial) = self.serial {
             let _ = self.gateway.attacher.call(|attacher, _| attacher.remove_connection(serial));
         }
+        let mut drop_queue = self.gateway.drop_queue.borrow_mut();
+        if let Some(adapter) = self.adapter.take() {
+            drop_queue.add_items(adapter.into_labels());
+        }
+        for attachment in &mut self.attachments {
+            drop_queue.add_items(std::mem::take(&mut attachment.in_flight).into_iter());
+        }
+        if !drop_queue.is_empty() {
+            self.gateway.watchdog.wake();
+        }
     }
 }

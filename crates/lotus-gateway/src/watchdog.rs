@@ -1,4 +1,5 @@
-//! Visits the sessions that have work: to check their timeouts, and when a route opens.
+//! Visits the sessions that have work: to check their timeouts, and when a route opens. It also
+//! frees the requests of ended connections.
 //!
 //! Most sessions send a request rarely, and it is answered long before any timeout. Such a request
 //! costs one entry in a queue that is in order of time, instead of a timer and an activation.
@@ -96,14 +97,21 @@ pub(super) struct Watchdog(pub Rc<Gateway>);
 impl Process for Watchdog {
     type Message = Infallible;
 
-    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
         // The sessions have exited with the previous watchdog.
         self.0.active_sessions.take();
+        if !self.0.drop_queue.borrow().is_empty() {
+            context.wake();
+        }
         Ok(())
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (gateway, now) = (&self.0, context.get_time());
+        if !gateway.drop_queue.borrow().is_empty() {
+            gateway.drop_queue.borrow_mut().drop_next_items();
+            context.set_timer(now);
+        }
         gateway.resume_sessions();
         while !gateway.system.should_yield() {
             let Some(check) = gateway.active_sessions.borrow_mut().pop_due_check(now) else {
