@@ -4,13 +4,16 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
 use lotus_journal::{Archive, Entry, ForcedRange, GroupId};
-use lotus_runtime::{Address, Time, Waker};
+use lotus_runtime::{Address, JobQueue, System, Time, Waker};
 
 use super::GroupStatus;
 use super::arena::EntryArena;
 use super::consensus::Replica;
 use super::process::ReplicaProcess;
 use lotus_types::NodeId;
+
+/// A replica that is dropped with more entries in memory frees them in a job.
+const MAX_INLINE_DROP_COUNT: u64 = 4096;
 
 /// The replica does not accept proposals now. The proposal had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +27,16 @@ pub(super) struct GroupState {
     pub archive: Archive,
     pub arena: RefCell<EntryArena>,
     pub subscribers: RefCell<Vec<Waker>>,
+    pub system: System,
+}
+
+impl Drop for GroupState {
+    fn drop(&mut self) {
+        let log = self.consensus.get_mut().take_log();
+        if log.get_last_index() - log.get_base().index > MAX_INLINE_DROP_COUNT {
+            let _ = self.system.spawn_job(JobQueue::Bulk, Waker::noop(), move || drop(log));
+        }
+    }
 }
 
 /// A handle to this node's replica of a group, valid across restarts of the replica process.

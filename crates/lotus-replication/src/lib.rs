@@ -23,6 +23,7 @@ mod options;
 mod process;
 mod raft_adapter;
 mod replicas;
+mod segmented_queue;
 pub mod simulation;
 mod status;
 mod tombstones;

@@ -5,7 +5,6 @@
 //!
 //! Invariant: `base.index <= archived_index <= hard_state.commit <= last index`.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use lotus_journal::{
@@ -14,6 +13,10 @@ use lotus_journal::{
 };
 
 use super::configuration::ConfigurationExt;
+use super::segmented_queue::SegmentedQueue;
+
+/// The default `min_retained_bytes` fit in one segment, whose last doubling copies 2 MiB.
+const SLOTS_PER_SEGMENT: usize = 1 << 15;
 
 struct Slot {
     entry: Entry,
@@ -38,7 +41,7 @@ pub(super) struct Log {
     base_configuration: Configuration,
     base_offset: u64,
     last_empty_index: u64,
-    slots: VecDeque<Slot>,
+    slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
 }
 
 impl Log {
@@ -221,7 +224,7 @@ impl Log {
         } else {
             get_slot_index(indexes.start)..get_slot_index(indexes.end)
         };
-        self.slots.range(range).map(|slot| &slot.entry)
+        range.map(|index| &self.slots.get(index).expect("indexes must be in memory").entry)
     }
 
     /// Like [`iterate_entries`](Self::iterate_entries), within `send_limit` and for sending: only an
@@ -281,7 +284,7 @@ impl Log {
     pub fn reset_entries(&mut self, ArchiveEnd { position: base, configuration }: ArchiveEnd) {
         let commit = self.hard_state.commit;
         assert!(base.index > commit, "the archive's {base:?} conflicts with commit index {commit}");
-        self.slots.clear();
+        self.slots = SegmentedQueue::default();
         self.base = base;
         self.base_configuration = configuration;
         self.archived_index = base.index;

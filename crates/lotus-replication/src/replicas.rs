@@ -206,6 +206,7 @@ impl Replicas {
             archive,
             arena: RefCell::default(),
             subscribers,
+            system: system.clone(),
         });
 
         let name = format!("replica-{}", group.0);

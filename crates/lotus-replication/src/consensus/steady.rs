@@ -17,6 +17,7 @@ use super::core::Core;
 use super::{Consensus, Output, PeerView};
 use crate::Readiness;
 use crate::compact::CompactHeader;
+use crate::log::Log;
 use crate::message::create_entry;
 
 /// A steady period ends when the log has grown by `archive_batch_bytes` divided by this.
@@ -78,6 +79,11 @@ impl Replica {
             Time::ZERO => self.consensus.get_next_deadline(),
             time => time.min(self.consensus.replication.get_deadline().unwrap_or(time)),
         }
+    }
+
+    /// Removes the log. The replica must not be used afterwards.
+    pub fn take_log(&mut self) -> Log {
+        std::mem::take(self.consensus.core.raft.get_log_mut())
     }
 
     /// Appends an entry and returns its index, unless this replica is not serving.

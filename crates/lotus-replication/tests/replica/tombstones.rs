@@ -32,6 +32,22 @@ fn remove_third_replica() -> (Fixture, usize) {
 }
 
 #[test]
+fn frees_the_long_log_of_a_stopped_replica_in_a_job() {
+    let mut fixture = Fixture::start(3);
+    let node = fixture.find_leader().unwrap();
+    (0..5000).for_each(|_| _ = fixture.get_group(node).propose(&[7]).unwrap());
+    let process = fixture.harness.get_system(node).find_process("replica-0").unwrap();
+    assert!(fixture.harness.get_supervisor(node).stop_child(&process));
+    fixture.nodes[node].replicas.stop_group(GROUP);
+    fixture.harness.advance(SECOND);
+
+    drop((process, fixture.nodes[node].groups.remove(0)));
+
+    let job = fixture.harness.pop_job(node);
+    assert_eq!(job.map(|job| job.queue), Some(lotus_runtime::JobQueue::Bulk));
+}
+
+#[test]
 fn recycles_the_shared_log_and_keeps_the_tombstone_across_a_power_loss() {
     let (mut fixture, node) = remove_third_replica();
     let (expected, used_bytes) =

@@ -179,6 +179,11 @@ impl Harness {
         self.nodes[node].runtime.as_ref().unwrap_or_else(|| panic!("node {node} is crashed"))
     }
 
+    /// Removes the oldest job of `node` that has not run yet.
+    pub fn pop_job(&mut self, node: usize) -> Option<crate::JobRequest> {
+        self.nodes[node].runtime.as_mut()?.pop_job()
+    }
+
     /// Returns the system of `node`.
     pub fn get_system(&self, node: usize) -> System {
         self.get_runtime(node).get_system().clone()
