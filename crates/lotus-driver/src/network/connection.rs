@@ -11,6 +11,9 @@ use super::faults::{DelayQueue, LinkFaults, PeerFaults};
 use super::handshakes::HandshakeRole;
 use super::stream::Stream;
 
+/// The most bytes that one iteration encrypts and sends for one client, unless it is closing.
+const MAX_CLIENT_WRITE_SIZE: usize = 256 << 10;
+
 pub(super) enum ReadResult {
     /// Nothing more can be read until an event, a `ResumeInput` or a change of the faults.
     Waiting,
@@ -212,6 +215,7 @@ impl Connection {
     /// Sends as much output as the kernel and the faults permit.
     pub fn write(&mut self, faults: &PeerFaults, get_time: impl Fn() -> Time) -> WriteResult {
         let link = self.apply_faults(faults);
+        let is_limited = !self.is_closing && !self.is_peer();
         let can_send =
             self.stream.is_some() && !self.is_connecting && self.handshake_role.is_none();
         // No remote process can observe the close of such a connection, so no fault holds it.
@@ -232,7 +236,15 @@ impl Connection {
                 }
                 self.send_limiter.record_send(now.0);
             }
-            self.port.drain_output(|bytes| stream.send(bytes, is_full, now));
+            let mut budget = if is_limited { MAX_CLIENT_WRITE_SIZE } else { usize::MAX };
+            self.port.drain_output(|bytes| {
+                let count = stream.send(&bytes[..bytes.len().min(budget)], is_full, now);
+                budget -= count;
+                count
+            });
+            if budget == 0 {
+                return WriteResult::DelayedUntil(now);
+            }
         } else {
             let queue = self.delay_queue.get_or_insert_default();
             // A TLS session may hold output whose delay has passed.

@@ -23,6 +23,17 @@ fn output_larger_than_the_kernel_buffers_arrives_intact() {
 }
 
 #[test]
+fn one_iteration_sends_only_part_of_a_large_client_output() {
+    let mut fixture = Fixture::new();
+    let (_remote, socket) = fixture.connect_client();
+    write_bytes(&socket, &create_pattern(1 << 20));
+
+    fixture.run_until(|| socket.get_output_length() < 1 << 20);
+
+    assert!(socket.get_output_length() >= 768 << 10);
+}
+
+#[test]
 fn full_input_stops_reading_and_loses_nothing_before_the_close() {
     let mut fixture = Fixture::new();
     let (mut remote, socket) = fixture.connect_client();
