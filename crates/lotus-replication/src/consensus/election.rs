@@ -38,9 +38,9 @@ pub(super) struct Election {
     silent_ticks: u32,
     /// Counts the changes of `observed`.
     change_number: u64,
-    /// The write that holds this replica's vote for itself in a hand-over.
+    /// The write that holds this replica's last vote for itself.
     vote_write: u64,
-    /// The term of that vote.
+    /// The last term that a hand-over to this replica has started.
     handover_term: u64,
     /// When to campaign; `None` while there is a leader.
     campaign_deadline: Option<Time>,
@@ -333,7 +333,7 @@ pub fn step_down(core: &mut Core) {
 
 fn campaign(core: &mut Core) {
     // A sole voter wins at once, and Raft requires a new leader's log to be durable. A
-    // candidate that awaits its disk has not sent its requests yet.
+    // candidate that awaits its disk has not counted its votes yet.
     let must_be_durable =
         core.peers.get_voters().len() == 1 || core.raft.get_role() == StateRole::Candidate;
     if must_be_durable && !core.persistence.is_state_durable(&core.raft) {

@@ -417,6 +417,49 @@ fn syncs_own_vote_during_the_election_of_a_handover() {
 }
 
 #[test]
+fn requests_votes_at_once_and_counts_them_after_its_own_is_durable() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive_append(2, &[2], 3);
+    fixture.advance_ticks(20);
+    fixture.is_disk_hung = true;
+    for is_pre_vote in [true, false] {
+        let body = RaftBody::VoteResponse { is_pre_vote, is_granted: true };
+        fixture.receive(SECOND, Message::Raft { term: 3, body });
+    }
+    assert!(fixture.has_sent(|body| {
+        matches!(body, RaftBody::VoteRequest(VoteRequest { kind: VoteKind::Election, .. }))
+    }));
+    assert_eq!(fixture.consensus.get_leader(), None);
+    fixture.resume_disk();
+    assert_eq!(fixture.consensus.get_leader(), Some(LOCAL));
+}
+
+#[test]
+fn counts_uncommitted_entries_as_final_only_as_a_standby_of_their_term_among_three() {
+    let [leader_id, own_id] = [FIRST, LOCAL].map(crate::raft_adapter::get_raft_id);
+    let three = create_configuration(&VOTERS);
+    let four = create_configuration(&[FIRST, SECOND, LOCAL, NodeId(3)]);
+    let joining = lotus_journal::Configuration { nonvoters: 1 << 3, ..three };
+    // Only the first of the two entries is committed.
+    for case @ (term, vote, configurations, expected_index) in [
+        (2, leader_id, [three, three], 2),
+        (2, own_id, [three, three], 1),
+        (3, leader_id, [three, three], 1),
+        (2, leader_id, [four, four], 1),
+        (2, leader_id, [joining, joining], 1),
+        (2, leader_id, [joining, three], 1),
+    ] {
+        let mut stored = create_disk(&[2, 2], 1);
+        stored.hard_state = HardState { term, vote, commit: 1 };
+        [stored.entries[0].configuration, stored.entries[1].configuration] = configurations;
+        let mut fixture = Fixture::start(stored);
+        forcing::update_majority_position(&mut fixture.consensus.core);
+        let actual = fixture.consensus.get_log().get_majority_position();
+        assert_eq!(actual, create_position(2, expected_index), "{case:?}");
+    }
+}
+
+#[test]
 fn votes_without_a_write_only_once_the_reservation_is_durable() {
     for is_durable in [false, true] {
         let mut fixture = Fixture::start_with_floor(create_position(1, 2));
