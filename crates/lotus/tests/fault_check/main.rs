@@ -1,4 +1,4 @@
-//! Runs the independent fault check once at a low rate, and plants changes in its recording.
+//! Runs the independent fault check at a low rate, and plants changes in its recording.
 
 mod planted_changes;
 
@@ -10,12 +10,10 @@ use lotus_fault_check::check::Rule;
 use lotus_fault_check::{Options, Summary, run_check};
 
 const MAX_GAP_MS: u64 = 60_000;
+const FAULT_ARGUMENTS: &str = "--minutes 0.1 --faults kill-all,wipe,pause";
 
 static SUMMARY: LazyLock<Summary> = LazyLock::new(|| {
-    run_at_low_rate(
-        "--minutes 0.1 --faults kill-all,wipe,pause --set force_tls=true",
-        env!("CARGO_BIN_EXE_lotus"),
-    )
+    run_at_low_rate(&format!("{FAULT_ARGUMENTS} --set force_tls=true"), env!("CARGO_BIN_EXE_lotus"))
 });
 
 fn run_at_low_rate(arguments: &str, binary: &str) -> Summary {
@@ -30,8 +28,12 @@ fn run_at_low_rate(arguments: &str, binary: &str) -> Summary {
 
 #[test]
 fn keeps_every_promise_to_independent_clients_under_faults() {
-    let summary = &*SUMMARY;
+    assert_every_rule_holds(&SUMMARY);
+    // The default settings, without TLS.
+    assert_every_rule_holds(&run_at_low_rate(FAULT_ARGUMENTS, env!("CARGO_BIN_EXE_lotus")));
+}
 
+fn assert_every_rule_holds(summary: &Summary) {
     assert!(!summary.findings.has_violations(), "{summary}");
     // Whether a FIX report is unconfirmed at a fault, and so repeated, depends on timing.
     for &(rule, ..) in Rule::ALL.iter().filter(|entry| entry.0 != Rule::FixResend) {
