@@ -155,9 +155,9 @@ impl SessionKey for InitialPosition {
 }
 
 impl Ledger {
-    /// Returns the epoch that the last applied fence of `gateway` has started.
-    pub fn get_gateway_epoch(&self, gateway: NodeId) -> u32 {
-        self.sessions.gateways.get(gateway.get_index()).map_or(0, |state| state.epoch)
+    /// Returns the counts of the applied fences and routed reports of `gateway`.
+    pub fn get_gateway_state(&self, gateway: NodeId) -> crate::GatewayState {
+        self.sessions.gateways.get(gateway.get_index()).copied().unwrap_or_default()
     }
 
     #[inline(never)]

@@ -5,6 +5,8 @@
 //!
 //! Requests may follow a fence that is only proposed. They get the epoch after the applied one. If
 //! another fence comes first, that epoch is too low: they have no effect, and the stream closes.
+//! So it is if the gateway has received more than is applied: the log may have lost entries, whose
+//! numbers the requests would use again.
 
 use crate::Partition;
 use crate::history::Ring;
@@ -25,7 +27,7 @@ enum StreamState {
     Closed,
     Requested {
         received: Option<StreamPosition>,
-        /// Once the fence is proposed, the epoch that it should start.
+        /// Once the fence is proposed, the epoch of the requests that follow it.
         expected_epoch: Option<u32>,
         has_requests: bool,
     },
@@ -90,8 +92,15 @@ impl Streams {
     /// Passes the fence of each requested stream to `propose`, once.
     pub fn propose_fences(&mut self, ledger: &Ledger, mut propose: impl FnMut(Command)) {
         for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
-            if let StreamState::Requested { expected_epoch: epoch @ None, .. } = &mut stream.state {
-                *epoch = Some(ledger.get_gateway_epoch(gateway).wrapping_add(1));
+            if let StreamState::Requested { expected_epoch: expected @ None, received, .. } =
+                &mut stream.state
+            {
+                let GatewayState { epoch, stream_number } = ledger.get_gateway_state(gateway);
+                let generation = self.generation;
+                let next =
+                    StreamPosition { generation, epoch: epoch.wrapping_add(1), stream_number };
+                let is_gateway_ahead = received.is_some_and(|received| received.is_beyond(next));
+                *expected = Some(if is_gateway_ahead { epoch } else { next.epoch });
                 propose(Command::Fence { gateway, nonce: stream.nonce });
             }
         }
@@ -135,13 +144,13 @@ impl Streams {
         reports: &Ring<RoutedReport>,
     ) {
         let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
-        let received = match stream.state {
+        let (received, has_void_requests) = match stream.state {
             // A fence from before this replica stopped serving opens nothing, because commands
             // would be dropped with no later `Closed`. It is proposed again when serving resumes.
             StreamState::Requested { received, expected_epoch: Some(epoch), has_requests }
-                if stream.nonce == nonce && (epoch == state.epoch || !has_requests) =>
+                if stream.nonce == nonce =>
             {
-                received
+                (received, has_requests && epoch != state.epoch)
             }
             // A delayed fence has ended the epoch of an open stream.
             _ => return self.close(gateway),
@@ -153,6 +162,8 @@ impl Streams {
                 "the gateway on node {gateway} has received {received:?}, but the log ends before {position:?}"
             ));
             return self.close_all();
+        } else if has_void_requests {
+            return self.close(gateway);
         }
         stream.state = StreamState::Open { gateway_epoch: epoch };
         let received = received.unwrap_or(position);

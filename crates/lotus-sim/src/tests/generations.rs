@@ -390,6 +390,60 @@ fn stops_a_partition_whose_log_ends_before_the_position_of_a_gateway() {
     }
 }
 
+/// Adds two partitions on six more nodes.
+fn add_other_partitions(plan: &mut Plan) {
+    let create_node = |id: u16| crate::plan::NodePlan {
+        zone: id % 3,
+        is_matching: id < 9,
+        is_gateway: id == 9,
+        drift_ppm: 0,
+    };
+    plan.nodes = (0..10).map(create_node).collect();
+    (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
+}
+
+/// Order 2 would get the report number of the lost order 1, and hide that loss from the member.
+#[test]
+fn applies_no_request_behind_a_fence_that_proves_a_loss() {
+    let adjust_plan = |plan: &mut Plan| {
+        // A gateway that reaches no leader would end its sessions.
+        add_other_partitions(plan);
+        let deadline = std::time::Duration::from_secs(1);
+        (plan.venue.order_deadline, plan.venue.cancel_deadline) = (deadline, deadline);
+    };
+    for seed in 0..4 {
+        let violations = run_script(seed, adjust_plan, |simulation, _| {
+            let send_order = |simulation: &mut Simulation, order_id| {
+                let symbol = simulation.plan.probe_symbols[0];
+                simulation.access_member(simulation.plan.member_count, |member, context| {
+                    member.send_request(symbol, create_order(order_id, Side::Buy, 10), context);
+                });
+                simulation.run_for(ROUND_TRIP)
+            };
+            REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
+            send_order(simulation, 1)?;
+            simulation.start_fault(&create_kill(&REPLICAS));
+            REPLICAS.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
+            simulation.run_for(ROUND_TRIP)?;
+            send_order(simulation, 2)?;
+            simulation.end_fault(&create_kill(&REPLICAS));
+            simulation.run_for(3 * SECOND)?;
+            assert!(has_proven_loss(simulation, PARTITION));
+
+            let now = simulation.now;
+            assert!(
+                REPLICAS.iter().any(|&node| simulation.nodes[node].force_recovery(PARTITION, now))
+            );
+            let events = wait_for_generation(simulation);
+
+            let is_refused = events.iter().any(|event| event.contains("InvalidReportNumber"));
+            assert!(is_refused, "seed {seed}: the member with a lost report continues: {events:?}");
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
 #[test]
 fn stops_only_the_member_if_its_own_claim_is_beyond_the_log() {
     let violations = run_script(
@@ -416,14 +470,7 @@ fn stops_only_the_member_if_its_own_claim_is_beyond_the_log() {
 #[test]
 fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() {
     let adjust_plan = |plan: &mut Plan| {
-        let create_node = |id: u16| crate::plan::NodePlan {
-            zone: id % 3,
-            is_matching: id < 9,
-            is_gateway: id == 9,
-            drift_ppm: 0,
-        };
-        plan.nodes = (0..10).map(create_node).collect();
-        (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
+        add_other_partitions(plan);
         plan.fix_garble_percent = Some(0);
     };
     let violations = run_script(0, adjust_plan, |simulation, _| {
