@@ -56,14 +56,14 @@ impl DelayQueue {
 
     /// Moves as much of the output of `port` into the queue as the window permits.
     pub fn take_output(&mut self, port: &SocketPort, now: Time) {
-        let moved_count = port.drain_output(|bytes| {
+        port.drain_output(|bytes| {
             let count = bytes.len().min(DELAY_WINDOW_SIZE - self.byte_count);
             if count > 0 {
                 self.chunks.push_back((now, bytes[..count].to_vec()));
             }
+            self.byte_count += count;
             count
         });
-        self.byte_count += moved_count;
     }
 
     /// Passes the chunks written by `cutoff` to `sender`, until it sends only part of one.
