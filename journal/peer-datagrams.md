@@ -23,7 +23,7 @@ acknowledgements, since a needless timeout costs one TCP segment. Datagrams star
 
 ## Results
 
-The switches are in `6a7983c`. Variants alternated on a host whose noise exceeds most effects. Times are in ms, and steal time is in parentheses, in percent.
+The switches are in `b8ba620`. Variants alternated on a host whose noise exceeds most effects. Times are in ms, and steal time is in parentheses, in percent.
 
 | Variant | p50 of a second with 900,000 requests | Its p99 | p50 of `steady`, `durability=written` |
 |---|---|---|---|
@@ -42,7 +42,7 @@ The rate also fell from run to run, and they always ran second. A late answer to
 
 ## The wrong guess
 
-The first 60 runs showed no gain, because no datagram was sent. A local cluster reserved a node's ports by binding the peer port for UDP, and
+The first runs showed no gain, because no datagram was sent. A local cluster reserved a node's ports by binding the peer port for UDP, and
 links fell back to TCP with a warning that I did not read. The profile had no UDP function, which is how I knew. Those runs measure the noise: identical code had
 peak medians from 1.7 to 7.1 ms.
 
