@@ -12,6 +12,7 @@ pub use connection::{
 };
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
-    AffectedLogins, FirmLimits, FirmRecord, Importer, ListingRecord, PreparedChange, RecordKey,
-    Reference, ReferenceChange, ReferenceError, ReferenceRecord, StoredRecords,
+    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord, PreparedChange,
+    RecordKey, Reference, ReferenceChange, ReferenceError, ReferenceEvent, ReferenceRecord,
+    StoredRecords,
 };

@@ -3,12 +3,13 @@
 //! The logins are divided into a fixed number of pages, each one record of the control group, so
 //! that neither the number of records nor the cost of one change grows with the number of logins.
 
+use crate::ReferenceEvent;
 use lotus_itch::soup::Password;
 use lotus_placement::Control;
 use lotus_types::{FirmId, Secret, SessionId, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The number of pages. It and the page of each session are part of the stored format.
@@ -148,6 +149,8 @@ pub struct Logins {
     table: RefCell<Arc<LoginTable>>,
     /// The page and session of each login without hashes.
     revoked_sessions: RefCell<BTreeSet<(u16, SessionId)>>,
+    /// The version of each applied event.
+    event_versions: RefCell<BTreeMap<ReferenceEvent, u64>>,
     /// The version up to which the control group's records are applied.
     pub(crate) version: Cell<u64>,
     /// Whether those include the last record of the initial import.
@@ -162,6 +165,7 @@ impl Logins {
         Self {
             table: RefCell::new(Arc::new(LoginTable { pages, revoked_firms: BTreeSet::new() })),
             revoked_sessions: RefCell::default(),
+            event_versions: RefCell::default(),
             version: Cell::new(0),
             is_imported: Cell::new(false),
             awaited_control: RefCell::new(Some(control)),
@@ -212,6 +216,20 @@ impl Logins {
         let page = self.table.borrow().pages[usize::from(page_index)].clone();
         charge_reductions(1 + page.0.len() / 4);
         page.0.iter().for_each(|(session, record)| visit(*session, record.firm));
+    }
+
+    pub(crate) fn record_event(&self, event: ReferenceEvent, version: u64) {
+        self.event_versions.borrow_mut().insert(event, version);
+    }
+
+    fn get_event_version(&self, event: ReferenceEvent) -> u64 {
+        self.event_versions.borrow().get(&event).copied().unwrap_or(0)
+    }
+
+    /// Returns the version that last replaced or revoked the secret of `session`, or 0.
+    pub(crate) fn get_secret_version(&self, session: SessionId) -> u64 {
+        let replacement = self.get_event_version(ReferenceEvent::SecretReplaced(session));
+        replacement.max(self.get_event_version(ReferenceEvent::LoginRevoked(session)))
     }
 
     pub(crate) fn list_revoked_sessions(&self, page_index: u16) -> Vec<SessionId> {

@@ -22,6 +22,7 @@ mod replicas;
 mod status;
 mod threads;
 mod trades;
+mod unconfirmed;
 mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
@@ -47,11 +48,13 @@ pub use ports::reserve_addresses;
 pub use protection::{execute_operator_action, fetch_firm_risks};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
-    ReferenceFiles, ReferenceVersions, commit_reference_changes, delist_instrument,
-    load_initial_records, prepare_settings_change, wait_for_reference_version,
+    ReferenceFiles, ReferenceVersions, commit_changes_since, commit_reference_changes,
+    delist_instrument, fetch_reference_version, load_initial_records, prepare_settings_change,
+    wait_for_reference_version,
 };
 pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
 };
 pub use threads::map_concurrently;
 pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};
+pub use unconfirmed::UnconfirmedCommand;

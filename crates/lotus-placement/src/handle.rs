@@ -169,6 +169,11 @@ impl Control {
         self.0.records.borrow().get_version()
     }
 
+    /// Returns whether the node is cut off from its peers, so that its records may be out of date.
+    pub fn is_isolated(&self) -> bool {
+        self.0.peers.is_isolated()
+    }
+
     /// Returns the nodes and the target placement.
     pub fn get_layout(&self) -> Arc<Layout> {
         self.0.layout.borrow().clone()

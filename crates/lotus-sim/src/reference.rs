@@ -4,7 +4,9 @@ use crate::heavy_member::HEAVY_SYMBOL;
 use crate::network::HostIndex;
 use crate::plan::{Plan, SECRET};
 use crate::simulation::Simulation;
-use lotus_access::{FirmRecord, LoginRecord, ReferenceChange, ReferenceRecord, SecretHashes};
+use lotus_access::{
+    ChangeRequest, FirmRecord, LoginRecord, ReferenceChange, ReferenceRecord, SecretHashes,
+};
 use lotus_node::RecordLoader;
 use lotus_options::{RulesParser, VenueRules};
 use lotus_placement::Change;
@@ -52,8 +54,12 @@ impl Simulation {
     /// Submits `change` at `node`, and returns whether that node is running and has the records.
     pub fn change_reference(&mut self, node: usize, change: ReferenceChange) -> bool {
         self.network.wake_host(node, self.now);
+        let command_id = self.now;
         let submission = self.nodes[node].access_venue(self.now, |node| {
-            let prepared = node.prepare_reference_changes(&[change])?.expect("a valid change");
+            let base_version = node.get_reference().get_version();
+            let request =
+                ChangeRequest { command_id, base_version, first_index: 0, changes: vec![change] };
+            let prepared = node.prepare_reference_changes(&request)?.expect("a valid change");
             Some(node.get_control().submit(Change::WriteRecords(prepared.writes)))
         });
         submission.flatten().is_some()

@@ -1,7 +1,8 @@
 //! Changes to the reference data, and the rules that they must keep.
 
 use super::{
-    BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
+    BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceEvent,
+    ReferenceRecord,
 };
 use crate::logins::{LoginPage, LoginRecord, SecretHashes, get_page_index};
 use lotus_ledger::encoding::append_encoded;
@@ -12,12 +13,14 @@ use std::mem::discriminant;
 
 /// A million logins give an average of 488.
 const MAX_PAGE_LOGIN_COUNT: usize = 800;
-/// The bytes of one commit. The remainder is for its header and the import's own record.
+/// The events that fit into one commit beside a full page.
+const MAX_PAGE_EVENT_COUNT: usize = 64;
+/// The bytes of one commit. The remainder is for its header and the command's receipt.
 const MAX_WRITES_LENGTH: usize = MAX_CHANGE_LENGTH - 256;
 /// The most bytes of a [`RecordWrite`] beside its key and value.
 const WRITE_OVERHEAD: usize = 16;
 
-/// One change. Repeating it has no further effect.
+/// One change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReferenceChange {
@@ -128,15 +131,51 @@ pub struct PreparedChange {
     pub records: Vec<ReferenceRecord>,
 }
 
+fn change_page(
+    page: &mut LoginPage,
+    session: SessionId,
+    apply_change: impl FnOnce(Option<ReferenceRecord>) -> Result<ReferenceRecord, ReferenceError>,
+) -> Result<ReferenceRecord, ReferenceError> {
+    let record = apply_change(
+        page.find_record(session).map(|login| ReferenceRecord::Login(session, login)),
+    )?;
+    if let ReferenceRecord::Login(_, login) = record {
+        page.insert_record(session, login);
+    }
+    if page.0.len() > MAX_PAGE_LOGIN_COUNT {
+        let cause = format!("session {session} exceeds the limit of about 1.4 million logins");
+        return Err(ReferenceError(cause));
+    }
+    Ok(record)
+}
+
 impl Reference {
-    /// Validates as many of the first `changes` as one commit holds.
-    pub fn prepare_changes(
+    /// Validates as many of the first `changes` as one commit holds. A change for which
+    /// `is_outdated` returns true must leave its record as it is.
+    pub(super) fn prepare_changes(
         &self,
         changes: impl IntoIterator<Item = ReferenceChange>,
+        is_outdated: impl Fn(&ReferenceChange) -> bool,
     ) -> Result<PreparedChange, ReferenceError> {
         let (mut changes, mut prepared) =
             (changes.into_iter().peekable(), PreparedChange::default());
         let (instrument_counts, mut length) = (self.instrument_counts.clone(), 0);
+        let apply_change = |change: ReferenceChange, current: Option<_>, writes: &mut Vec<_>| {
+            let (key, is_outdated) = (change.get_key(), is_outdated(&change));
+            let record = change.create_record(current.clone()).map_err(ReferenceError)?;
+            if is_outdated && current.as_ref() != Some(&record) {
+                let hint =
+                    if matches!(key, RecordKey::Login(_)) { " with a new secret" } else { "" };
+                return Err(ReferenceError(format!(
+                    "another command has changed {key} meanwhile; check that, and try again{hint}"
+                )));
+            }
+            self.validate_record(&record, current.as_ref(), &instrument_counts)
+                .map_err(ReferenceError)?;
+            let event = ReferenceEvent::from_records(current.as_ref(), &record);
+            writes.extend(event.map(|event| self.create_write(event.format_stored_key(), &event)));
+            Ok(record)
+        };
         // A commit has one kind of record, so a login is validated after its firm is applied.
         let kind = changes.peek().map(|change| discriminant(&change.get_key()));
         while prepared.writes.len() < BATCH_LENGTH
@@ -145,65 +184,68 @@ impl Reference {
             && let stored_key = key.format_stored_key()
             && prepared.writes.iter().all(|write| write.key != stored_key)
         {
-            let (mut records, mut value) = (Vec::new(), Vec::new());
+            let (mut records, mut writes) = (Vec::new(), Vec::new());
             if let RecordKey::Login(session) = key {
                 let index = get_page_index(session);
                 let mut page = self.logins.copy_page(index);
-                while let Some(RecordKey::Login(session)) =
-                    changes.peek().map(ReferenceChange::get_key)
+                while writes.len() < MAX_PAGE_EVENT_COUNT
+                    && let Some(RecordKey::Login(session)) =
+                        changes.peek().map(ReferenceChange::get_key)
                     && let Some(change) = changes.next_if(|_| get_page_index(session) == index)
                 {
-                    let record = self.change_page(&mut page, session, change);
-                    records.push(record.map_err(ReferenceError)?);
+                    records.push(change_page(&mut page, session, |current| {
+                        apply_change(change, current, &mut writes)
+                    })?);
                 }
-                append_encoded(&mut value, &page);
+                writes.push(self.create_write(stored_key, &page));
             } else if let Some(change) = changes.next() {
-                let record = change.create_record(self.find_record(key)).map_err(ReferenceError)?;
-                self.validate_record(&record, &instrument_counts).map_err(ReferenceError)?;
-                append_encoded(&mut value, &record);
+                let record = apply_change(change, self.find_record(key), &mut writes)?;
+                writes.push(self.create_write(stored_key, &record));
                 records.push(record);
             }
-            lotus_types::charge_reductions(8 + 2 * records.len() + value.len() / 64);
-            length += stored_key.len() + value.len() + WRITE_OVERHEAD;
+            let get_length =
+                |write: &RecordWrite| write.key.len() + write.value.len() + WRITE_OVERHEAD;
+            let added_length: usize = writes.iter().map(get_length).sum();
+            lotus_types::charge_reductions(
+                8 * writes.len() + 2 * records.len() + added_length / 64,
+            );
+            length += added_length;
             if length > MAX_WRITES_LENGTH && prepared.writes.is_empty() {
                 return Err(ReferenceError(format!("{key}: over {MAX_WRITES_LENGTH} bytes")));
             } else if length > MAX_WRITES_LENGTH {
                 break;
             }
-            prepared.writes.push(self.create_write(stored_key, value));
+            prepared.writes.extend(writes);
             prepared.records.extend(records);
         }
         Ok(prepared)
     }
 
-    pub(super) fn create_write(&self, key: String, value: Vec<u8>) -> RecordWrite {
-        let version = self.control.get_record(&key).map_or(0, |record| record.version);
-        let expected_version = Some(version.min(self.get_version()));
-        RecordWrite { key, value: value.into(), expected_version }
+    pub(super) fn get_stored_version(&self, key: &str) -> u64 {
+        self.control.get_record(key).map_or(0, |record| record.version)
     }
 
-    fn change_page(
-        &self,
-        page: &mut LoginPage,
-        session: SessionId,
-        change: ReferenceChange,
-    ) -> Result<ReferenceRecord, String> {
-        let current = page.find_record(session).map(|login| ReferenceRecord::Login(session, login));
-        let record = change.create_record(current)?;
-        self.validate_record(&record, &[])?;
-        if let ReferenceRecord::Login(_, login) = record {
-            page.insert_record(session, login);
-        }
-        if page.0.len() > MAX_PAGE_LOGIN_COUNT {
-            return Err(format!("session {session} exceeds the limit of about 1.4 million logins"));
-        }
-        Ok(record)
+    pub(super) fn create_write(&self, key: String, value: &impl Serialize) -> RecordWrite {
+        let expected_version = Some(self.get_stored_version(&key).min(self.get_version()));
+        let mut bytes = Vec::new();
+        append_encoded(&mut bytes, value);
+        RecordWrite { key, value: bytes.into(), expected_version }
+    }
+
+    /// Returns the highest reference price that a partition accepts. The initial import precedes
+    /// the settings, and must accept whatever a backup has.
+    fn get_max_price(&self) -> Result<Price, String> {
+        let Some(ReferenceRecord::Settings(text)) = self.find_record(RecordKey::Settings) else {
+            return Ok(Price::MAX);
+        };
+        Ok(self.parser.parse_rules(&text)?.market.rules.get_order_maximums().0)
     }
 
     /// Adds a new instrument to `instrument_counts`.
     fn validate_record(
         &self,
         record: &ReferenceRecord,
+        current: Option<&ReferenceRecord>,
         instrument_counts: &[std::cell::Cell<usize>],
     ) -> Result<(), String> {
         let has_record = |key| self.records.borrow().contains_key(&key);
@@ -218,7 +260,16 @@ impl Reference {
                 if let ReferenceRecord::Listing(listing) = record
                     && let Some(price) = listing.reference_price
                 {
-                    instrument.check_reference_price(price, Price::MAX)?;
+                    // A stored price above the maximum must not prevent other changes.
+                    let max_price = match current {
+                        Some(ReferenceRecord::Listing(old))
+                            if old.reference_price == Some(price) =>
+                        {
+                            Price::MAX
+                        }
+                        _ => self.get_max_price()?,
+                    };
+                    instrument.check_reference_price(price, max_price)?;
                 }
                 if !has_record(record.get_key()) {
                     let count = &instrument_counts[self.get_partition_index(symbol)];

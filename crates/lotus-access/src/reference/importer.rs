@@ -52,10 +52,11 @@ impl Importer {
         self.next_index += candidates.take_while(is_stored).count();
         let missing =
             self.records[self.next_index..].iter().take_while(|record| !is_stored(record));
-        let mut writes =
-            reference.prepare_changes(missing.cloned().map(ReferenceChange::Import))?.writes;
+        let mut writes = reference
+            .prepare_changes(missing.cloned().map(ReferenceChange::Import), |_| false)?
+            .writes;
         if !writes.is_empty() {
-            writes.push(reference.create_write(PROGRESS_KEY.to_owned(), Vec::new()));
+            writes.push(reference.create_write(PROGRESS_KEY.to_owned(), &()));
             self.submission = Some(reference.control.submit(Change::WriteRecords(writes)));
         }
         Ok(())

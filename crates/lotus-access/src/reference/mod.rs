@@ -5,14 +5,18 @@
 //! trading and replay never depend on the control group.
 
 mod change;
+mod event;
 mod importer;
 mod record;
+mod request;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
+pub use event::ReferenceEvent;
 pub use importer::Importer;
 pub use record::{
     FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,
 };
+pub use request::ChangeRequest;
 
 use crate::logins::{Logins, get_page_index};
 use lotus_options::{ProtectionOptions, RulesParser};
@@ -163,6 +167,7 @@ impl Reference {
                 revoked_sessions.extend(is_revoked.then_some(session));
             }
             StoredValue::Record(record) => records.push(record),
+            StoredValue::Event(..) => {}
         });
         (records, revoked_sessions, version)
     }
@@ -175,6 +180,7 @@ impl Reference {
         for value in batch.into_values() {
             match value {
                 StoredValue::Record(record) => self.apply_record(record, affected)?,
+                StoredValue::Event(event, version) => self.logins.record_event(event, version),
                 StoredValue::LoginPage(index, record) => {
                     affected
                         .sessions

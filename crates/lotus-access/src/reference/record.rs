@@ -1,5 +1,6 @@
 //! The records, and their encoding in the control group.
 
+use super::event::{EVENT_KEY_PREFIX, ReferenceEvent};
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
 use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
@@ -135,6 +136,8 @@ impl fmt::Display for RecordKey {
 pub(super) enum StoredValue {
     Record(ReferenceRecord),
     LoginPage(u16, Record),
+    /// An event with its version.
+    Event(ReferenceEvent, u64),
 }
 
 pub(super) fn decode_value<T: DeserializeOwned>(Record { version, value }: &Record) -> T {
@@ -154,6 +157,9 @@ impl StoredRecords {
         let records = self.records.into_iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
         records.map(|(key, record)| match key.strip_prefix(PAGE_KEY_PREFIX) {
             Some(index) => StoredValue::LoginPage(index.parse().expect("a page index"), record),
+            None if key.starts_with(EVENT_KEY_PREFIX) => {
+                StoredValue::Event(decode_value(&record), record.version)
+            }
             None => StoredValue::Record(decode_value::<ReferenceRecord>(&record).upgrade_format()),
         })
     }
@@ -166,6 +172,7 @@ impl StoredRecords {
     pub fn decode_records(self) -> impl Iterator<Item = ReferenceRecord> {
         self.into_values().flat_map(|value| match value {
             StoredValue::Record(record) => vec![record],
+            StoredValue::Event(..) => Vec::new(),
             StoredValue::LoginPage(_, record) => (decode_value::<LoginPage>(&record).0.into_iter())
                 .map(|(session, login)| ReferenceRecord::Login(session, login))
                 .collect(),

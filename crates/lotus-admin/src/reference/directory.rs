@@ -8,11 +8,15 @@ use std::collections::BTreeMap;
 
 /// The venue's settings, instruments, firms and logins.
 #[derive(Default)]
-pub struct Directory(BTreeMap<RecordKey, ReferenceRecord>);
+pub struct Directory {
+    records: BTreeMap<RecordKey, ReferenceRecord>,
+    /// The version that was fetched, or 0 if the records come from files.
+    pub version: u64,
+}
 
 impl Extend<ReferenceRecord> for Directory {
     fn extend<I: IntoIterator<Item = ReferenceRecord>>(&mut self, records: I) {
-        self.0
+        self.records
             .extend(records.into_iter().map(|record| (record.get_key(), record.upgrade_format())));
     }
 }
@@ -20,12 +24,12 @@ impl Extend<ReferenceRecord> for Directory {
 impl Directory {
     /// Iterates over the records in order of key.
     pub fn iterate_records(&self) -> impl Iterator<Item = &ReferenceRecord> {
-        self.0.values()
+        self.records.values()
     }
 
     /// Returns the record of `key`, even if it is revoked or delisted.
     pub fn find_record(&self, key: RecordKey) -> Option<&ReferenceRecord> {
-        self.0.get(&key)
+        self.records.get(&key)
     }
 
     /// Fails if `firm` does not exist.

@@ -1,21 +1,24 @@
 //! Reads and changes the settings, instruments, firms and logins of a running cluster.
 
 mod backup;
+mod commit;
 mod directory;
 mod files;
 
 pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
 pub(crate) use backup::{BackupReference, back_up_reference};
+pub use commit::{commit_changes_since, commit_reference_changes, fetch_reference_version};
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};
 
 use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_config::{ClusterConfig, SettingOverride, Settings};
 use lotus_types::{PartitionId, Symbol};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -29,6 +32,8 @@ pub struct ReferenceVersions {
     pub node_version: u64,
     /// Whether that includes the whole initial import.
     pub is_imported: bool,
+    /// Whether the node is cut off from its peers, and so refuses logins and learns no change.
+    pub is_isolated: bool,
     /// Whether some of its connections do not reflect it yet.
     pub is_updating_sessions: bool,
     /// What the partitions that it leads have committed.
@@ -59,15 +64,18 @@ pub enum ChangeResponse {
     Rejected(String),
 }
 
-/// Returns a client of a node that has the newest reference data.
-fn find_newest_node(config: &ClusterConfig) -> Result<AdminClient> {
+/// Returns the nodes that have the reference data, of which there is at least one. The newest are
+/// first, and among those the connected ones.
+fn list_reference_nodes(config: &ClusterConfig) -> Result<Vec<(ReferenceVersions, AdminClient)>> {
     let answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
         let versions: ReferenceVersions = client.get_json("/reference/versions")?;
-        Ok(versions.is_imported.then(|| (versions.node_version, client.clone())))
+        Ok((versions, client.clone().with_timeout(5 * NODE_TIMEOUT)))
     })?;
-    let newest = answers.into_values().flatten().max_by_key(|(version, _)| *version);
-    let (_, client) = newest.context("no node has the reference data yet; see `lotus status`")?;
-    Ok(client.with_timeout(5 * NODE_TIMEOUT))
+    let mut nodes =
+        Vec::from_iter(answers.into_values().filter(|(versions, _)| versions.is_imported));
+    ensure!(!nodes.is_empty(), "no node has the reference data yet; see `lotus status`");
+    nodes.sort_by_key(|(versions, _)| (Reverse(versions.node_version), versions.is_isolated));
+    Ok(nodes)
 }
 
 impl Directory {
@@ -82,17 +90,17 @@ impl Directory {
     }
 
     fn fetch_pages(config: &ClusterConfig, resource: &str) -> Result<Self> {
-        let client = find_newest_node(config)?;
+        let (_, client) = list_reference_nodes(config)?.swap_remove(0);
         Self::collect_pages(|version| client.get_json(&format!("/reference/{resource}/{version}")))
     }
 
     /// Collects the pages that `read_page` returns for each version after which one starts.
     pub fn collect_pages(mut read_page: impl FnMut(u64) -> Result<RecordPage>) -> Result<Self> {
-        let (mut directory, mut version) = (Self::default(), 0);
+        let mut directory = Self::default();
         loop {
-            let page = read_page(version)?;
+            let page = read_page(directory.version)?;
             directory.extend(page.records);
-            if std::mem::replace(&mut version, page.version) == page.version {
+            if std::mem::replace(&mut directory.version, page.version) == page.version {
                 return Ok(directory);
             }
         }
@@ -110,36 +118,8 @@ pub fn prepare_settings_change(
     Ok((directory.create_settings_change(config, &settings)?, settings))
 }
 
-/// Commits `changes` in order. Returns the last version and the record that results from each.
-pub fn commit_reference_changes(
-    config: &ClusterConfig,
-    changes: &[ReferenceChange],
-    timeout: Duration,
-) -> Result<(u64, Vec<ReferenceRecord>)> {
-    let (mut last_version, mut results, mut client) = (0, Vec::new(), None);
-    while let remaining @ [_, ..] = &changes[results.len()..] {
-        let batch = &remaining[..remaining.len().min(MAX_CHANGE_COUNT)];
-        let submit = || {
-            let node = client.take().map_or_else(|| find_newest_node(config), Ok)?;
-            node.post_json("/reference/changes", &batch).inspect(|_| client = Some(node))
-        };
-        let response = retry_until(timeout, submit);
-        match response.context("the change is not confirmed; repeating it is safe")? {
-            ChangeResponse::Committed { version, records } => {
-                last_version = version;
-                results.extend(records);
-            }
-            ChangeResponse::Rejected(reason) if results.is_empty() => bail!("{reason}"),
-            ChangeResponse::Rejected(reason) => {
-                bail!("{reason}; {} earlier changes are committed", results.len())
-            }
-        }
-    }
-    Ok((last_version, results))
-}
-
-/// Waits until `version` is in effect in every partition and on every node that answers. Returns the
-/// nodes that did not answer.
+/// Waits until `version` is in effect in every partition and on every connected node. Returns the
+/// nodes that did not answer, or that are isolated and lack `version`.
 pub fn wait_for_reference_version(
     config: &ClusterConfig,
     version: u64,
@@ -147,9 +127,10 @@ pub fn wait_for_reference_version(
 ) -> Result<Vec<u16>> {
     let mut partitions: BTreeSet<_> = (0..config.partition_count).collect();
     retry_until(timeout, || {
-        let answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
+        let mut answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
             client.get_json::<ReferenceVersions>("/reference/versions")
         })?;
+        answers.retain(|_, answer| !answer.is_isolated || answer.node_version >= version);
         for (partition, committed) in answers.values().flat_map(|answer| &answer.partition_versions)
         {
             partitions.retain(|&other| other != partition.0 || *committed < version);

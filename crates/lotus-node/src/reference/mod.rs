@@ -8,7 +8,7 @@ use crate::Node;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
 use lotus_access::{
-    AffectedLogins, Importer, PreparedChange, Reference, ReferenceChange, ReferenceError,
+    AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference, ReferenceError,
 };
 use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
@@ -120,16 +120,17 @@ impl Node {
         &self.reference
     }
 
-    /// Calls [`Reference::prepare_changes`], unless the node has yet to apply some records.
+    /// Calls [`Reference::prepare_request`], unless the node has yet to apply some records.
     pub fn prepare_reference_changes(
         &self,
-        changes: &[ReferenceChange],
+        request: &ChangeRequest,
     ) -> Option<Result<PreparedChange, ReferenceError>> {
         self.follower.wake();
         let reference = &self.reference;
         let is_current = reference.is_imported()
+            && reference.get_version() >= request.base_version
             && reference.control.list_changes(reference.get_version(), 1).is_empty();
-        is_current.then(|| reference.prepare_changes(changes.iter().cloned()))
+        is_current.then(|| reference.prepare_request(request))
     }
 
     /// Returns whether some connections do not yet reflect the applied reference data.

@@ -3,6 +3,8 @@
 use crate::orders::send_until_logout;
 use crate::protection::receive_copy;
 use crate::venue::*;
+use lotus_access::{ChangeRequest, FirmLimits, ReferenceChange, SecretHashes};
+use lotus_admin::{AdminClient, ChangeResponse};
 use lotus_client::*;
 use lotus_protocol::{ClientMessage, LogoutReason, Message, PROTOCOL_VERSION};
 use lotus_types::*;
@@ -223,4 +225,114 @@ fn revokes_a_firm_whose_connections_exceed_one_slice() {
 
     clients.into_iter().for_each(|mut client| assert_revoked(|| client.receive(TIMEOUT)));
     venue.assert_output("admin mass-cancel --all", 0, "Canceled 0 orders");
+}
+
+/// Sends one attempt of a command to `node`, and returns the reason if it is rejected.
+fn send_change(
+    venue: &Venue,
+    node: usize,
+    (command_id, base_version): (u64, u64),
+    change: ReferenceChange,
+) -> Option<String> {
+    let config = venue.cluster.get_config();
+    let client = AdminClient::for_cluster(config, config.nodes[node].admin_address);
+    let request = ChangeRequest { command_id, base_version, first_index: 0, changes: vec![change] };
+    match lotus_testing::retry_until_ok(|| client.post_json("/reference/changes", &request)) {
+        ChangeResponse::Committed { .. } => None,
+        ChangeResponse::Rejected(reason) => Some(reason),
+    }
+}
+
+fn fetch_version(venue: &Venue) -> u64 {
+    lotus_admin::fetch_reference_version(venue.cluster.get_config(), TIMEOUT).unwrap()
+}
+
+#[test]
+fn does_not_undo_a_later_change_when_a_request_is_repeated() {
+    let venue = Venue::start();
+    for (command_id, is_revoked, reversal, expected) in
+        [(1, true, "restore", "1,active"), (2, false, "revoke", "1,revoked")]
+    {
+        let command = (command_id, fetch_version(&venue));
+        let change = ReferenceChange::SetFirmRevoked(FirmId(1), is_revoked);
+        assert_eq!(send_change(&venue, 0, command, change.clone()), None);
+        assert_eq!(send_change(&venue, 1, command, change.clone()), None);
+        venue.run_command(&format!("admin {reversal}-firm 1"), 0);
+
+        send_change(&venue, 2, command, change.clone());
+        venue.assert_output("admin firms", 0, expected);
+
+        // This command's receipt replaces that of `command`.
+        let other_command = (command_id + (1 << 32), fetch_version(&venue));
+        let other_change = ReferenceChange::AddFirm(FirmId(9), "Other".into());
+        assert_eq!(send_change(&venue, 0, other_command, other_change), None);
+        assert!(send_change(&venue, 0, command, change).unwrap().contains("another command"));
+    }
+}
+
+#[test]
+fn rejects_a_change_of_a_record_that_has_changed_since_it_was_read_unless_it_revokes() {
+    let venue = Venue::start();
+    let (config, base_version) = (venue.cluster.get_config(), fetch_version(&venue));
+    let send = |command_id, change| send_change(&venue, 0, (command_id, base_version), change);
+    let set_limits = |max_order_quantity, session_rate| {
+        let risk = RiskLimits { max_order_quantity, ..Default::default() };
+        let rates = RateLimits { session_rate, ..Default::default() };
+        ReferenceChange::SetFirmLimits(FirmId(1), Some(FirmLimits { risk, rates }))
+    };
+    let hashes = Some(SecretHashes::compute(&Secret([1; 32])));
+    assert_eq!(send(1, set_limits(10, 0)), None);
+    assert_eq!(send(2, ReferenceChange::SetSecret(SessionId(2), None)), None);
+
+    for change in [set_limits(0, 500), ReferenceChange::SetSecret(SessionId(2), hashes)] {
+        let result = lotus_admin::commit_changes_since(config, base_version, &[change], TIMEOUT);
+        assert!(result.unwrap_err().to_string().contains("another command has changed"));
+    }
+    assert_eq!(send(3, ReferenceChange::SetFirmRevoked(FirmId(1), true)), None);
+    assert_eq!(send(4, ReferenceChange::SetSecret(SessionId(3), hashes)), None);
+}
+
+#[test]
+fn revokes_a_login_while_the_first_or_last_node_is_cut_off() {
+    for node in [0, 2] {
+        let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+        venue.wait_until_replicated();
+        venue.run_operator_command(&format!("fault cut:node={node}"), 0);
+
+        let output = venue.run_operator_command("admin revoke-login 1", 0);
+
+        assert!(output.contains("did not answer or are cut off"), "{output}");
+        venue.assert_output("admin logins", 0, "\n1,1,revoked\n");
+    }
+}
+
+#[test]
+fn resumes_an_unconfirmed_replacement_of_a_secret_and_accepts_no_other_existing_file() {
+    let venue = Venue::start();
+    let secret_file = format!("--secret-file {}/new.secret", venue.directory.path().display());
+    let command = format!("admin replace-secret 1 {secret_file}");
+    venue.wait_until_replicated();
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+    lotus_testing::wait_until(|| {
+        let output = venue.run_operator_command(&format!("{command} --timeout 0.1"), 1);
+        output.contains("repeating it is safe")
+    });
+    venue.cluster.start().unwrap();
+
+    venue.run_command(&command, 0);
+
+    venue.run_command(&format!("order new buy AAPL 1 99 --session 1 {secret_file}"), 0);
+    venue.assert_output(&command, 1, "new.secret exists");
+}
+
+#[test]
+fn refuses_a_reference_price_above_the_maximum_of_the_venue() {
+    let venue = Venue::start();
+    let table = "symbol,tick_size,lot_size,reference_price\nAAPL,0.01,1,\nBRK.A,1,1,700000\n";
+    edit_file(&venue, "instruments.csv", |_| table.to_owned());
+
+    let output = venue.run_operator_command("admin apply-files --confirm", 1);
+
+    assert!(output.contains("reference_price"), "{output}");
+    assert!(!venue.run_command("admin instruments", 0).contains("BRK.A"));
 }

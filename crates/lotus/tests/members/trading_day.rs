@@ -149,3 +149,23 @@ fn holds_an_open_outside_the_collar_until_the_operator_sets_a_reference_price() 
         ("order new sell AAPL 1 0.03 --session 1", 0, "1 at 0.05 as taker"),
     ]);
 }
+
+#[test]
+fn cuts_the_journal_once_when_the_command_is_repeated_after_its_timeout() {
+    let venue = Venue::start();
+    let list_cut_counts = || {
+        let statuses = lotus_admin::wait_for_market_status(venue.cluster.get_config(), TIMEOUT);
+        Vec::from_iter(statuses.unwrap().iter().map(|status| status.cut_count))
+    };
+    lotus_testing::wait_until(|| {
+        venue
+            .run_operator_command("admin cut-journal --timeout 0.000001", 1)
+            .contains("have not completed")
+    });
+    lotus_testing::wait_until(|| list_cut_counts().contains(&1));
+
+    for expected_count in [1, 2] {
+        venue.run_command("admin cut-journal", 0);
+        assert_eq!(list_cut_counts(), [expected_count; PARTITION_COUNT as usize]);
+    }
+}

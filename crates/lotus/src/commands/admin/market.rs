@@ -1,11 +1,13 @@
 //! The subcommands of `lotus admin` that show and drive the trading day.
 
 use super::Target;
+use super::reference::warn_of_unrecorded_command;
 use crate::arguments::parse_seconds;
 use crate::output::{print_result, run_with_progress};
 use anyhow::{Context, Result};
 use lotus_admin::{
-    execute_market_request, fetch_market_status, load_cluster_config, wait_for_market_status,
+    UnconfirmedCommand, execute_market_request, fetch_market_status, load_cluster_config,
+    wait_for_market_status,
 };
 use lotus_partition::{Interruption, MarketRequest, MarketStatus};
 use lotus_types::{Symbol, TradingPhase};
@@ -160,17 +162,29 @@ fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     Ok((text, statuses))
 }
 
-/// Brings every partition to one cut more than any has had.
+/// Completes a cut that is unconfirmed or that some partitions lack, and otherwise makes a new one.
+/// Retention would count a second cut in place of the part that it should keep.
 fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     let config = &target.load_config()?;
     let statuses = wait_for_market_status(config, target.timeout)?;
-    let cut_count = statuses.iter().map(|status| status.cut_count).max().unwrap_or_default();
-    let statuses = target.execute_request(MarketRequest::CutJournal { cut_count })?;
+    let highest_count = statuses.iter().map(|status| status.cut_count).max().unwrap_or_default();
+    let command = UnconfirmedCommand::new(config, "cut-journal");
+    let is_resumed = command.read_parameters::<u32>()?.is_some_and(|count| count < highest_count)
+        || statuses.iter().any(|status| status.cut_count < highest_count);
+    let cut_count = highest_count - u32::from(is_resumed);
+    warn_of_unrecorded_command(command.write_parameters(&cut_count));
+    let statuses = (target.execute_request(MarketRequest::CutJournal { cut_count }))
+        .context("the cut is not confirmed; to complete it, repeat this with the same --dir")?;
+    command.confirm_command()?;
+    let result = match is_resumed {
+        true => "The cut of an earlier, unconfirmed command is complete",
+        false => "The journal is cut",
+    };
     let effect = match config.settings.retained_days {
         Some(count) => format!("The data directories keep the last {count} closed days or parts."),
         None => "No disk space is freed until retained_days is set.".to_owned(),
     };
-    Ok((format!("The journal is cut, and the trading day continues. {effect}"), statuses))
+    Ok((format!("{result}, and the trading day continues. {effect}"), statuses))
 }
 
 fn list_missing_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {

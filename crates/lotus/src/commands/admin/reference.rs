@@ -3,12 +3,13 @@
 use super::Target;
 use super::directory::find_default_limits;
 use crate::output::print_result;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use lotus_access::{
     FirmLimits, ListingRecord, RecordKey, ReferenceChange, ReferenceRecord, SecretHashes,
 };
 use lotus_admin::{
-    Directory, ReferenceFiles, commit_reference_changes, read_json, wait_for_reference_version,
+    Directory, ReferenceFiles, UnconfirmedCommand, commit_changes_since, fetch_reference_version,
+    read_json, wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -74,7 +75,7 @@ pub enum Command {
     ReplaceSecret {
         #[command(flatten)]
         login: LoginArguments,
-        /// Where to write the new secret; the file must not exist
+        /// Where to write the new secret; the file must not exist, unless a failed run wrote it
         #[arg(long, value_name = "FILE")]
         secret_file: PathBuf,
     },
@@ -137,9 +138,13 @@ pub struct LimitArguments {
 }
 
 impl LimitArguments {
-    fn resolve_limits(&self, firm: FirmId, config: &ClusterConfig) -> Result<Option<FirmLimits>> {
-        let directory = Directory::fetch(config)?;
-        let default_limits = find_default_limits(&directory, config)?;
+    fn resolve_limits(
+        &self,
+        firm: FirmId,
+        directory: &Directory,
+        config: &ClusterConfig,
+    ) -> Result<Option<FirmLimits>> {
+        let default_limits = find_default_limits(directory, config)?;
         let current = directory.find_firm(firm)?.limits.filter(|_| !self.resets);
         let mut limits = current.unwrap_or(default_limits);
         let FirmLimits { risk, rates } = &mut limits;
@@ -155,17 +160,14 @@ impl LimitArguments {
 }
 
 pub fn run(command: Command) -> Result<()> {
-    let (mut notice, mut new_secret) = (None, None);
-    let mut prepare_hashes = |session, path: PathBuf| {
-        let (_, secret) = new_secret.insert((SessionId(session), prepare_secret(&path)?));
-        anyhow::Ok(SecretHashes::compute(secret))
-    };
+    let (mut notice, mut new_secret, mut base_version) = (None, None, None);
     let (target, change) = match command {
         Command::ListInstrument { symbol, tick_size, lot_size, reference_price, target } => {
             let instrument = Instrument { symbol, tick_size, lot_size: Quantity(lot_size) };
             let config = target.load_config()?;
             let directory = Directory::fetch(&config)?;
-            notice = describe_relisting(&directory, instrument);
+            (notice, base_version) =
+                (describe_relisting(&directory, instrument), Some(directory.version));
             if let Some(price) = reference_price {
                 let rules = directory.resolve_settings(&config.settings)?.get_trading_rules();
                 let (max_price, _) = rules.get_order_maximums();
@@ -189,18 +191,20 @@ pub fn run(command: Command) -> Result<()> {
             (target, ReferenceChange::SetFirmRevoked(FirmId(firm), false))
         }
         Command::SetLimits { firm: FirmArguments { firm, target }, limits } => {
-            let limits = limits.resolve_limits(FirmId(firm), &target.load_config()?)?;
+            let config = target.load_config()?;
+            let directory = Directory::fetch(&config)?;
+            base_version = Some(directory.version);
+            let limits = limits.resolve_limits(FirmId(firm), &directory, &config)?;
             (target, ReferenceChange::SetFirmLimits(FirmId(firm), limits))
         }
         Command::AddLogin { login: LoginArguments { session, target }, firm, secret_file } => {
-            let hashes = prepare_hashes(session, secret_file)?;
+            let secret = prepare_secret(&secret_file)?;
+            new_secret = Some((SessionId(session), secret));
+            let hashes = SecretHashes::compute(&secret);
             (target, ReferenceChange::AddLogin(SessionId(session), FirmId(firm), hashes))
         }
         Command::ReplaceSecret { login: LoginArguments { session, target }, secret_file } => {
-            // It could hold the secret that is to be replaced.
-            ensure!(!secret_file.exists(), "--secret-file {} exists", secret_file.display());
-            let hashes = prepare_hashes(session, secret_file)?;
-            (target, ReferenceChange::SetSecret(SessionId(session), Some(hashes)))
+            return replace_secret(&target, SessionId(session), &secret_file);
         }
         Command::RevokeLogin(LoginArguments { session, target }) => {
             (target, ReferenceChange::SetSecret(SessionId(session), None))
@@ -215,10 +219,10 @@ pub fn run(command: Command) -> Result<()> {
             let mut records: Vec<ReferenceRecord> = read_json(&file)?;
             records.sort_by_cached_key(|record| record.get_key().get_commit_order());
             let changes = Vec::from_iter(records.into_iter().map(ReferenceChange::Import));
-            return apply_changes(&target, &changes, None, None);
+            return apply_changes(&target, None, &changes, None, None);
         }
     };
-    apply_changes(&target, &[change], new_secret, notice)
+    apply_changes(&target, base_version, &[change], new_secret, notice)
 }
 
 /// Describes what listing `new` does to an instrument that exists.
@@ -247,14 +251,57 @@ fn describe_relisting(directory: &Directory, new: Instrument) -> Option<String> 
     })
 }
 
+/// Accepts an existing `secret_file` only from an unconfirmed run, because any other could hold the
+/// secret that is to be replaced. The repetition keeps that run's base version, so it fails if
+/// another command has changed the login since.
+fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Result<()> {
+    let config = target.load_config()?;
+    let command = UnconfirmedCommand::new(&config, &format!("replace-secret-{session}"));
+    let is_resumed = secret_file.exists();
+    let (base_version, secret) = if is_resumed {
+        match (command.read_parameters::<(u64, SecretHashes)>()?, read_secret(secret_file)) {
+            (Some((version, hashes)), Ok(secret)) if SecretHashes::compute(&secret) == hashes => {
+                (version, secret)
+            }
+            _ => bail!("--secret-file {} exists", secret_file.display()),
+        }
+    } else {
+        let (version, secret) =
+            (fetch_reference_version(&config, target.timeout)?, generate_secret());
+        warn_of_unrecorded_command(
+            command.write_parameters(&(version, SecretHashes::compute(&secret))),
+        );
+        write_secret(secret_file, &secret)?;
+        (version, secret)
+    };
+    let change = ReferenceChange::SetSecret(session, Some(SecretHashes::compute(&secret)));
+    let (version, records) =
+        commit_changes_since(&config, base_version, &[change], target.timeout)?;
+    warn_of_stale_files(ReferenceFiles::store_records(&config, &records, Some((session, secret))));
+    command.confirm_command()?;
+    let notice = "This completed an earlier, unconfirmed command; --secret-file keeps that secret.";
+    report_change(target, &config, version, is_resumed.then(|| notice.to_owned()))
+}
+
+/// A full or read-only directory must not prevent an urgent command.
+pub(super) fn warn_of_unrecorded_command(write_result: Result<()>) {
+    if let Err(error) = write_result {
+        eprintln!("warning: if this command fails, running it again will not resume it: {error:#}");
+    }
+}
+
+/// `base_version` is that of the records from which `changes` are derived, if any.
 fn apply_changes(
     target: &Target,
+    base_version: Option<u64>,
     changes: &[ReferenceChange],
     new_secret: Option<(SessionId, Secret)>,
     notice: Option<String>,
 ) -> Result<()> {
     let config = target.load_config()?;
-    let (version, records) = commit_reference_changes(&config, changes, target.timeout)?;
+    let base_version =
+        base_version.map_or_else(|| fetch_reference_version(&config, target.timeout), Ok)?;
+    let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
     warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
     report_change(target, &config, version, notice)
 }
@@ -276,7 +323,8 @@ pub(super) fn report_change(
     let nodes = wait_for_reference_version(config, version, target.timeout)?;
     if !nodes.is_empty() {
         eprintln!(
-            "warning: nodes {nodes:?} did not answer; they learn the change from their peers"
+            "warning: nodes {nodes:?} did not answer or are cut off; they learn the change from \
+             their peers"
         );
     }
     let lines = Vec::from_iter(notice.as_deref().into_iter().chain(["The change is in effect."]));

@@ -8,7 +8,8 @@ use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
 use lotus_access::{RecordKey, ReferenceChange};
 use lotus_admin::{
-    Difference, Directory, ReferenceFiles, commit_reference_changes, prepare_settings_change,
+    Difference, Directory, ReferenceFiles, commit_changes_since, commit_reference_changes,
+    prepare_settings_change,
 };
 use lotus_config::{SettingOverride, update_settings};
 use serde_json::json;
@@ -83,7 +84,8 @@ fn describe_effect(Difference { description, change }: &Difference) -> String {
 fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     let config = target.load_config()?;
     let files = ReferenceFiles::load_with_new_secrets(&config)?;
-    let differences = files.list_differences(&config, &Directory::fetch_with_logins(&config)?)?;
+    let directory = Directory::fetch_with_logins(&config)?;
+    let differences = files.list_differences(&config, &directory)?;
     let (lines, mut output) =
         (Vec::from_iter(differences.iter().map(describe_effect)), open_text_output());
     lines.iter().try_for_each(|line| writeln!(output, "{line}"))?;
@@ -106,7 +108,7 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
         let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
         logins.store_without_loss(&config)?;
     }
-    let (version, _) = commit_reference_changes(&config, &changes, target.timeout)?;
+    let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     report_change(target, &config, version, None)
 }
 

@@ -5,7 +5,7 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_access::ReferenceChange;
+use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_placement::Change;
 use std::sync::Arc;
@@ -27,14 +27,15 @@ pub(super) fn create_routes() -> Router<Api> {
 
 async fn submit_changes(
     State(api): State<Api>,
-    Json(changes): Json<Vec<ReferenceChange>>,
+    Json(mut request): Json<ChangeRequest>,
 ) -> Answer<ChangeResponse> {
-    let changes: Arc<[_]> = changes.into_iter().take(MAX_CHANGE_COUNT).collect();
-    let (change_count, first_change) = (changes.len(), changes.first());
+    request.changes.truncate(MAX_CHANGE_COUNT);
+    let request = Arc::new(request);
+    let (change_count, first_change) = (request.changes.len(), request.changes.first());
     tracing::info!(change_count, ?first_change, "an operator sent changes of reference data");
     for _ in 0..ATTEMPT_COUNT {
-        let changes = changes.clone();
-        match api.execute(move |running| running.node.prepare_reference_changes(&changes)).await? {
+        let request = request.clone();
+        match api.execute(move |running| running.node.prepare_reference_changes(&request)).await? {
             Some(Ok(prepared)) => {
                 let version = api.submit_change(Change::WriteRecords(prepared.writes)).await?;
                 return Ok(Json(ChangeResponse::Committed { version, records: prepared.records }));
@@ -50,6 +51,7 @@ async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
     let get_versions = |RunningNode { node, .. }: &mut RunningNode| ReferenceVersions {
         node_version: node.get_reference().get_version(),
         is_imported: node.get_reference().is_imported(),
+        is_isolated: node.get_control().is_isolated(),
         is_updating_sessions: node.is_updating_sessions(),
         partition_versions: node.list_reference_versions(),
     };
