@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// The version of the description and of the set of files.
-const BACKUP_FORMAT_VERSION: u16 = 2;
+const BACKUP_FORMAT_VERSION: u16 = 3;
 const DESCRIPTION_FILE: &str = "backup.json";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::ops::{Deref, RangeInclusive};
 
 /// The version of the snapshots that contain what [`Book::encode`] writes.
-pub const SNAPSHOT_VERSION: u16 = 2;
+pub const SNAPSHOT_VERSION: u16 = 3;
 /// Leaves room for 2^63 further events.
 const MAX_SEQUENCE: Sequence = Sequence(1 << 63);
 const VALID_PRICES: RangeInclusive<Price> = Price(1)..=Price::MAX;
@@ -78,7 +78,7 @@ impl BookHead {
     pub fn decode(bytes: &[u8], version: u16, pool: &mut OrderPool) -> Result<Self, DecodeError> {
         match version {
             1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(bytes, pool),
-            SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, pool),
+            2..=SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, pool),
             _ => Err(DecodeError::UnsupportedVersion(version)),
         }
     }

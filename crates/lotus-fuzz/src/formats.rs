@@ -193,6 +193,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let (session, gateway) = (SESSION, NodeId(0));
     let setup = [
         Command::StartFormat2,
+        Command::StartFormat3,
         Command::List(Listing { instrument, partition_count: 1 }),
         Command::Fence { gateway, nonce: 7 },
         Command::Attach(gateway, create_attach().into()),

@@ -69,6 +69,8 @@ pub enum Command {
     Attach(NodeId, AttachBatch),
     /// Tells the gateway whether a report exists. It changes nothing.
     CheckClaim(NodeId, ReportClaim),
+    /// Later commands follow the rules of format 3. It follows [`Command::StartFormat2`].
+    StartFormat3,
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

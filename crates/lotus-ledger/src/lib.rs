@@ -16,6 +16,7 @@ mod event_allowance;
 mod exempt_orders;
 mod firm_sessions;
 mod format1;
+mod format2;
 mod generation;
 mod itch;
 mod labels;
@@ -94,6 +95,7 @@ pub struct Ledger {
     /// wall clock steps back or the next leader's clock is behind.
     log_time: Timestamp,
     has_format_2_rules: bool,
+    has_format_3_rules: bool,
     /// Number of the last feed message.
     pub feed_number: u64,
     /// The restores and forced recoveries of this history.
@@ -141,6 +143,13 @@ impl Ledger {
     #[inline]
     pub fn has_format_2_rules(&self) -> bool {
         self.has_format_2_rules
+    }
+
+    /// Returns whether [`Command::StartFormat3`] has been applied. Until then, every command must
+    /// have the outcome that it had in its format, and state that format 3 adds keeps its default.
+    #[inline]
+    pub fn has_format_3_rules(&self) -> bool {
+        self.has_format_3_rules
     }
 
     /// Returns the listed instruments, by [`InstrumentIndex`].
@@ -204,6 +213,7 @@ impl Ledger {
                 self.has_format_2_rules = true;
                 self.sessions.labels.has_format_2_rules = true;
             }
+            Command::StartFormat3 => self.has_format_3_rules = true,
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);

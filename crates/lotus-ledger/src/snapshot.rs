@@ -1,7 +1,7 @@
 //! A partition's whole state as one value, and its snapshot format.
 
 use crate::encoding::append_encoded;
-use crate::{Ledger, PlainBooks, format1};
+use crate::{Ledger, PlainBooks, format1, format2};
 use lotus_book::{BookHead, OrderPool, SNAPSHOT_VERSION};
 
 /// The state after some prefix of the log.
@@ -53,6 +53,8 @@ impl Replay {
         let (version, remaining) = postcard::take_from_bytes::<u16>(bytes).map_err(describe)?;
         let decoded = match version {
             1 => postcard::take_from_bytes::<format1::Ledger>(remaining)
+                .map(|(ledger, remaining)| (ledger.into(), remaining)),
+            2 => postcard::take_from_bytes::<format2::Ledger>(remaining)
                 .map(|(ledger, remaining)| (ledger.into(), remaining)),
             SNAPSHOT_VERSION => postcard::take_from_bytes::<Ledger>(remaining),
             _ => {

@@ -30,6 +30,7 @@ impl TestLog {
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         log.append_commands([
             Command::StartFormat2,
+            Command::StartFormat3,
             Command::List(Listing { instrument, partition_count: 1 }),
             Command::Fence { gateway, nonce: 1 },
         ]);

@@ -232,6 +232,9 @@ impl Applier {
                 if !ledger.has_format_2_rules() {
                     sequencer.append_command(&Command::StartFormat2);
                 }
+                if !ledger.has_format_3_rules() {
+                    sequencer.append_command(&Command::StartFormat3);
+                }
             });
             self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;

@@ -1,0 +1,54 @@
+//! The ledger in a format 2 snapshot: its frozen layout, and the conversion to the current type.
+//!
+//! The rules of [`crate::format1`] apply. The fields have current types, because format 3 only adds
+//! fields to the ledger itself. Copy a type to this module before you change its encoding.
+
+use crate::checkpoints::CheckpointTable;
+use crate::event_allowance::EventAccounts;
+use crate::generation::Generations;
+use crate::itch::ItchState;
+use crate::protection::ProtectionState;
+use crate::sessions::SessionTable;
+use crate::{CommandPosition, TradingDay};
+use lotus_types::{Instrument, Timestamp};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+pub(crate) struct Ledger {
+    applied_index: u64,
+    applied_bytes: u64,
+    log_time: Timestamp,
+    has_format_2_rules: bool,
+    feed_number: u64,
+    generations: Generations,
+    itch: ItchState,
+    sessions: SessionTable,
+    checkpoints: CheckpointTable,
+    protection: ProtectionState,
+    trading_day: TradingDay,
+    event_accounts: EventAccounts,
+    instruments: Vec<Instrument>,
+    skipped: Vec<CommandPosition>,
+}
+
+impl From<Ledger> for crate::Ledger {
+    fn from(old: Ledger) -> Self {
+        Self {
+            applied_index: old.applied_index,
+            applied_bytes: old.applied_bytes,
+            log_time: old.log_time,
+            has_format_2_rules: old.has_format_2_rules,
+            feed_number: old.feed_number,
+            generations: old.generations,
+            itch: old.itch,
+            sessions: old.sessions,
+            checkpoints: old.checkpoints,
+            protection: old.protection,
+            trading_day: old.trading_day,
+            event_accounts: old.event_accounts,
+            instruments: old.instruments,
+            skipped: old.skipped,
+            ..Self::default()
+        }
+    }
+}
