@@ -90,7 +90,7 @@ impl ClusterConfig {
     }
 
     /// Writes a new key and certificate for a node, signed with `tls/ca.key`. Creates that
-    /// authority if there is no CA file.
+    /// authority if there is no CA file. The hosts of a certificate that it replaces stay.
     pub fn issue_certificate(
         &self,
         node_id: u16,
@@ -98,7 +98,10 @@ impl ClusterConfig {
         dns_names: &[String],
     ) -> Result<(), ConfigError> {
         let path = self.get_certificate_file(node_id);
-        let names: Vec<_> = hosts.iter().map(IpAddr::to_string).chain(dns_names.to_vec()).collect();
+        // A missing or damaged certificate has no host that a client relies on.
+        let old_names = lotus_tls::read_certificate_hosts(&path).unwrap_or_default();
+        let names = hosts.iter().map(IpAddr::to_string).chain(dns_names.to_vec()).chain(old_names);
+        let names = Vec::from_iter(BTreeSet::from_iter(names));
         let issued = self.open_authority()?.issue_certificate(&format!("node-{node_id}"), &names);
         let issued = issued.map_err(|error| ConfigError::new(&path, error))?;
 
@@ -107,9 +110,8 @@ impl ClusterConfig {
         let trial_directory = trial_directory.map_err(|error| ConfigError::new(&path, error))?;
         let trial_file = trial_directory.path().join("node.pem");
         write_certificate(&trial_file, &issued)?;
-        self.verify_files(&trial_file, hosts, SystemTime::now()).map_err(|_| {
-            ConfigError::new(&self.get_ca_file(), "no valid authority here belongs to ca.key")
-        })?;
+        self.verify_files(&trial_file, hosts, SystemTime::now())
+            .map_err(|_| self.create_authority_error())?;
         write_certificate(&path, &issued)
     }
 
@@ -126,7 +128,12 @@ impl ClusterConfig {
             write_certificate(&ca_file, &Authority::generate(&name).map_err(convert_error)?)?;
         }
         check_permissions(&key_file)?;
-        Authority::load(&name, &read_text(&key_file)?).map_err(convert_error)
+        let authority = Authority::load(&read_text(&ca_file)?, &read_text(&key_file)?);
+        authority.map_err(convert_error)?.ok_or_else(|| self.create_authority_error())
+    }
+
+    fn create_authority_error(&self) -> ConfigError {
+        ConfigError::new(&self.get_ca_file(), "no valid authority here belongs to ca.key")
     }
 }
 

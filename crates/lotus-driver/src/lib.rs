@@ -19,5 +19,6 @@ pub use connection_groups::{ConnectionGroups, get_source_host};
 pub use descriptors::count_reserved_descriptors;
 pub use driver::{Driver, DriverOptions, SecondaryDriver};
 pub use heap::Heap;
+pub use network::warning_limiter::WarningLimiter;
 pub use network::{NodeTls, PeerFaults};
 pub use slow_disk::SlowFileSystem;

@@ -52,7 +52,7 @@ fn print_result(name: &str, client_time: Duration, server_time: Duration) {
 fn main() {
     let directory = tempfile::tempdir().unwrap();
     let root = Authority::generate("bench").unwrap();
-    let authority = Authority::load("bench", &root.key).unwrap();
+    let authority = Authority::load(&root.certificate, &root.key).unwrap().unwrap();
     let node = authority.issue_certificate("node", &["127.0.0.1".into()]).unwrap();
     let (ca_file, node_file) = (directory.path().join("ca"), directory.path().join("node"));
     std::fs::write(&ca_file, root.certificate).unwrap();

@@ -2,6 +2,8 @@
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, Error, IsCa, Issuer, KeyPair};
 use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use std::time::{Duration, SystemTime};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -27,11 +29,19 @@ impl Authority {
         Ok(IssuedCertificate { certificate, key: key.serialize_pem() })
     }
 
-    /// Loads the authority that was generated with `name` and has the PEM text `key`.
-    pub fn load(name: &str, key: &str) -> Result<Self, Error> {
+    /// Loads the authority among `certificates` that has `key`, if there is one. Both are PEM text.
+    pub fn load(certificates: &str, key: &str) -> Result<Option<Self>, Error> {
         // The parser's own message can quote a part of the key.
         let key = KeyPair::from_pem(key).map_err(|_| Error::CouldNotParseKeyPair)?;
-        Ok(Self(Issuer::new(create_authority_parameters(name)?, key)))
+        let has_key = |certificate: &CertificateDer| {
+            x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, parsed)| {
+                parsed.public_key().subject_public_key.data == key.public_key_raw()
+            })
+        };
+        let mut certificates =
+            CertificateDer::pem_slice_iter(certificates.as_bytes()).map_while(Result::ok);
+        let Some(certificate) = certificates.find(has_key) else { return Ok(None) };
+        Ok(Some(Self(Issuer::from_ca_cert_der(&certificate, key)?)))
     }
 
     /// Issues a server certificate for `hosts`, which are IP addresses or DNS names.

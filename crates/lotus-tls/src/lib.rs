@@ -11,7 +11,7 @@ mod stream;
 
 pub use authority::{Authority, IssuedCertificate};
 pub use client::{TlsClient, TlsOptions, TlsScope};
-pub use pem::read_certificates;
+pub use pem::{read_certificate_hosts, read_certificates};
 pub use server::TlsServer;
 pub use session::{TlsSession, WriteProgress};
 pub use stream::TlsStream;

@@ -5,9 +5,11 @@ use rustls::RootCertStore;
 use rustls::pki_types::pem::{Error, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::fs::File;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
+use x509_parser::prelude::{GeneralName, X509Certificate};
 
 pub(crate) fn create_file_error(path: &Path, cause: impl fmt::Display) -> io::Error {
     io::Error::other(format!("{}: {cause}", path.display()))
@@ -39,9 +41,45 @@ pub(crate) fn read_private_key(path: &Path) -> io::Result<PrivateKeyDer<'static>
         .map_err(|error| convert_error(path, "an unencrypted private key", error))
 }
 
+pub(crate) fn parse_certificate<'a>(
+    path: &Path,
+    certificate: &'a CertificateDer,
+) -> io::Result<X509Certificate<'a>> {
+    let result = x509_parser::parse_x509_certificate(certificate);
+    result.map(|(_, parsed)| parsed).map_err(|error| create_file_error(path, error))
+}
+
+/// Returns the IP addresses and DNS names of the first certificate in a file.
+pub fn read_certificate_hosts(path: &Path) -> io::Result<Vec<String>> {
+    let certificates = read_certificates(path)?;
+    let certificate = parse_certificate(path, &certificates[0])?;
+    let extension =
+        certificate.subject_alternative_name().map_err(|error| create_file_error(path, error))?;
+    let format_host = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+            .or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from))
+            .ok()
+            .map(|ip| ip.to_string()),
+        _ => None,
+    };
+    Ok(extension
+        .iter()
+        .flat_map(|item| &item.value.general_names)
+        .filter_map(format_host)
+        .collect())
+}
+
 pub(crate) fn read_root_store(path: &Path) -> io::Result<Arc<RootCertStore>> {
+    create_root_store(path, read_certificates(path)?)
+}
+
+pub(crate) fn create_root_store(
+    path: &Path,
+    certificates: Vec<CertificateDer>,
+) -> io::Result<Arc<RootCertStore>> {
     let mut store = RootCertStore::empty();
-    for certificate in read_certificates(path)? {
+    for certificate in certificates {
         store.add(certificate).map_err(|error| create_file_error(path, error))?;
     }
     Ok(Arc::new(store))

@@ -1,12 +1,14 @@
 //! A node's certificate and key.
 
-use crate::pem::{create_file_error, read_certificates, read_private_key, read_root_store};
+use crate::pem::{
+    create_file_error, create_root_store, parse_certificate, read_certificates, read_private_key,
+};
 use crate::{TlsSession, create_crypto_provider};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::NoServerSessionStorage;
-use rustls::{ServerConfig, ServerConnection};
+use rustls::{RootCertStore, ServerConfig, ServerConnection};
 use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -44,9 +46,34 @@ impl TlsServer {
         ip: IpAddr,
         time: SystemTime,
     ) -> io::Result<()> {
-        let (roots, provider) = (read_root_store(ca_file)?, create_crypto_provider());
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider).build();
         let time = UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default());
+        let authorities = read_certificates(ca_file)?;
+        self.verify_chain(create_root_store(ca_file, authorities.clone())?, ip, time)?;
+
+        // Unlike rustls, OpenSSL also checks the validity period of the issuing authority.
+        let mut valid_authorities = Vec::new();
+        for authority in authorities {
+            let validity = parse_certificate(ca_file, &authority)?.validity().clone();
+            let period = validity.not_before.timestamp()..=validity.not_after.timestamp();
+            if period.contains(&time.as_secs().cast_signed()) {
+                valid_authorities.push(authority);
+            }
+        }
+        self.verify_chain(create_root_store(ca_file, valid_authorities)?, ip, time).map_err(|_| {
+            let path = self.certificate_file.display();
+            let cause = format!("the authority that issued {path} has expired or is not yet valid");
+            create_file_error(ca_file, cause)
+        })
+    }
+
+    fn verify_chain(
+        &self,
+        roots: Arc<RootCertStore>,
+        ip: IpAddr,
+        time: UnixTime,
+    ) -> io::Result<()> {
+        let provider = create_crypto_provider();
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider).build();
         let name = ip.to_canonical().into();
         (verifier.map_err(io::Error::other)?)
             .verify_server_cert(&self.chain[0], &self.chain[1..], &name, &[], time)

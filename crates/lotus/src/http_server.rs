@@ -7,7 +7,8 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use lotus_driver::{ConnectionGroups, count_reserved_descriptors, get_source_host};
+use lotus_driver::{ConnectionGroups, WarningLimiter, count_reserved_descriptors, get_source_host};
+use lotus_runtime::Time;
 use lotus_tls::TlsServer;
 use lotus_types::Secret;
 use std::cell::RefCell;
@@ -15,7 +16,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -38,6 +39,8 @@ struct Server {
     tls: Option<TlsAcceptor>,
     secret: Secret,
     unauthenticated_tasks: RefCell<ConnectionGroups<IpAddr, AbortHandle>>,
+    warning_limiter: RefCell<WarningLimiter>,
+    start_time: Instant,
 }
 
 /// A bound listener, and the executor that will serve it.
@@ -72,6 +75,8 @@ impl HttpListener {
                 tls: tls.map(|server| server.get_config().into()),
                 secret,
                 unauthenticated_tasks: RefCell::default(),
+                warning_limiter: RefCell::default(),
+                start_time: Instant::now(),
             });
             LocalSet::new().block_on(&self.executor, server.accept_connections(self.listener));
         };
@@ -94,7 +99,7 @@ impl Server {
             }
             let (permit, server) = (permits.clone().acquire_owned().await, self.clone());
             let task = tokio::task::spawn_local(async move {
-                server.serve_connection(id, stream).await;
+                server.serve_connection(id, stream, address).await;
                 server.unauthenticated_tasks.borrow_mut().remove(id);
                 drop(permit);
             });
@@ -103,12 +108,20 @@ impl Server {
         }
     }
 
-    async fn serve_connection(&self, id: u64, stream: TcpStream) {
+    async fn serve_connection(&self, id: u64, stream: TcpStream, address: SocketAddr) {
         // A failure only delays responses.
         let _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.serve_requests(id, stream).await };
-        if let Ok(Ok(stream)) = tokio::time::timeout(HEADER_TIMEOUT, tls.accept(stream)).await {
-            self.serve_requests(id, stream).await;
+        match tokio::time::timeout(HEADER_TIMEOUT, tls.accept(stream)).await {
+            Ok(Ok(stream)) => self.serve_requests(id, stream).await,
+            // A socket error is not logged, because connections are abandoned routinely.
+            Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
+                let now = Time::default() + self.start_time.elapsed();
+                if self.warning_limiter.borrow_mut().admit_warning(now) {
+                    tracing::warn!(%address, %cause, "a handshake failed");
+                }
+            }
+            _ => {}
         }
     }
 

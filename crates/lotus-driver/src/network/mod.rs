@@ -13,7 +13,7 @@ mod limits;
 mod listener;
 mod peer_datagrams;
 mod stream;
-mod warning_limiter;
+pub(crate) mod warning_limiter;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};

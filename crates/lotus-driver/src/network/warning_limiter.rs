@@ -5,8 +5,9 @@ use std::time::Duration;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Bounds the rate of a warning that a remote host can cause.
 #[derive(Default)]
-pub(super) struct WarningLimiter {
+pub struct WarningLimiter {
     next_warning_time: Time,
 }
 

@@ -17,7 +17,7 @@ fn create_tls(host: &str) -> NodeTls {
         directory.path().join(name)
     };
     let root = Authority::generate("test").unwrap();
-    let authority = Authority::load("test", &root.key).unwrap();
+    let authority = Authority::load(&root.certificate, &root.key).unwrap().unwrap();
     let node = authority.issue_certificate("node", &[host.to_owned()]).unwrap();
     let options = TlsOptions::with_ca_file(write_file("ca.pem", &root.certificate));
     let certificate_file = write_file("node.pem", &node.certificate);
