@@ -1,17 +1,17 @@
 //! Opens the journals of a stopped cluster, an archived day or a backup for offline reading.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::DayParts;
+use crate::backup::check_backup;
+use crate::copies::{Copies, JournalCopy, check_partitions};
+use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
-use lotus_journal::{
-    ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_identity, read_store,
-};
+use lotus_journal::{ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_store};
 use lotus_partition::audit::ClusterJournals;
-use lotus_partition::journal_copy::CopyName;
 use lotus_placement::{Layout, check_founding};
 use lotus_replication::{detect_data_loss, is_initial_state};
-use lotus_types::NodeId;
+use lotus_types::{NodeId, PartitionId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The journals of a cluster, and the nodes that contributed none.
@@ -20,6 +20,10 @@ pub struct OpenedJournals {
     pub journals: ClusterJournals,
     /// The number of partitions.
     pub partition_count: u16,
+    /// The partitions whose day ended before this part of an archived day.
+    ended_partitions: Vec<u16>,
+    /// The other parts, if this is a part of an archived day.
+    pub day_parts: Option<DayParts>,
     /// Why each unreadable data directory could not be read.
     pub errors: Vec<anyhow::Error>,
     /// The nodes whose data directory is missing or empty.
@@ -28,6 +32,13 @@ pub struct OpenedJournals {
     pub missing_data: Vec<String>,
     /// Whether no node has run here since a restore, so that the journals end with the backup.
     pub is_unused_restore: bool,
+}
+
+impl OpenedJournals {
+    /// Iterates over the partitions that have a history here.
+    pub fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        (0..self.partition_count).filter(|id| !self.ended_partitions.contains(id)).map(PartitionId)
+    }
 }
 
 /// Reads every node's data directory. Fails if those of more than one zone are unreadable or empty,
@@ -95,6 +106,8 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
     Ok(OpenedJournals {
         journals: ClusterJournals::new(stores),
         partition_count,
+        ended_partitions: Vec::new(),
+        day_parts: None,
         errors,
         empty_nodes,
         missing_data,
@@ -142,49 +155,47 @@ fn check_replicas(
     Ok(missing_data)
 }
 
-/// Reads an archived day or a backup.
+/// Reads an archived day, a part of one, or a backup.
 pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
     lotus_config::Transaction::check_finished(directory)?;
-    let copies = read_copies(directory)?;
-    let partition_count = copies[0].0.partition_count;
-    let journals = ClusterJournals::new(copies.into_iter().map(|(name, store)| (name.node, store)));
+    let mut copies = Copies::default();
+    copies.read_directory(directory, |_| true)?;
+    let (mut missing, day_parts) =
+        (copies.list_missing_partitions(directory)?, DayParts::find(directory));
+    let mut ended_partitions = Vec::new();
+    if let Some(parts) = &day_parts {
+        if let Some(first_part) = parts.find_enclosing_part() {
+            bail!(
+                "other partitions were cut during this day, so read each of its parts; {} includes {}",
+                first_part.display(),
+                directory.display()
+            );
+        }
+        parts.read_uncut_copies(&mut copies, &missing)?;
+        missing = copies.list_missing_partitions(directory)?;
+        for &id in &missing {
+            ended_partitions.extend(parts.has_ended(PartitionId(id))?.then_some(id));
+        }
+        missing.retain(|id| !ended_partitions.contains(id));
+    }
+    check_partitions(directory, &missing)?;
+
+    let describe_copy = |path: &PathBuf| {
+        format!("{} has no manifest: it is still being written, or must be deleted", path.display())
+    };
+    let results = copies.finished.iter().map(JournalCopy::check_coverage);
+    let errors = results.chain([check_backup(directory)]).filter_map(Result::err);
+    let defects = errors.map(|error| format!("{error:#}"));
+    let defects =
+        BTreeSet::from_iter(defects.chain(copies.unfinished_paths.iter().map(describe_copy)));
     Ok(OpenedJournals {
-        journals,
-        partition_count,
+        partition_count: copies.finished[0].name.partition_count,
+        journals: copies.into_journals(),
+        ended_partitions,
+        day_parts,
         errors: Vec::new(),
         empty_nodes: Vec::new(),
-        missing_data: Vec::new(),
+        missing_data: defects.into_iter().collect(),
         is_unused_restore: false,
     })
-}
-
-/// Returns the finished copies in `directory`. Fails unless every partition has one.
-pub(crate) fn read_copies(directory: &Path) -> Result<Vec<(CopyName, StoreContents)>> {
-    let (mut copies, mut first_cluster, shown) = (Vec::new(), None, directory.display());
-    let describe = || format!("{shown} holds no cluster, archived day or backup");
-    for entry in std::fs::read_dir(directory).with_context(describe)? {
-        let entry = entry?;
-        let Some(name) = entry.file_name().to_str().and_then(CopyName::parse) else { continue };
-        let (file_system, path) = (Arc::new(OsFileSystem), entry.path());
-        if let Some(identity) = read_identity(file_system.clone(), &path)? {
-            let store = read_store(file_system, &path, identity)?;
-            ensure!(
-                store.list_groups() == [GroupId(name.partition.0)],
-                "{} holds another partition than its name states",
-                path.display()
-            );
-            let cluster = (identity.cluster_id, name.partition_count);
-            ensure!(
-                *first_cluster.get_or_insert(cluster) == cluster,
-                "{shown} holds journals of more than one cluster"
-            );
-            copies.push((name, store));
-        }
-    }
-    copies.sort_by_key(|(name, _)| (name.partition, name.node));
-    let partition_count = copies.first().with_context(describe)?.0.partition_count;
-    let is_missing = |id: &u16| !copies.iter().any(|(name, _)| name.partition.0 == *id);
-    let missing: Vec<_> = (0..partition_count).filter(is_missing).collect();
-    ensure!(missing.is_empty(), "{shown} has no finished copy of partitions {missing:?}");
-    Ok(copies)
 }

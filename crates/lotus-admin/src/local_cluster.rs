@@ -7,8 +7,10 @@ use anyhow::{Context, Result, ensure};
 use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, Transaction};
 use lotus_config::{get_node_directory, get_node_file};
 use rustix::process::Signal;
+use std::ffi::OsStr;
 use std::net::UdpSocket;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -88,7 +90,7 @@ impl LocalCluster {
         let directory = config.path.with_file_name("");
         let create_process = |node| NodeProcess::new(get_node_directory(&directory, node));
         Ok(Self {
-            executable: std::env::current_exe().context("cannot locate this executable")?,
+            executable: locate_executable().context("cannot locate this executable")?,
             processes: config.nodes.iter().map(|node| create_process(node.id).into()).collect(),
             cpus: None,
             watchdog: Mutex::new(None),
@@ -149,6 +151,21 @@ impl LocalCluster {
     pub fn list_running_nodes(&self) -> Result<Vec<u16>> {
         let find_node = |node| self.find_pid(node).map(|pid| pid.and(Some(node))).transpose();
         self.get_node_ids().filter_map(find_node).collect()
+    }
+
+    /// Returns the nodes whose data directory a process has locked, whoever started it.
+    pub fn list_locked_nodes(&self) -> Result<Vec<u16>> {
+        let mut nodes = Vec::new();
+        for node in self.get_node_ids() {
+            let directory = self.get_data_directory(node);
+            let result = fs::File::open(directory).and_then(|file| Ok(file.try_lock_shared()?));
+            match result {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => nodes.push(node),
+                _ => ignore_not_found(result)
+                    .with_context(|| format!("cannot open {}", directory.display()))?,
+            }
+        }
+        Ok(nodes)
     }
 
     /// Fails with the exit status and the end of the log unless `node` is running or paused.
@@ -305,6 +322,20 @@ impl Drop for LocalCluster {
             }
         }
     }
+}
+
+/// Returns the path by which this program was run, without resolving symbolic links. A node executes
+/// that path again at a restart, when a link may lead to a newer binary.
+fn locate_executable() -> io::Result<PathBuf> {
+    #[cfg(target_os = "linux")]
+    let name = rustix::param::linux_execfn();
+    #[cfg(not(target_os = "linux"))]
+    let name = c"";
+    let path = OsStr::from_bytes(name.to_bytes());
+    let executable = std::env::current_exe()?;
+    // A program that was run from a descriptor has no such path.
+    let is_same = |path: &PathBuf| path.canonicalize().is_ok_and(|target| target == executable);
+    Ok(std::path::absolute(path).ok().filter(is_same).unwrap_or(executable))
 }
 
 /// Clean-up must also work after a panic in another thread.

@@ -165,7 +165,7 @@ impl ClusterConfig {
         )
         .map_err(|cause| ConfigError::new(&self.instruments_file, cause))?;
         let firms = reference::read_firms(&self.firms_file)?;
-        let rows = self.load_login_rows(Some(&firms), || None)?;
+        let rows = self.load_login_rows(Some(&firms), |_| None)?;
         let logins = rows.iter().filter_map(crate::LoginRow::get_login).collect();
         Ok(ReferenceData { instruments, reference_prices, firms, logins })
     }
@@ -173,6 +173,11 @@ impl ClusterConfig {
     /// Returns the bearer token that is valid only for `GET /metrics`.
     pub fn derive_metrics_secret(&self) -> Secret {
         self.admin_secret.derive_secret("Lotus Exchange metrics secret")
+    }
+
+    /// Returns whether all nodes are on this machine's loopback interface.
+    pub fn is_local(&self) -> bool {
+        self.nodes.iter().all(|node| node.peer_address.ip().is_loopback())
     }
 
     /// Iterates over the nodes that were not removed.

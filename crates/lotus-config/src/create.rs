@@ -137,6 +137,15 @@ pub fn update_settings(
     config: &ClusterConfig,
     settings: &Settings,
 ) -> Result<ClusterConfig, ConfigError> {
+    config.check_settings(settings)?;
+    replace_settings(config, settings)
+}
+
+/// Like [`update_settings`], for a cluster that was never started, so that no setting is fixed yet.
+pub fn replace_settings(
+    config: &ClusterConfig,
+    settings: &Settings,
+) -> Result<ClusterConfig, ConfigError> {
     let (text, updated_config) = config.format_with_settings(settings)?;
     if updated_config.get_tls_options().scope != config.get_tls_options().scope {
         config.nodes.iter().try_for_each(|node| updated_config.issue_missing_certificate(node))?;
@@ -148,15 +157,15 @@ pub fn update_settings(
 impl ClusterConfig {
     /// Fails if [`update_settings`] would refuse `settings`.
     pub fn check_settings(&self, settings: &Settings) -> Result<(), ConfigError> {
+        if settings.extended_range != self.settings.extended_range {
+            let cause = "extended_range is fixed when the cluster is created";
+            return Err(ConfigError::new(&self.path, cause));
+        }
         self.format_with_settings(settings).map(drop)
     }
 
     fn format_with_settings(&self, settings: &Settings) -> Result<(String, Self), ConfigError> {
         let path = &self.path;
-        if settings.extended_range != self.settings.extended_range {
-            let cause = "extended_range is fixed when the cluster is created";
-            return Err(ConfigError::new(path, cause));
-        }
         let mut document = read_document(path)?;
         let table = document.entry("settings").or_insert_with(toml_edit::table);
         for (key, value) in settings.collect_changes(&self.settings) {

@@ -6,7 +6,7 @@ use lotus_types::Secret;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use tempfile::NamedTempFile;
 
@@ -108,14 +108,42 @@ pub fn publish_file(file: NamedTempFile, path: &Path, mode: WriteMode) -> io::Re
 }
 
 /// Writes the file atomically and durably, with mode 0600. Creates missing directories.
+///
+/// A replacement is written to the target of a symbolic link. It and its new directories get the
+/// owner of the old file, or else of the closest directory, so that a command which root runs leaves
+/// a service user's files readable.
 pub fn write_file(path: &Path, contents: &[u8], mode: WriteMode) -> Result<(), ConfigError> {
     let write_atomically = || {
-        let absolute_path = std::path::absolute(path)?;
-        let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        let mut ancestors = path.ancestors().enumerate();
+        let existing = ancestors.find_map(|(depth, path)| Some((depth, path.metadata().ok()?)));
         create_directories(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
+        if let (WriteMode::Replace, Some((missing_count, metadata))) = (&mode, existing) {
+            copy_owner(file.as_file(), &metadata)?;
+            for new_directory in path.ancestors().take(missing_count).skip(1) {
+                copy_owner(&File::open(new_directory)?, &metadata)?;
+            }
+        }
         file.write_all(contents)?;
-        publish_file(file, path, mode)
+        publish_file(file, &path, mode)
     };
     write_atomically().map_err(|error| ConfigError::new(path, error))
+}
+
+/// Only root may give a file away, so any other caller keeps it.
+fn copy_owner(file: &File, source: &fs::Metadata) -> io::Result<()> {
+    match fchown(file, Some(source.uid()), Some(source.gid())) {
+        // A user namespace reports an owner that it does not map as invalid.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput
+            ) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }

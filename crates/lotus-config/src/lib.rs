@@ -11,6 +11,7 @@ mod files;
 mod logins;
 mod market_data;
 mod nodes;
+mod operator_secrets;
 mod percentage;
 mod reference;
 mod schedule;
@@ -23,17 +24,19 @@ mod validation;
 
 pub use cluster::{ClusterConfig, NodeConfig, Role};
 pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
-pub use create::{NODE_PORT_COUNT, NodeAddresses, ZONE_COUNT, update_settings};
+pub use create::{NODE_PORT_COUNT, NodeAddresses, ZONE_COUNT, replace_settings, update_settings};
 pub use error::ConfigError;
 pub use files::{
     WriteMode, create_directories, generate_secret, open_text, publish_file, read_secret,
     write_file, write_secret,
 };
-pub use logins::{Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins};
+pub use logins::{
+    Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins, update_login_rows,
+};
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
-    Firm, ReferenceData, ReferencePrices, escape_cell, has_only_known_columns, read_firms,
-    read_instruments,
+    Firm, ReferenceData, ReferencePrices, check_totals_row, escape_cell, read_firms,
+    read_instruments, update_firms, update_instruments,
 };
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};

@@ -2,12 +2,13 @@
 
 use crate::files::check_permissions;
 use crate::reference::{format_table, read_unique_rows};
+use crate::table::update::update_table;
 use crate::{ClusterConfig, ConfigError, Firm};
 use lotus_types::{FirmId, Secret, SessionId};
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-pub(crate) const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
+const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
 
 /// The credentials of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,12 +56,12 @@ impl LoginRow {
 }
 
 /// Reads a CSV file with the columns `session` and `firm`, and optionally `secret` and
-/// `secret_hash`. A row with neither takes the value of `create_secret`, and is an error if that
+/// `secret_hash`. A row with neither takes the value of `get_default`, and is an error if that
 /// returns `None`. If `firms` is given, it must have each row's firm.
 pub fn read_login_rows(
     path: &Path,
     firms: Option<&[Firm]>,
-    create_secret: impl Fn() -> Option<Secret>,
+    get_default: impl Fn(SessionId) -> Option<Credential>,
 ) -> Result<Vec<LoginRow>, ConfigError> {
     let firm_ids: Option<HashSet<_>> = firms.map(|all| all.iter().map(|firm| firm.id).collect());
     read_unique_rows(path, &COLUMNS, 2, |row| {
@@ -72,8 +73,8 @@ pub fn read_login_rows(
             let create_error = |_| row.create_error("secret_hash must be 128 hexadecimal digits");
             Credential::Hashes(hex::FromHex::from_hex(row.get_text(3)?).map_err(create_error)?)
         } else {
-            let created_secret = row.is_empty(2).then(&create_secret).flatten();
-            Credential::Secret(created_secret.map_or_else(|| row.parse_text(2), Ok)?)
+            let default = row.is_empty(2).then(|| get_default(session)).flatten();
+            default.map_or_else(|| row.parse_text(2).map(Credential::Secret), Ok)?
         };
         Ok((session, LoginRow { session, firm, credential }))
     })
@@ -89,24 +90,33 @@ pub fn read_logins(
         let describe = || format!("session {} has a secret_hash but no secret", row.session);
         row.get_login().ok_or_else(|| ConfigError::new(path, describe()))
     };
-    read_login_rows(path, Some(firms), create_secret)?.iter().map(convert_row).collect()
+    let get_default = |_| create_secret().map(Credential::Secret);
+    read_login_rows(path, Some(firms), get_default)?.iter().map(convert_row).collect()
 }
 
 /// Returns the contents of a logins file. It has the column `secret_hash` only if a row needs it.
 pub fn format_login_rows(rows: &[LoginRow]) -> Vec<u8> {
-    let format_cell = |row: &LoginRow, column| match (column, row.credential) {
-        (0, _) => row.session.to_string(),
-        (1, _) => row.firm.to_string(),
-        (2, Credential::Secret(secret)) => secret.expose_hex(),
-        (3, Credential::Hashes(hashes)) => hex::encode(hashes),
-        _ => String::new(),
-    };
-    let [secret_columns @ .., _] = COLUMNS;
-    if rows.iter().all(|row| row.get_login().is_some()) {
-        format_table(secret_columns, rows, |row| [0, 1, 2].map(|column| format_cell(row, column)))
-    } else {
-        format_table(COLUMNS, rows, |row| [0, 1, 2, 3].map(|column| format_cell(row, column)))
+    if rows.iter().any(|row| row.get_login().is_none()) {
+        return format_table(COLUMNS, rows, format_row);
     }
+    let [secret_columns @ .., _] = COLUMNS;
+    format_table(secret_columns, rows, |row| {
+        let [values @ .., _] = format_row(row);
+        values
+    })
+}
+
+/// Writes `rows`, which start with those of the file, into the file and keeps its layout.
+pub fn update_login_rows(path: &Path, rows: &[LoginRow]) -> Result<(), ConfigError> {
+    update_table(path, COLUMNS, 2, rows, |row, _| format_row(row))
+}
+
+fn format_row(LoginRow { session, firm, credential }: &LoginRow) -> [String; 4] {
+    let (secret, hashes) = match credential {
+        Credential::Secret(secret) => (secret.expose_hex(), String::new()),
+        Credential::Hashes(hashes) => (String::new(), hex::encode(hashes)),
+    };
+    [session.to_string(), firm.to_string(), secret, hashes]
 }
 
 impl ClusterConfig {
@@ -126,10 +136,10 @@ impl ClusterConfig {
     pub fn load_login_rows(
         &self,
         firms: Option<&[Firm]>,
-        create_secret: impl Fn() -> Option<Secret>,
+        get_default: impl Fn(SessionId) -> Option<Credential>,
     ) -> Result<Vec<LoginRow>, ConfigError> {
         let path = self.select_logins_file();
-        let rows = read_login_rows(&path, firms, create_secret)?;
+        let rows = read_login_rows(&path, firms, get_default)?;
         if rows.iter().any(|row| row.get_login().is_some()) {
             check_permissions(&path)?;
         }

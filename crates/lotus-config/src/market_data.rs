@@ -14,6 +14,15 @@ impl Settings {
         lines.filter_map(|(_, line)| line.first().copied()).collect()
     }
 
+    /// Removes and returns the MoldUDP64 destinations that a node at `source` cannot reach.
+    pub fn remove_unreachable_destinations(&mut self, source: IpAddr) -> Vec<SocketAddr> {
+        let Self { itch_line_a, itch_line_b, native_line_a, native_line_b, .. } = self;
+        [itch_line_a, itch_line_b, native_line_a, native_line_b]
+            .into_iter()
+            .flat_map(|line| line.extract_if(.., |address| !is_reachable(source, address.ip())))
+            .collect()
+    }
+
     /// Returns the MoldUDP64 lines with their keys: ITCH A and B, then native A and B.
     fn list_lines(&self) -> [(&'static str, &[SocketAddr]); 4] {
         [
@@ -120,10 +129,14 @@ fn validate_destination(
     }
     for node in nodes.iter().filter(|node| node.has_role(Role::Matching)) {
         let source = node.itch_address.ok_or(format!("node {} has no itch_address", node.id))?;
-        let is_remote_host = !ip.is_loopback() && !ip.is_multicast();
-        if source.is_ipv4() != ip.is_ipv4() || (source.ip().is_loopback() && is_remote_host) {
+        if !is_reachable(source.ip(), ip) {
             return Err(format!("node {} cannot reach it from its itch_address {source}", node.id));
         }
     }
     Ok(())
+}
+
+fn is_reachable(source: IpAddr, destination: IpAddr) -> bool {
+    let is_remote_host = !destination.is_loopback() && !destination.is_multicast();
+    source.is_ipv4() == destination.is_ipv4() && !(source.is_loopback() && is_remote_host)
 }

@@ -1,11 +1,11 @@
 //! Instruments, firms and logins, and their CSV files.
 
+use crate::table::update::{format_price, update_table};
 use crate::{ConfigError, Login, LoginRow, Row, Settings, TableReader};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Symbol};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
 use std::hash::Hash;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 const INSTRUMENT_COLUMNS: [&str; 4] = ["symbol", "tick_size", "lot_size", "reference_price"];
@@ -41,16 +41,12 @@ pub struct ReferenceData {
 /// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units), `lot_size` and
 /// optionally `reference_price`.
 pub fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
-    let (mut lot_size_sum, mut prices) = (0_u64, ReferencePrices::new());
+    let mut prices = ReferencePrices::new();
     let instruments = read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
         let instrument = Instrument { symbol, tick_size, lot_size };
         instrument.check_sizes().map_err(|cause| row.create_error(cause))?;
-        if row.get_bytes(0).eq_ignore_ascii_case(b"total") && lot_size.0 == lot_size_sum {
-            return Err(row.create_error("the row is the sum of the rows above; remove it, or move it to the top if it is an instrument"));
-        }
-        lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
         if !row.is_empty(3) {
             let price = row.parse_price(3)?;
             (instrument.check_reference_price(price, Price::MAX))
@@ -60,6 +56,50 @@ pub fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, ReferencePrices
         Ok((symbol, instrument))
     })?;
     Ok((instruments, prices))
+}
+
+/// Fails if one of the `instruments` of a user's file looks like a spreadsheet's row of totals,
+/// unless the venue already knows that symbol.
+pub fn check_totals_row(
+    path: &Path,
+    instruments: &[Instrument],
+    is_known: impl Fn(Symbol) -> bool,
+) -> Result<(), ConfigError> {
+    let mut lot_size_sum = 0_u64;
+    for &Instrument { symbol, lot_size, .. } in instruments {
+        let is_sum = lot_size.0 == lot_size_sum && symbol.to_string().eq_ignore_ascii_case("total");
+        if is_sum && !is_known(symbol) {
+            let cause = format!(
+                "the row {symbol} is the sum of the rows above; remove it, or move it to the top \
+                 if it is an instrument"
+            );
+            return Err(ConfigError::new(path, cause));
+        }
+        lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
+    }
+    Ok(())
+}
+
+/// Writes `instruments`, which start with the file's rows, into the file and keeps its layout.
+pub fn update_instruments(
+    path: &Path,
+    instruments: &[Instrument],
+    prices: &ReferencePrices,
+) -> Result<(), ConfigError> {
+    update_table(path, INSTRUMENT_COLUMNS, 3, instruments, |instrument, delimiter| {
+        format_instrument(instrument, prices, delimiter)
+    })
+}
+
+fn format_instrument(
+    instrument: &Instrument,
+    prices: &ReferencePrices,
+    delimiter: u8,
+) -> [String; 4] {
+    let Instrument { symbol, tick_size, lot_size } = *instrument;
+    let price = prices.get(&symbol).map(|&price| format_price(price, delimiter));
+    let tick_size = format_price(tick_size, delimiter);
+    [symbol.to_string(), tick_size, lot_size.to_string(), price.unwrap_or_default()]
 }
 
 /// Checks that each of `instruments` gets an ITCH locate code, and that `settings` allow its price.
@@ -93,12 +133,13 @@ pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
     })
 }
 
-/// Returns whether the first line of a CSV file is a header as this crate writes it. Rewriting such a
-/// file from its rows loses nothing.
-pub fn has_only_known_columns(path: &Path) -> Result<bool, ConfigError> {
-    let header = BufReader::new(crate::open_text(path)?).lines().next().and_then(Result::ok);
-    let columns = [&INSTRUMENT_COLUMNS[..], &FIRM_COLUMNS, &crate::logins::COLUMNS].concat();
-    Ok(header.is_some_and(|header| header.split(',').all(|name| columns.contains(&name))))
+/// Writes `firms`, which start with the file's rows, into the file and keeps its layout.
+pub fn update_firms(path: &Path, firms: &[Firm]) -> Result<(), ConfigError> {
+    update_table(path, FIRM_COLUMNS, 2, firms, |firm, _| format_firm(firm))
+}
+
+fn format_firm(Firm { id, name }: &Firm) -> [String; 2] {
+    [id.to_string(), escape_cell(name)]
 }
 
 /// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.
@@ -131,15 +172,8 @@ impl ReferenceData {
 
     /// Returns the contents of an instruments file. It has `reference_price` only if a row needs it.
     pub fn format_instruments(&self) -> Vec<u8> {
-        let format_row = |Instrument { symbol, tick_size, lot_size }: &Instrument| {
-            let price = self.reference_prices.get(symbol).map(|price| price.format_decimal());
-            [
-                symbol.to_string(),
-                tick_size.format_decimal(),
-                lot_size.to_string(),
-                price.unwrap_or_default(),
-            ]
-        };
+        let format_row =
+            |instrument: &_| format_instrument(instrument, &self.reference_prices, b',');
         if !self.reference_prices.is_empty() {
             return format_table(INSTRUMENT_COLUMNS, &self.instruments, format_row);
         }
@@ -152,9 +186,7 @@ impl ReferenceData {
 
     /// Returns the contents of a firms file.
     pub fn format_firms(&self) -> Vec<u8> {
-        format_table(FIRM_COLUMNS, &self.firms, |Firm { id, name }| {
-            [id.to_string(), escape_cell(name)]
-        })
+        format_table(FIRM_COLUMNS, &self.firms, format_firm)
     }
 
     pub(crate) fn format_logins(&self) -> Vec<u8> {

@@ -1,7 +1,8 @@
 //! The `[settings.schedule]` table: the local times and the days at which the market trades.
 
+use jiff::SignedDuration;
 use jiff::civil::{Date, Time, Weekday};
-use jiff::{SignedDuration, tz::TimeZone};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -62,9 +63,8 @@ impl TryFrom<ScheduleTable> for Schedule {
 
     fn try_from(table: ScheduleTable) -> Result<Self, String> {
         let name = &table.time_zone;
-        let time_zone = TimeZone::get(name).map_err(|_| {
-            format!("time_zone {name:?} is not an IANA time zone, such as \"America/New_York\"")
-        })?;
+        // The machine's database has the newest rules, but can lack names that other nodes know.
+        let time_zone = TimeZone::get(name).or_else(|_| find_bundled_time_zone(name))?;
         let trading_days: Vec<_> = match &table.trading_days {
             Some(names) => {
                 names.iter().map(|name| parse_weekday(name)).collect::<Result<_, _>>()?
@@ -83,6 +83,23 @@ impl TryFrom<ScheduleTable> for Schedule {
             holidays,
         })
     }
+}
+
+impl crate::Settings {
+    /// Fails if the schedule has another time zone than in `previous`, and only this machine's
+    /// database knows it. Another node could then not apply the settings.
+    pub fn check_time_zone(&self, previous: &Self) -> Result<(), String> {
+        let [name, previous_name] = [self, previous]
+            .map(|settings| settings.schedule.as_ref().map(|schedule| &schedule.table.time_zone));
+        let new_name = name.filter(|_| name != previous_name);
+        new_name.map_or(Ok(()), |name| find_bundled_time_zone(name).map(drop))
+    }
+}
+
+fn find_bundled_time_zone(name: &str) -> Result<TimeZone, String> {
+    TimeZoneDatabase::bundled().get(name).map_err(|_| {
+        format!("time_zone {name:?} is not an IANA time zone, such as \"America/New_York\"")
+    })
 }
 
 fn parse_weekday(text: &str) -> Result<Weekday, String> {

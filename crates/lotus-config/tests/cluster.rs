@@ -296,9 +296,9 @@ fn reads_the_hashes_file_only_where_the_logins_file_is_absent() {
     let hashed_row = LoginRow { credential: Credential::Hashes([7; 64]), ..row };
     fs::write(config.get_login_hashes_file(), format_login_rows(&[hashed_row])).unwrap();
 
-    assert_eq!(config.load_login_rows(None, || None).unwrap(), [row]);
+    assert_eq!(config.load_login_rows(None, |_| None).unwrap(), [row]);
     fs::remove_file(&config.logins_file).unwrap();
-    assert_eq!(config.load_login_rows(None, || None).unwrap(), [hashed_row]);
+    assert_eq!(config.load_login_rows(None, |_| None).unwrap(), [hashed_row]);
 }
 
 #[test]

@@ -18,6 +18,9 @@ pub const BACKUP_RECORDS_FILE: &str = "reference.json";
 /// Its copy beside the cluster file of a restored venue.
 const RESTORED_RECORDS_FILE: &str = "restored-reference.json";
 const TABLE_FILES: [&str; 3] = ["instruments.csv", "firms.csv", "logins.csv"];
+/// The files of reference data in a backup.
+pub(crate) const BACKUP_FILES: [&str; 4] =
+    [TABLE_FILES[0], TABLE_FILES[1], TABLE_FILES[2], BACKUP_RECORDS_FILE];
 
 /// Writes the reference data in effect into `backup_directory`, and returns the settings in effect.
 pub(crate) fn back_up_reference(
@@ -25,8 +28,7 @@ pub(crate) fn back_up_reference(
     backup_directory: &Path,
     transaction: &mut Transaction,
 ) -> Result<Settings> {
-    let names = TABLE_FILES.into_iter().chain([BACKUP_RECORDS_FILE]);
-    transaction.track_new_paths(names.map(|name| backup_directory.join(name)))?;
+    transaction.track_new_paths(BACKUP_FILES.map(|name| backup_directory.join(name)))?;
     let directory = Directory::fetch_with_logins(config)?;
     let files = ReferenceFiles::from_directory(&directory);
     files.write_files(TABLE_FILES.map(|name| backup_directory.join(name)))?;
@@ -51,15 +53,17 @@ impl BackupReference {
     pub fn read(backup_directory: &Path, original_logins_file: Option<&Path>) -> Result<Self> {
         let [instruments, firms, logins] = TABLE_FILES.map(|name| backup_directory.join(name));
         let records: Vec<_> = read_json(&backup_directory.join(BACKUP_RECORDS_FILE))?;
-        let records: Vec<_> = records.into_iter().map(ReferenceRecord::upgrade_format).collect();
+        let mut records: Vec<_> =
+            records.into_iter().map(ReferenceRecord::upgrade_format).collect();
         let (instruments, reference_prices) = read_instruments(&instruments)?;
         let mut files = ReferenceFiles {
             instruments: Some(instruments),
             reference_prices,
             firms: Some(read_firms(&firms)?),
-            logins: Some(read_login_rows(&logins, None, || None)?),
+            logins: Some(read_login_rows(&logins, None, |_| None)?),
         };
         files.update_rows(records.iter());
+        records.extend(files.add_missing_firms());
         if let Some(path) = original_logins_file {
             // No node needs the secrets, so a damaged file must not prevent the restore.
             let _ = files.insert_secrets_from(path);
@@ -95,7 +99,10 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
         return Ok(None);
     }
     let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
-    let mut records = if path.exists() { read_json(&path)? } else { Vec::new() };
+    let is_restored = path.exists();
+    let instruments = files.instruments.as_deref().unwrap_or_default();
+    lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
+    let mut records = if is_restored { read_json(&path)? } else { Vec::new() };
     records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
     records.extend(files.iterate_records());
     Ok(Some(records))

@@ -72,6 +72,7 @@ impl Directory {
         settings: &Settings,
     ) -> Result<ReferenceChange> {
         let current = self.resolve_settings(&config.settings)?;
+        settings.check_time_zone(&current).map_err(anyhow::Error::msg)?;
         ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
         let previous = self.get_settings_text()?.to_owned();
         Ok(ReferenceChange::ReplaceSettings {

@@ -1,7 +1,7 @@
 //! The CSV files of a cluster directory as records: importing, comparing and updating them.
 
 use super::Directory;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use lotus_access::{
     FirmRecord, ListingRecord, LoginRecord, RecordKey, ReferenceChange, ReferenceRecord,
     SecretHashes,
@@ -47,7 +47,7 @@ impl ReferenceFiles {
     /// Reads those of the files that exist.
     pub fn load(config: &ClusterConfig) -> Result<Self> {
         let mut files = Self::load_without_logins(config)?;
-        files.load_logins(config, || None)?;
+        files.load_logins(config, |_| None)?;
         Ok(files)
     }
 
@@ -61,20 +61,28 @@ impl ReferenceFiles {
         Ok(Self { instruments, reference_prices, firms: firms.transpose()?, logins: None })
     }
 
-    /// Like [`load`](Self::load), but generates the secrets that the logins file lacks.
-    pub fn load_with_new_secrets(config: &ClusterConfig) -> Result<Self> {
+    /// Like [`load`](Self::load), but a login without a secret keeps the one that it has in
+    /// `directory`, or else gets a new one.
+    pub fn load_with_new_secrets(config: &ClusterConfig, directory: &Directory) -> Result<Self> {
         let mut files = Self::load_without_logins(config)?;
-        files.load_logins(config, || Some(lotus_config::generate_secret()))?;
+        files.load_logins(config, |session| {
+            match directory.find_record(RecordKey::Login(session)) {
+                Some(ReferenceRecord::Login(_, LoginRecord { hashes: Some(hashes), .. })) => {
+                    Some(Credential::Hashes(hashes.to_bytes()))
+                }
+                _ => Some(Credential::Secret(lotus_config::generate_secret())),
+            }
+        })?;
         Ok(files)
     }
 
     fn load_logins(
         &mut self,
         config: &ClusterConfig,
-        create_secret: fn() -> Option<Secret>,
+        get_default: impl Fn(SessionId) -> Option<Credential>,
     ) -> Result<()> {
         if config.select_logins_file().exists() {
-            self.logins = Some(config.load_login_rows(self.firms.as_deref(), create_secret)?);
+            self.logins = Some(config.load_login_rows(self.firms.as_deref(), get_default)?);
         }
         Ok(())
     }
@@ -89,6 +97,32 @@ impl ReferenceFiles {
         };
         files.update_rows(directory.iterate_records());
         files
+    }
+
+    /// Adds a row for each firm that only a login names, as after release 0.1.0 deleted the firm.
+    /// Returns those firms as revoked.
+    pub fn add_missing_firms(&mut self) -> Vec<ReferenceRecord> {
+        let mut ids = BTreeSet::from_iter(self.logins.iter().flatten().map(|row| row.firm));
+        self.firms.iter().flatten().for_each(|firm| _ = ids.remove(&firm.id));
+        let records = Vec::from_iter(ids.into_iter().map(|id| {
+            let name = format!("Deleted firm {id}");
+            ReferenceRecord::Firm(
+                id,
+                FirmRecord { name, is_revoked: true, ..FirmRecord::default() },
+            )
+        }));
+        self.update_rows(records.iter());
+        records
+    }
+
+    /// Returns the rows, without the logins that have only a hash.
+    pub fn create_reference_data(&self) -> ReferenceData {
+        ReferenceData {
+            instruments: self.instruments.clone().unwrap_or_default(),
+            reference_prices: self.reference_prices.clone(),
+            firms: self.firms.clone().unwrap_or_default(),
+            logins: self.logins.iter().flatten().filter_map(LoginRow::get_login).collect(),
+        }
     }
 
     /// Returns whether the logins file holds a member's secret.
@@ -138,6 +172,10 @@ impl ReferenceFiles {
         config: &ClusterConfig,
         directory: &Directory,
     ) -> Result<Vec<Difference>> {
+        let instruments = self.instruments.as_deref().unwrap_or_default();
+        lotus_config::check_totals_row(&config.instruments_file, instruments, |symbol| {
+            directory.find_record(RecordKey::Instrument(symbol)).is_some()
+        })?;
         let settings = &config.settings;
         let describe_setting = |[key, in_file, in_effect]: [String; 3]| Difference {
             description: format!("{key} is {in_file} in the file, but {in_effect} in the venue"),
@@ -153,13 +191,27 @@ impl ReferenceFiles {
         }
         for record in directory.iterate_records() {
             let key = record.get_key();
-            let is_probe = matches!(key, RecordKey::Instrument(symbol) if symbol.is_reserved());
-            let needs_row = self.has_file(key) && !is_probe && directory.is_active(record);
+            let needs_row =
+                self.has_file(key) && !is_probe(key) && find_restore_command(record).is_none();
             if needs_row && !keys.contains(&key) {
                 differences.extend(describe_missing_row(key));
             }
         }
         Ok(differences)
+    }
+
+    /// Describes each row of a delisted or revoked record. Such a row is never applied, because it
+    /// may be left over from before that change.
+    pub fn list_ignored_rows(&self, directory: &Directory) -> Vec<String> {
+        let describe_row = |key| {
+            let (state, command) = find_restore_command(directory.find_record(key)?)?;
+            Some(format!(
+                "{key} is in the file, but {state} in the venue; only `lotus admin {command}` \
+                 restores it"
+            ))
+        };
+        let keys = self.iterate_records().map(|row| row.get_key());
+        keys.filter(|&key| !is_probe(key)).filter_map(describe_row).collect()
     }
 
     /// Replaces or appends the row of each of `records`, unless it is delisted or has no secret.
@@ -200,8 +252,8 @@ impl ReferenceFiles {
     /// Calls [`insert_secrets`](Self::insert_secrets) with those of a logins file, if it exists.
     pub fn insert_secrets_from(&mut self, path: &Path) -> Result<()> {
         if path.exists() {
-            // A row without a secret matches no hash.
-            let rows = lotus_config::read_login_rows(path, None, || Some(Secret([0; 32])))?;
+            let get_default = |_| Some(Credential::Hashes([0; 64]));
+            let rows = lotus_config::read_login_rows(path, None, get_default)?;
             let logins = rows.iter().filter_map(LoginRow::get_login);
             self.insert_secrets(logins.map(|login| (login.session, login.secret)));
         }
@@ -211,7 +263,12 @@ impl ReferenceFiles {
     /// Replaces the files of `config`, including any copy of the logins file with hashes.
     pub fn store_files(&self, config: &ClusterConfig) -> Result<()> {
         self.write_files(list_paths(config))?;
-        match config.get_login_hashes_file().exists() {
+        self.update_login_hashes(config)
+    }
+
+    /// Rewrites the copy of the logins file that has only hashes, if the directory has both files.
+    pub fn update_login_hashes(&self, config: &ClusterConfig) -> Result<()> {
+        match config.logins_file.exists() && config.get_login_hashes_file().exists() {
             true => self.write_login_hashes(config),
             false => Ok(()),
         }
@@ -228,36 +285,32 @@ impl ReferenceFiles {
     }
 
     pub(super) fn write_files(&self, paths: [PathBuf; 3]) -> Result<()> {
-        let mut files = self.format_files(paths);
-        Ok(files
-            .try_for_each(|(path, contents)| write_file(&path, &contents, WriteMode::Replace))?)
-    }
-
-    fn format_files(&self, paths: [PathBuf; 3]) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
-        let data = ReferenceData {
-            instruments: self.instruments.clone().unwrap_or_default(),
-            reference_prices: self.reference_prices.clone(),
-            firms: self.firms.clone().unwrap_or_default(),
-            ..ReferenceData::default()
-        };
+        let data = self.create_reference_data();
         let contents = [
             self.instruments.is_some().then(|| data.format_instruments()),
             self.firms.is_some().then(|| data.format_firms()),
             self.logins.as_deref().map(format_login_rows),
         ];
-        paths.into_iter().zip(contents).filter_map(|(path, contents)| Some((path, contents?)))
+        for (path, contents) in paths.iter().zip(contents) {
+            contents.map(|bytes| write_file(path, &bytes, WriteMode::Replace)).transpose()?;
+        }
+        Ok(())
     }
 
-    /// Like [`store_files`](Self::store_files), but fails if that would drop a column or a title.
-    pub fn store_without_loss(&self, config: &ClusterConfig) -> Result<()> {
-        for (path, _) in self.format_files(list_paths(config)) {
-            ensure!(
-                lotus_config::has_only_known_columns(&path)?,
-                "rewriting {} would lose its title or its additional columns",
-                path.display()
-            );
+    /// Like [`store_files`](Self::store_files), for rows that start with those of the files. It
+    /// keeps each file's title, delimiter and additional columns.
+    pub fn update_files(&self, config: &ClusterConfig) -> Result<()> {
+        let [instruments_file, firms_file, logins_file] = list_paths(config);
+        if let Some(rows) = &self.instruments {
+            lotus_config::update_instruments(&instruments_file, rows, &self.reference_prices)?;
         }
-        self.store_files(config)
+        if let Some(rows) = &self.firms {
+            lotus_config::update_firms(&firms_file, rows)?;
+        }
+        if let Some(rows) = &self.logins {
+            lotus_config::update_login_rows(&logins_file, rows)?;
+        }
+        self.update_login_hashes(config)
     }
 
     /// Writes committed `records` into the files of `config`, and keeps all other rows. A logins file
@@ -289,12 +342,31 @@ impl ReferenceFiles {
             .take_if(|rows| has_same_prices && Some(&*rows) == original.instruments.as_ref());
         files.firms.take_if(|rows| Some(&*rows) == original.firms.as_ref());
         files.logins.take_if(|rows| Some(&*rows) == original.logins.as_ref());
-        files.store_without_loss(config)
+        files.update_files(config)
     }
 }
 
 fn list_paths(config: &ClusterConfig) -> [PathBuf; 3] {
     [config.instruments_file.clone(), config.firms_file.clone(), config.select_logins_file()]
+}
+
+fn is_probe(key: RecordKey) -> bool {
+    matches!(key, RecordKey::Instrument(symbol) if symbol.is_reserved())
+}
+
+/// Returns the state of a delisted or revoked record, and the command that ends it. The login of a
+/// revoked firm has none of its own, because `restore-firm` activates it.
+fn find_restore_command(record: &ReferenceRecord) -> Option<(&'static str, &'static str)> {
+    match record {
+        ReferenceRecord::Listing(listing) if listing.is_delisted => {
+            Some(("delisted", "list-instrument"))
+        }
+        ReferenceRecord::Firm(_, firm) if firm.is_revoked => Some(("revoked", "restore-firm")),
+        ReferenceRecord::Login(_, login) if login.hashes.is_none() => {
+            Some(("revoked", "replace-secret"))
+        }
+        _ => None,
+    }
 }
 
 /// Keeps the order of `rows`.

@@ -5,8 +5,8 @@ mod commit;
 mod directory;
 mod files;
 
+pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
 pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
-pub(crate) use backup::{BackupReference, back_up_reference};
 pub use commit::{commit_changes_since, commit_reference_changes, fetch_reference_version};
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};

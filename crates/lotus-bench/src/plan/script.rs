@@ -38,6 +38,11 @@ const SIDE: usize = 7;
 const PRICE: usize = 8;
 const QUANTITY: usize = 9;
 const TIME_IN_FORCE: usize = 10;
+/// The additional column of `lotus journal export`.
+const SEQUENCE: usize = 11;
+/// Exported requests that change no book by themselves. Each order that one removed has its own row.
+const SKIPPED_EXPORT_ACTIONS: [&str; 5] =
+    ["mass_cancel", "engage_kill_switch", "release_kill_switch", "status", "mass_status"];
 
 const MAX_TIME_NS: u64 = 86_400_000_000_000;
 
@@ -127,22 +132,44 @@ const ROW_KINDS: [(&str, RowKind); 5] = [
 
 impl Script {
     fn read(path: &Path) -> Result<Self, ConfigError> {
-        let mut reader = TableReader::open(path, &SCRIPT_COLUMNS)?;
+        let columns = [&SCRIPT_COLUMNS[..], &["sequence"]].concat();
+        let mut reader = TableReader::open_with_optional(path, &columns, SCRIPT_COLUMNS.len())?;
+        if reader.has_column(SEQUENCE) {
+            return Self::read_export(path, reader);
+        }
         let mut script = Self::default();
         while let Some(row) = reader.read_row()? {
-            script.add_row(&row)?;
+            let time_ns = row.parse_integer(TIME_NS)?;
+            let previous_ns = script.steps.last().map_or(0, |step| step.time_ns);
+            if !(previous_ns..=MAX_TIME_NS).contains(&time_ns) {
+                return Err(row.create_error(format!(
+                    "time_ns {time_ns} is not between the previous row's {previous_ns} and one day"
+                )));
+            }
+            script.add_row(&row, time_ns)?;
         }
         Ok(script)
     }
 
-    fn add_row(&mut self, row: &Row) -> Result<(), ConfigError> {
-        let time_ns = row.parse_integer(TIME_NS)?;
-        let previous_ns = self.steps.last().map_or(0, |step| step.time_ns);
-        if !(previous_ns..=MAX_TIME_NS).contains(&time_ns) {
-            return Err(row.create_error(format!(
-                "time_ns {time_ns} is not between the previous row's {previous_ns} and one day"
-            )));
+    /// An export has Unix times, and lists one partition after another.
+    fn read_export(path: &Path, mut reader: TableReader) -> Result<Self, ConfigError> {
+        let mut script = Self::default();
+        while let Some(row) = reader.read_row()? {
+            if !SKIPPED_EXPORT_ACTIONS.contains(&row.get_text(ACTION)?) {
+                script.add_row(&row, row.parse_integer(TIME_NS)?)?;
+            }
         }
+        script.steps.sort_by_key(|step| step.time_ns);
+        let start_ns = script.steps.first().map_or(0, |step| step.time_ns);
+        script.steps.iter_mut().for_each(|step| step.time_ns -= start_ns);
+        if script.steps.last().is_some_and(|step| step.time_ns > MAX_TIME_NS) {
+            let cause = "time_ns spans more than one day; export one archived day";
+            return Err(ConfigError::new(path, cause));
+        }
+        Ok(script)
+    }
+
+    fn add_row(&mut self, row: &Row, time_ns: u64) -> Result<(), ConfigError> {
         let operation = match parse_choice(row, ACTION, &ROW_KINDS)? {
             RowKind::Request(parse_action) => {
                 Operation::Send { symbol_index: self.add_symbol(row)?, action: parse_action(row)? }

@@ -6,6 +6,7 @@
 
 mod number;
 mod records;
+pub(crate) mod update;
 
 use crate::ConfigError;
 use crate::files::open_text;
@@ -77,6 +78,11 @@ impl TableReader {
             && records.record.line < header.line
         {}
         Ok(Self { records, path: path.to_owned(), header })
+    }
+
+    /// Returns whether the header has the optional `column`.
+    pub fn has_column(&self, column: usize) -> bool {
+        self.header.columns[column].1 != ABSENT_INDEX
     }
 
     /// Returns the next row that is not empty, or `None` at the end of the file.

@@ -3,7 +3,9 @@
 use crate::commands::UsageError;
 use anyhow::Result;
 use lotus_admin::LocalClusterOptions;
-use lotus_config::{Firm, Login, ReferenceData, SettingOverride, Settings, generate_secret};
+use lotus_config::{
+    ClusterConfig, Firm, Login, ReferenceData, SettingOverride, Settings, generate_secret,
+};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -66,14 +68,21 @@ impl CreationArguments {
     }
 
     pub fn apply_settings(&self, mut settings: Settings) -> Result<Settings> {
+        let previous = settings.clone();
         settings.fault_injection |= self.enable_faults;
         settings.apply_overrides(&self.settings)?;
+        settings.check_time_zone(&previous).map_err(anyhow::Error::msg)?;
         Ok(settings)
     }
 
-    /// Returns the name of a file option whose contents differ from `existing`.
-    pub fn find_changed_file(&self, existing: &ReferenceData) -> Result<Option<&'static str>> {
+    /// Returns the name of a file option whose contents differ from the file of `config`. A file
+    /// that the cluster directory no longer has differs from any.
+    pub fn find_changed_file(&self, config: &ClusterConfig) -> Result<Option<&'static str>> {
         const GENERATED: Secret = Secret([0; 32]);
+        if [&self.instruments, &self.firms, &self.logins].iter().all(|path| path.is_none()) {
+            return Ok(None);
+        }
+        let existing = lotus_admin::ReferenceFiles::load(config)?.create_reference_data();
         let given = self.read_files(existing.clone(), || GENERATED)?;
         let is_same_login = |(given, existing): (&Login, &Login)| {
             given == existing || *given == Login { secret: GENERATED, ..*existing }
@@ -104,7 +113,10 @@ impl CreationArguments {
         create_secret: fn() -> Secret,
     ) -> Result<ReferenceData> {
         if let Some(path) = &self.instruments {
+            let existing = std::mem::take(&mut data.instruments);
+            let is_known = |symbol| existing.iter().any(|instrument| instrument.symbol == symbol);
             (data.instruments, data.reference_prices) = lotus_config::read_instruments(path)?;
+            lotus_config::check_totals_row(path, &data.instruments, is_known)?;
         }
         if let Some(path) = &self.firms {
             data.firms = lotus_config::read_firms(path)?;

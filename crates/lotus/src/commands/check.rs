@@ -20,7 +20,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let paths = [&config.instruments_file, &config.firms_file, &config.select_logins_file()];
     let (ReferenceData { instruments, firms, .. }, logins) =
         match paths.iter().any(|path| path.exists()) {
-            true => (config.load_reference_data()?, config.load_login_rows(None, || None)?),
+            true => (config.load_reference_data()?, config.load_login_rows(None, |_| None)?),
             false => Default::default(),
         };
     let mut certificate_count = 0;

@@ -15,11 +15,23 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&arguments.directory)?;
-    let running_count = cluster.list_running_nodes()?.len();
+    let running_nodes = cluster.list_running_nodes()?;
     run_with_progress("Stopping the nodes", || cluster.stop())?;
+    // The kernel may not have released the locks of the stopped nodes yet.
+    let mut other_nodes = cluster.list_locked_nodes()?;
+    other_nodes.retain(|node| !running_nodes.contains(node));
+    anyhow::ensure!(
+        other_nodes.is_empty(),
+        "nodes {other_nodes:?} are still running, because `lotus up` did not start them; stop them \
+         with their service manager or SIGTERM"
+    );
+    let is_local = cluster.get_config().is_local();
+    let running_count = running_nodes.len();
     let node_count = cluster.iterate_member_ids().count();
     let text = match running_count {
-        0 => "No node was running.".to_owned(),
+        0 if is_local => "No node was running.".to_owned(),
+        0 => "No node was running in this directory. Stop the nodes on their own machines."
+            .to_owned(),
         _ => format!("Stopped {running_count} of {node_count} nodes."),
     };
     print_result(text, json!({ "stopped_count": running_count, "node_count": node_count }))

@@ -35,6 +35,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
+    let mut secrets_directory = PathBuf::new();
     let config =
         create_cluster(&arguments.directory, &addresses, &options, |config, transaction| {
             transaction.track_files(&[config.get_login_hashes_file()])?;
@@ -48,6 +49,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     config.issue_certificate(node.id, &ips, &[host.trim().to_owned()])?;
                 }
             }
+            secrets_directory = config.move_operator_secrets(transaction)?;
             Ok(())
         })?;
 
@@ -56,7 +58,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let directory = arguments.directory.display();
     writeln!(
         output,
-        "Created {directory}. Copy it to each machine once, keeping file modes, and run:"
+        "Created {directory}. Copy it to each machine once, with `rsync -a` or `tar`, and run:"
     )?;
     for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
         let node_file = get_node_file(&arguments.directory, node.id);
@@ -67,8 +69,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             node_file.display()
         )?;
     }
-    let logins_file = config.logins_file.display();
-    writeln!(output, "Leave {logins_file} out of the copies: it has the members' secrets.")?;
+    let secrets_directory = secrets_directory.display();
+    writeln!(output, "Keep {secrets_directory} here: it has the secrets that no node needs.")?;
+    writeln!(
+        output,
+        "{directory} has links to them, so do not use `scp -r`, which follows links."
+    )?;
     if let Some(ca_file) = config.get_tls_options().ca_file {
         writeln!(output, "Connections use TLS. Give members {}.", ca_file.display())?;
         writeln!(output, "Of the directory tls, node N needs only ca.pem and node-N.*.")?;

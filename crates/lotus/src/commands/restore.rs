@@ -19,7 +19,10 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { backup_directory, directory }: Arguments) -> Result<()> {
-    run_with_progress("Restoring the journals", || restore_cluster(&backup_directory, &directory))?;
+    let restore = || restore_cluster(&backup_directory, &directory);
+    for notice in run_with_progress("Restoring the journals", restore)? {
+        eprintln!("note: {notice}");
+    }
     let (directory, records_file) =
         (directory.display(), backup_directory.join(BACKUP_RECORDS_FILE));
     print_json(json!({ "reference_file": records_file.display().to_string() }))?;

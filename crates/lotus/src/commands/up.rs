@@ -4,6 +4,7 @@ use super::UsageError;
 use crate::arguments::{CreationArguments, START_TIMEOUT};
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
+use lotus_access::{ListingRecord, ReferenceRecord};
 use lotus_admin::{Interrupt, LocalCluster};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
 use serde_json::json;
@@ -79,7 +80,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
             .into());
         }
     }
-    if let Some(name) = arguments.creation.find_changed_file(&config.load_reference_data()?)? {
+    if let Some(name) = arguments.creation.find_changed_file(config)? {
         return Err(UsageError(format!(
             "--{name} differs from the {name} of the cluster in {directory}; \
              edit the cluster's own file and run `lotus admin apply-files`, or use a new directory"
@@ -116,8 +117,13 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
 
 fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
     let (config, directory) = (cluster.get_config(), arguments.directory.display());
-    let (mut instruments, _) = lotus_config::read_instruments(&config.instruments_file)?;
-    instruments.retain(|instrument| !instrument.symbol.is_reserved());
+    let venue = lotus_admin::Directory::fetch(config)?;
+    let instruments = Vec::from_iter(venue.iterate_records().filter_map(|record| match record {
+        ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: false, .. }) => {
+            Some(instrument).filter(|instrument| !instrument.symbol.is_reserved())
+        }
+        _ => None,
+    }));
     print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
     let mut output = open_text_output();
     writeln!(

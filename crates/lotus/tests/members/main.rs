@@ -5,6 +5,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod console;
+mod deployment;
 mod disconnect;
 mod feed;
 mod fix;
@@ -22,6 +23,7 @@ mod protection;
 mod python;
 mod quickfix;
 mod reference_data;
+mod reference_files;
 mod sbe;
 mod security;
 mod storage;

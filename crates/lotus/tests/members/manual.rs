@@ -10,7 +10,7 @@ fn read_page(path: &str) -> String {
     fs::read_to_string(get_repository_path(path)).unwrap()
 }
 
-fn list_code_blocks(path: &str, language: &str) -> Vec<String> {
+pub fn list_code_blocks(path: &str, language: &str) -> Vec<String> {
     let (text, prefix) = (read_page(path), format!("{language}\n"));
     text.split("```").filter_map(|block| block.strip_prefix(&prefix)).map(String::from).collect()
 }

@@ -120,12 +120,12 @@ fn decides_no_login_on_a_wiped_node_until_it_has_the_changed_secrets() {
     assert_eq!(reason, LogoutReason::BadCredentials);
 }
 
-fn edit_file(venue: &Venue, name: &str, edit: impl FnOnce(&str) -> String) {
+pub fn edit_file(venue: &Venue, name: &str, edit: impl FnOnce(&str) -> String) {
     let path = venue.directory.path().join(name);
     std::fs::write(&path, edit(&std::fs::read_to_string(&path).unwrap())).unwrap();
 }
 
-fn remove_row(text: &str, prefix: &str) -> String {
+pub fn remove_row(text: &str, prefix: &str) -> String {
     text.split_inclusive('\n').filter(|row| !row.starts_with(prefix)).collect()
 }
 

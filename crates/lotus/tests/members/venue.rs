@@ -47,15 +47,7 @@ impl Venue {
         let logins: Vec<_> = (0..login_count).map(create_login).collect();
         let create_instrument =
             |&symbol| Instrument { symbol, tick_size: Price(100), lot_size: Quantity(1) };
-        // A busy test machine must cause neither refusals nor failovers.
-        let mut settings = Settings {
-            order_deadline: Duration::from_secs(5),
-            cancel_deadline: Duration::from_secs(10),
-            failure_timeout: Duration::from_secs(1),
-            election_timeout: Duration::from_secs(2),
-            journal_segment_size: 1 << 20,
-            ..Settings::default()
-        };
+        let mut settings = create_test_settings();
         adjust_settings(&mut settings);
         let options = LocalClusterOptions {
             node_count: 3,
@@ -119,6 +111,18 @@ impl Venue {
         let options = SubscriberOptions::new(addresses, self.get_credentials(0));
         let tls = self.cluster.get_config().get_tls_options();
         Subscriber::connect(SubscriberOptions { tls, ..options }, TIMEOUT).unwrap()
+    }
+}
+
+/// A busy test machine must cause neither refusals nor failovers.
+pub fn create_test_settings() -> Settings {
+    Settings {
+        order_deadline: Duration::from_secs(5),
+        cancel_deadline: Duration::from_secs(10),
+        failure_timeout: Duration::from_secs(1),
+        election_timeout: Duration::from_secs(2),
+        journal_segment_size: 1 << 20,
+        ..Settings::default()
     }
 }
 

@@ -6,14 +6,17 @@ use super::reference::{report_change, warn_of_stale_files};
 use crate::commands::UsageError;
 use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
-use lotus_access::{RecordKey, ReferenceChange};
+use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_admin::{
     Difference, Directory, ReferenceFiles, commit_changes_since, commit_reference_changes,
     prepare_settings_change,
 };
-use lotus_config::{SettingOverride, update_settings};
+use lotus_config::{ClusterConfig, SettingOverride, Settings, update_settings};
 use serde_json::json;
 use std::io::Write;
+use std::time::Duration;
+
+const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -67,7 +70,7 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
     // That keeps the file's other edits. It fails if the file lacks the rest of a table.
     let file_settings =
         file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
-    warn_of_stale_files(update_settings(&config, &file_settings).map(drop).map_err(Into::into));
+    warn_of_stale_files(update_cluster_file(&config, &file_settings));
     report_change(target, &config, version, None)
 }
 
@@ -83,30 +86,45 @@ fn describe_effect(Difference { description, change }: &Difference) -> String {
 
 fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     let config = target.load_config()?;
-    let files = ReferenceFiles::load_with_new_secrets(&config)?;
     let directory = Directory::fetch_with_logins(&config)?;
+    let files = ReferenceFiles::load_with_new_secrets(&config, &directory)?;
+    let lacks_secrets = files.logins.is_some() && config.load_login_rows(None, |_| None).is_err();
     let differences = files.list_differences(&config, &directory)?;
-    let (lines, mut output) =
-        (Vec::from_iter(differences.iter().map(describe_effect)), open_text_output());
+    let lines = Vec::from_iter(differences.iter().map(describe_effect));
+    let (ignored_rows, mut output) = (files.list_ignored_rows(&directory), open_text_output());
     lines.iter().try_for_each(|line| writeln!(output, "{line}"))?;
+    ignored_rows.iter().try_for_each(|line| writeln!(output, "ignore: {line}"))?;
+    if lacks_secrets {
+        writeln!(
+            output,
+            "A session without a secret in the file keeps its own; a new one gets one."
+        )?;
+    }
     output.flush()?;
-    if lines.is_empty() {
-        return print_result("The files agree with the venue.", json!({ "differences": lines }));
-    } else if !is_confirmed {
-        let text = "Nothing was changed. To make these changes, repeat this with --confirm.";
-        return print_result(text, json!({ "differences": lines }));
+    let summary = json!({ "differences": lines, "ignored_rows": ignored_rows });
+    let text = match (lines.is_empty(), ignored_rows.is_empty()) {
+        (true, true) => "The files agree with the venue.",
+        (true, false) => "The other rows agree with the venue.",
+        (false, _) => "Nothing was changed. To make these changes, repeat this with --confirm.",
+    };
+    if !is_confirmed {
+        return print_result(text, summary);
     }
     let changes: Result<Vec<_>, _> = differences.into_iter().map(|item| item.change).collect();
     let mut changes = changes.map_err(|cause| anyhow!("nothing was changed: {cause}"))?;
     changes.sort_by_cached_key(|change| change.get_key().get_commit_order());
     changes.dedup_by_key(|change| change.get_key());
     // Generated secrets are stored before the venue learns their hashes.
-    let changes_logins =
-        changes.iter().any(|change| matches!(change.get_key(), RecordKey::Login(_)));
-    if changes_logins && config.load_login_rows(None, || None).is_err() {
+    let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
+    if lacks_secrets {
         anyhow::ensure!(config.logins_file.exists(), "new secrets need the operator's logins file");
-        let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
-        logins.store_without_loss(&config)?;
+        logins.update_files(&config)?;
+    } else {
+        logins.update_login_hashes(&config)?;
+    }
+    store_current_nodes(&config)?;
+    if changes.is_empty() {
+        return print_result(text, summary);
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     report_change(target, &config, version, None)
@@ -117,7 +135,25 @@ fn write_files(target: &Target) -> Result<()> {
     let directory = Directory::fetch_with_logins(&config)?;
     let mut files = ReferenceFiles::from_directory(&directory);
     files.insert_secrets_from(&config.logins_file)?;
+    for key in files.add_missing_firms().iter().map(ReferenceRecord::get_key) {
+        eprintln!(
+            "warning: {key} has logins but no record; `apply-files` adds it from its new row"
+        );
+    }
     files.store_files(&config)?;
-    update_settings(&config, &directory.resolve_settings(&config.settings)?)?;
+    update_cluster_file(&config, &directory.resolve_settings(&config.settings)?)?;
     print_result("The files agree with the venue.", json!({ "differences": [] }))
+}
+
+fn update_cluster_file(config: &ClusterConfig, settings: &Settings) -> Result<()> {
+    store_current_nodes(&update_settings(config, settings)?)
+}
+
+/// Operators copy the cluster file to the nodes, and a node cannot start with one that lacks it.
+fn store_current_nodes(config: &ClusterConfig) -> Result<()> {
+    let nodes = lotus_admin::refresh_nodes(config, LAYOUT_TIMEOUT).nodes;
+    if nodes != config.nodes {
+        config.store_nodes(&nodes)?;
+    }
+    Ok(())
 }

@@ -73,8 +73,11 @@ fn rebuild_book(
             }
             JournalRecord::Control {
                 control: lotus_types::BookControl::StartGeneration(generation),
+                symbol: renumbered_symbol,
                 ..
-            } if generation < last_sequence => book.start_generation(generation),
+            } if renumbered_symbol == symbol && generation < last_sequence => {
+                book.start_generation(generation)
+            }
             JournalRecord::Feed(message) if message.symbol == symbol && is_incomplete => {
                 result = book.apply(&message);
             }

@@ -1,7 +1,7 @@
 //! The CSV formats of `lotus journal export`. No field needs quoting: symbols hold no separator.
 
 use anyhow::Result;
-use lotus_partition::audit::ClusterJournals;
+use lotus_admin::OpenedJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
     PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, Sequence, SessionId, Side,
@@ -23,11 +23,8 @@ pub enum Kind {
     Phases,
 }
 
-pub fn write_rows(
-    journals: &ClusterJournals,
-    partitions: impl Iterator<Item = PartitionId>,
-    kind: Kind,
-) -> Result<()> {
+pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
+    let journals = &opened.journals;
     let mut output = BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let header = match kind {
         Kind::Commands => {
@@ -43,11 +40,11 @@ pub fn write_rows(
         }
     };
     writeln!(output, "{header}")?;
-    for partition in partitions {
+    for partition in opened.iterate_partitions() {
         let (mut written, mut maker) = (Ok(()), None);
         let mut firms = journals.load_initial_firms(partition)?;
         let broken_trades = match kind {
-            Kind::Trades => find_broken_trades(journals, partition)?,
+            Kind::Trades => find_broken_trades(opened, partition)?,
             _ => HashSet::new(),
         };
         journals.replay_partition(partition, |record| match (kind, record) {
@@ -87,17 +84,27 @@ pub fn write_rows(
 
 /// A break follows its trade in the log, so it takes a replay of its own to know it in time.
 fn find_broken_trades(
-    journals: &ClusterJournals,
+    OpenedJournals { journals, day_parts, .. }: &OpenedJournals,
     partition: PartitionId,
 ) -> Result<HashSet<(Symbol, Sequence)>> {
     let mut trades = HashSet::new();
-    journals.replay_partition(partition, |record| {
+    let visit = |record| {
         if let JournalRecord::Feed(message) = record
             && let FeedEvent::TradeBroken { trade_sequence } = message.event
         {
             trades.insert((message.symbol, trade_sequence));
         }
-    })?;
+    };
+    if let Some(parts) = day_parts {
+        if !parts.replay_to_day_end(journals, partition, visit)? {
+            eprintln!(
+                "warning: the rest of this day is not archived here for partition {partition}, and \
+                 may break some of these trades"
+            );
+        }
+    } else {
+        journals.replay_partition(partition, visit)?;
+    }
     // The trade can be in an earlier part of a day whose journal was cut.
     for (symbol, sequence) in &trades {
         eprintln!("warning: trade {symbol}#{sequence} was broken; remove it from earlier exports");

@@ -6,11 +6,12 @@ mod trace;
 
 use crate::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};
-use lotus_admin::{Interrupt, LocalCluster, OpenedJournals, open_journal_copies, open_journals};
+use lotus_admin::{
+    DayParts, Interrupt, LocalCluster, OpenedJournals, open_journal_copies, open_journals,
+};
 use lotus_bench::check_recording_files;
 use lotus_config::ClusterConfig;
 use lotus_partition::audit::VerifySummary;
-use lotus_types::PartitionId;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -59,7 +60,11 @@ pub fn run(Arguments { operation }: Arguments) -> Result<()> {
     match operation {
         Operation::Trace(arguments) => trace::run(arguments),
         Operation::Book(arguments) => book::run(arguments),
-        Operation::Verify { directory } => verify_partitions(&open_with_warnings(&directory)?),
+        Operation::Verify { directory } => {
+            let parts = DayParts::find(&directory);
+            let enclosing_part = parts.as_ref().and_then(DayParts::find_enclosing_part);
+            verify_partitions(&open_with_warnings(enclosing_part.unwrap_or(&directory))?)
+        }
         Operation::Check { directory, recording_files, clock_tolerance_ms } => {
             let clock_tolerance = Duration::from_millis(clock_tolerance_ms);
             check_recordings(
@@ -70,13 +75,7 @@ pub fn run(Arguments { operation }: Arguments) -> Result<()> {
         }
         Operation::Export { directory, kind } => {
             let opened = open_with_warnings(&directory)?;
-            let export = || {
-                export::write_rows(
-                    &opened.journals,
-                    (0..opened.partition_count).map(PartitionId),
-                    kind,
-                )
-            };
+            let export = || export::write_rows(&opened, kind);
             // Rows that reach the terminal, also through a pager, would mix with the progress.
             let is_file = std::fs::metadata("/dev/stdout").is_ok_and(|output| output.is_file());
             if is_file { run_with_progress("Exporting", export) } else { export() }
@@ -86,7 +85,7 @@ pub fn run(Arguments { operation }: Arguments) -> Result<()> {
 
 fn open_cluster(directory: &Path) -> Result<LocalCluster> {
     let cluster = LocalCluster::open(directory)?;
-    if !cluster.list_running_nodes()?.is_empty() {
+    if !cluster.list_locked_nodes()?.is_empty() {
         eprintln!("warning: the cluster is running, so its files may change while they are read");
     }
     Ok(cluster)
@@ -139,7 +138,7 @@ fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
     let mut errors = list_defects(opened);
     let mut partitions = Vec::new();
     let progress = start_progress("Verifying partitions", Some(opened.partition_count.into()));
-    for partition in progress.wrap_iter((0..opened.partition_count).map(PartitionId)) {
+    for partition in progress.wrap_iter(opened.iterate_partitions()) {
         match opened.journals.verify_partition(partition) {
             Ok(VerifySummary {
                 replica_count,

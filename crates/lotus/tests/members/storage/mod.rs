@@ -1,6 +1,7 @@
 //! The operator's data tasks: archived days, retention, backup and restore, repair and a low disk.
 
 mod backup;
+mod copies;
 mod fixture;
 mod fixture_writer;
 mod repair;

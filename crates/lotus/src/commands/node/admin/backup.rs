@@ -1,9 +1,10 @@
-//! `POST /partitions/{partition}/backup`, which answers once the copy is durable.
+//! `POST /partitions/{partition}/backup`, which answers once the copy is durable, and
+//! `GET /backup/owner`.
 
 use super::{Answer, Api};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::BackupRequest;
 use lotus_partition::journal_copy::COPY_STEP_INTERVAL;
@@ -14,7 +15,14 @@ use tokio::sync::Semaphore;
 static COPY_PERMITS: Semaphore = Semaphore::const_new(1);
 
 pub(super) fn create_routes() -> Router<Api> {
-    Router::new().route("/partitions/{partition}/backup", post(write_backup))
+    Router::new()
+        .route("/partitions/{partition}/backup", post(write_backup))
+        .route("/backup/owner", get(get_owner))
+}
+
+/// Returns the user id and the group id with which this node writes files.
+async fn get_owner() -> Json<[u32; 2]> {
+    Json([rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()])
 }
 
 async fn write_backup(

@@ -2,7 +2,7 @@
 //! either has changed. The log, `GET /status` and `GET /metrics` show the result.
 
 use super::{RunningNode, SchedulerRequest};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use lotus_access::Reference;
 use lotus_admin::{Directory, FileReport, RecordPage, ReferenceFiles};
 use lotus_config::ClusterConfig;
@@ -20,15 +20,17 @@ type Fingerprint = (u64, [Option<(SystemTime, u64)>; 4]);
 
 struct FileMonitor {
     config: ClusterConfig,
+    node_id: u16,
     requests: mpsc::Sender<SchedulerRequest>,
 }
 
 pub(super) fn start_monitor(
     config: &ClusterConfig,
+    node_id: u16,
     requests: mpsc::Sender<SchedulerRequest>,
 ) -> Result<watch::Receiver<FileReport>> {
     let (sender, receiver) = watch::channel(FileReport::default());
-    let monitor = FileMonitor { config: config.clone(), requests };
+    let monitor = FileMonitor { config: config.clone(), node_id, requests };
     let builder = std::thread::Builder::new().name("file-monitor".to_owned());
     builder.spawn(move || monitor.publish_reports(&sender))?;
     Ok(receiver)
@@ -86,7 +88,8 @@ impl FileMonitor {
     }
 
     fn compare_files(&self) -> Result<FileReport> {
-        let config = ClusterConfig::load(&self.config.path)?;
+        let (config, _) = ClusterConfig::load_node(&self.config.path, Some(self.node_id))
+            .context("this node could not start again")?;
         let files = ReferenceFiles::load(&config)?;
         let has_logins = files.logins.is_some();
         let directory = Directory::collect_pages(|version| {
@@ -95,7 +98,7 @@ impl FileMonitor {
         })?;
         let differences = files.list_differences(&config, &directory)?;
         // The nodes of a local cluster share the operator's directory.
-        let is_local = config.nodes.iter().all(|node| node.peer_address.ip().is_loopback());
+        let is_local = config.is_local();
         Ok(FileReport {
             difference_count: differences.len(),
             first_differences: (differences.into_iter().take(MAX_EXAMPLE_COUNT))

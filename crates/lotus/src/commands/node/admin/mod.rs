@@ -116,7 +116,7 @@ pub(super) fn start_server(
         secret: config.admin_secret,
         metrics_secret: config.derive_metrics_secret(),
         allows_faults,
-        file_report: file_monitor::start_monitor(config, requests.clone())?,
+        file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
         requests,
     };
     let router = Router::new()

@@ -1,0 +1,113 @@
+//! Restores a backup into a new cluster.
+
+use super::contents::Backup;
+use super::run_in_parallel;
+use crate::copies::JournalCopy;
+use crate::{LocalCluster, LocalClusterOptions};
+use anyhow::{Context, Result, ensure};
+use lotus_config::{ClusterConfig, ReferenceData, Settings, Transaction};
+use lotus_journal::{
+    ClusterId, Identity, OsFileSystem, get_archive_path, get_log_path, restore_store,
+};
+use lotus_types::NodeId;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Gives the cluster in `directory`, which must never have been started, the journals, the venue
+/// settings and the reference data of a backup. If there is none, it creates a local one. Returns a
+/// notice for each setting that it changed. A failure leaves `directory` as it was.
+pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<String>> {
+    let Backup { description, reference, copies } = Backup::open(backup_directory)?;
+    let (partition_count, mut settings) = (description.partition_count, description.settings);
+
+    let restore = |config: &ClusterConfig, transaction: &mut Transaction| {
+        let actual_count = config.partition_count;
+        ensure!(
+            actual_count == partition_count,
+            "the backup has {partition_count} partitions, but the cluster has {actual_count}"
+        );
+        restore_stores(config, &copies, transaction)?;
+        reference.restore_files(config, transaction)
+    };
+    // A transaction first undoes a killed restore, which may have written the cluster file.
+    if Transaction::run(directory, |_| anyhow::Ok(LocalCluster::exists(directory)))? {
+        return Transaction::run(directory, |transaction| {
+            let config = transaction.load_cluster_config()?;
+            restore(&config, transaction)?;
+            restore_venue_settings(&config, &settings, transaction)
+        });
+    }
+    let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
+    let options = LocalClusterOptions {
+        node_count: description.node_count,
+        partition_count: Some(partition_count),
+        settings,
+        reference_data: ReferenceData::default(),
+    };
+    LocalCluster::create_with(directory, &options, restore)?;
+    let describe = |address| {
+        format!(
+            "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
+        )
+    };
+    Ok(destinations.into_iter().map(describe).collect())
+}
+
+fn restore_venue_settings(
+    config: &ClusterConfig,
+    backup_settings: &Settings,
+    transaction: &mut Transaction,
+) -> Result<Vec<String>> {
+    let settings = config.settings.with_venue_settings(&backup_settings.format_venue_settings())?;
+    transaction.track_files(&[&config.path])?;
+    lotus_config::replace_settings(config, &settings)?;
+    let describe = |[key, old, new]: [String; 3]| {
+        format!("{key} is {new} as in the backup, instead of {old} from `lotus init`")
+    };
+    Ok(config.settings.compare_venue_settings(&settings).into_iter().map(describe).collect())
+}
+
+fn restore_stores(
+    config: &ClusterConfig,
+    copies: &[JournalCopy],
+    transaction: &mut Transaction,
+) -> Result<()> {
+    let get_identity = |node_id| Identity { cluster_id: ClusterId(config.cluster_id), node_id };
+    let (file_system, mut paths) = (Arc::new(OsFileSystem), Vec::new());
+    for node in &config.nodes {
+        let (directory, identity) = (&node.data_directory, get_identity(node.id));
+        // With no archives this only checks the store, so a rollback never touches a used one.
+        restore_store(file_system.clone(), directory, identity, &BTreeMap::new()).with_context(
+            || format!("cannot restore node {}; restore into a new directory", node.id),
+        )?;
+        let store = lotus_journal::read_store(file_system.clone(), directory, identity)?;
+        lotus_placement::check_founding(
+            &store,
+            NodeId(node.id),
+            &crate::compute_placement(config),
+        )?;
+        for entry in fs::read_dir(get_log_path(directory))? {
+            paths.push(entry?.path());
+        }
+        paths.extend(
+            store.list_groups().into_iter().map(|group| get_archive_path(directory, group)),
+        );
+    }
+    // Partitions count reference changes per cluster id, and the new control group starts at 1.
+    ensure!(
+        ClusterId(config.cluster_id) != copies[0].cluster_id,
+        "{} belongs to the cluster that wrote the backup; restore into a new directory, or one \
+         from a new `lotus init`",
+        config.path.display()
+    );
+    transaction.track_files(&paths)?;
+    let archives =
+        &BTreeMap::from_iter(copies.iter().map(|copy| (copy.get_group(), copy.get_archive())));
+    run_in_parallel(&config.nodes, |node| {
+        restore_store(file_system.clone(), &node.data_directory, get_identity(node.id), archives)
+            .with_context(|| format!("cannot restore node {}", node.id))
+    })
+}

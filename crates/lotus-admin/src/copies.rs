@@ -1,0 +1,119 @@
+//! The journal copies in an archived day or a backup.
+
+use anyhow::{Context, Result, bail, ensure};
+use lotus_journal::{
+    Archive, ClusterId, GroupId, OsFileSystem, StoreContents, read_identity, read_store,
+};
+use lotus_partition::audit::ClusterJournals;
+use lotus_partition::journal_copy::CopyName;
+use lotus_types::PartitionId;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// One replica's finished copy of one partition.
+pub(crate) struct JournalCopy {
+    pub name: CopyName,
+    pub path: PathBuf,
+    pub cluster_id: ClusterId,
+    pub store: StoreContents,
+}
+
+impl JournalCopy {
+    pub fn get_group(&self) -> GroupId {
+        GroupId(self.name.partition.0)
+    }
+
+    pub fn get_archive(&self) -> Archive {
+        self.store.get_archive(self.get_group())
+    }
+
+    /// Fails unless the copy can be read without any other.
+    pub fn check_coverage(&self) -> Result<()> {
+        let (archive, path) = (self.get_archive(), self.path.display());
+        if let Some(gap) = archive.get_coverage().gaps.first() {
+            bail!("{path} is damaged: it lacks the entries or snapshots at indexes {gap:?}");
+        }
+        let stored = self.store.get_group(self.get_group());
+        ensure!(
+            !stored.is_damaged && archive.get_last_position().index >= stored.base.index,
+            "{path} is damaged: it lacks its last entries"
+        );
+        Ok(())
+    }
+}
+
+/// The copies of one or more directories.
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// In order of partition and node.
+    pub finished: Vec<JournalCopy>,
+    /// The copies that have no manifest.
+    pub unfinished_paths: Vec<PathBuf>,
+}
+
+impl Copies {
+    /// Adds the copies of the selected partitions in `directory`.
+    pub fn read_directory(
+        &mut self,
+        directory: &Path,
+        is_selected: impl Fn(PartitionId) -> bool,
+    ) -> Result<()> {
+        for entry in std::fs::read_dir(directory).with_context(|| describe_absence(directory))? {
+            let entry = entry?;
+            let name = entry.file_name().to_str().and_then(CopyName::parse);
+            let Some(name) = name.filter(|name| is_selected(name.partition)) else { continue };
+            let (file_system, path) = (Arc::new(OsFileSystem), entry.path());
+            let Some(identity) = read_identity(file_system.clone(), &path)? else {
+                self.unfinished_paths.push(path);
+                continue;
+            };
+            let (store, cluster_id) =
+                (read_store(file_system, &path, identity)?, identity.cluster_id);
+            ensure!(
+                store.list_groups() == [GroupId(name.partition.0)],
+                "{} holds another partition than its name states",
+                path.display()
+            );
+            ensure!(
+                self.finished.first().is_none_or(|first| {
+                    (first.cluster_id, first.name.partition_count)
+                        == (cluster_id, name.partition_count)
+                }),
+                "{} holds journals of more than one cluster",
+                directory.display()
+            );
+            self.finished.push(JournalCopy { name, path, cluster_id, store });
+        }
+        self.finished.sort_by_key(|copy| (copy.name.partition, copy.name.node));
+        Ok(())
+    }
+
+    /// Returns the partitions without a finished copy. Fails if that is all of them.
+    pub fn list_missing_partitions(&self, directory: &Path) -> Result<Vec<u16>> {
+        let first = self.finished.first().with_context(|| describe_absence(directory))?;
+        let is_missing = |id: &u16| !self.finished.iter().any(|copy| copy.name.partition.0 == *id);
+        Ok((0..first.name.partition_count).filter(is_missing).collect())
+    }
+
+    pub fn into_journals(self) -> ClusterJournals {
+        ClusterJournals::new(self.finished.into_iter().map(|copy| (copy.name.node, copy.store)))
+    }
+}
+
+fn describe_absence(directory: &Path) -> String {
+    format!("{} holds no cluster, archived day or backup", directory.display())
+}
+
+pub(crate) fn check_partitions(directory: &Path, missing: &[u16]) -> Result<()> {
+    let directory = directory.display();
+    ensure!(missing.is_empty(), "{directory} has no finished copy of partitions {missing:?}");
+    Ok(())
+}
+
+/// Returns the finished copies in `directory`. Fails unless every partition has one.
+pub(crate) fn read_complete_copies(directory: &Path) -> Result<Vec<JournalCopy>> {
+    let mut copies = Copies::default();
+    copies.read_directory(directory, |_| true)?;
+    check_partitions(directory, &copies.list_missing_partitions(directory)?)?;
+    Ok(copies.finished)
+}

@@ -1,0 +1,138 @@
+//! How commands keep the operator's files current, and what `lotus admin apply-files` reads in them.
+
+use crate::common::{capture_output, create_command, run_lotus};
+use crate::reference_data::{edit_file, remove_row};
+use crate::venue::*;
+use std::fs;
+
+impl Venue {
+    fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+}
+
+#[test]
+fn updates_spreadsheet_files_and_keeps_their_layout() {
+    let venue = Venue::start();
+    edit_file(&venue, "logins.csv", |text| text.replace(',', ";"));
+    let instruments = "\u{feff}Listings\nLot Size;Note;Symbol;Tick Size\n1;\"a;b\";AAPL;0,01\n";
+    edit_file(&venue, "instruments.csv", |_| instruments.to_owned());
+    edit_file(&venue, "firms.csv", |text| text.replace(',', "\t").replace("firm", "\"Firm\""));
+    let secret_file = venue.directory.path().join("new.secret");
+
+    venue
+        .run_command(&format!("admin replace-secret 1 --secret-file {}", secret_file.display()), 0);
+    venue.run_command(
+        "admin list-instrument NEW --tick-size 1.125 --lot-size 5 --reference-price 9",
+        0,
+    );
+    venue.run_command("admin add-firm 7 Seven", 0);
+
+    venue.assert_output("admin apply-files", 0, "The files agree");
+    assert!(
+        venue.read_file("logins.csv").contains(&format!("\n1;1;{}", venue.read_file("new.secret")))
+    );
+    assert_eq!(
+        venue.read_file("instruments.csv"),
+        "\u{feff}Listings\nLot Size;Note;Symbol;Tick Size;reference_price\n\
+         1;\"a;b\";AAPL;0,01;\n5;;NEW;1,1250;9,00\n"
+    );
+}
+
+#[test]
+fn revokes_a_deleted_login_of_a_revoked_firm() {
+    let venue = Venue::start();
+    venue.run_command("admin revoke-firm 2", 0);
+    edit_file(&venue, "logins.csv", |text| remove_row(text, "2,"));
+
+    venue.run_command("admin apply-files --confirm", 0);
+    venue.run_command("admin restore-firm 2", 0);
+
+    venue.assert_output("admin logins", 0, "\n2,2,revoked\n");
+}
+
+#[test]
+fn names_the_rows_of_delisted_and_revoked_records_without_applying_them() {
+    let venue = Venue::start();
+    venue.run_command("admin delist-instrument AAPL", 0);
+    venue.run_command("admin revoke-login 2", 0);
+
+    let output = venue.run_command("admin apply-files --confirm", 0);
+
+    for expected in ["ignore: instrument AAPL", "ignore: session 2", "The other rows agree"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    venue.assert_output("admin logins", 0, "\n2,2,revoked\n");
+}
+
+#[test]
+fn generates_a_secret_only_for_a_new_session() {
+    let venue = Venue::start();
+    edit_file(&venue, "logins.csv", |_| "session,firm\n0,0\n1,1\n2,2\n3,3\n9,3\n".to_owned());
+
+    venue.run_command("admin apply-files --confirm", 0);
+
+    venue.connect_client(1, 0);
+    venue.run_command(&format!("order new buy AAPL 1 99 --session 9 {RETRIES}"), 0);
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}
+
+#[test]
+fn updates_the_login_hashes_when_it_applies_the_logins() {
+    let venue = Venue::start();
+    let config = venue.cluster.get_config();
+    lotus_admin::ReferenceFiles::load(config).unwrap().write_login_hashes(config).unwrap();
+    edit_file(&venue, "logins.csv", |text| {
+        format!("{}9,1,{}\n", remove_row(text, "2,"), "ab".repeat(32))
+    });
+
+    venue.run_command("admin apply-files --confirm", 0);
+
+    fs::remove_file(&config.logins_file).unwrap();
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}
+
+#[test]
+fn refuses_a_row_of_totals_but_not_a_listed_instrument_of_that_name() {
+    let venue = Venue::start();
+    let [instruments, backup, restored] =
+        ["instruments.csv", "backup", "restored"].map(|name| venue.directory.path().join(name));
+    edit_file(&venue, "instruments.csv", |text| format!("{text}TOTAL,0.01,1\n"));
+    venue.assert_output("admin apply-files", 1, "is the sum of the rows above");
+    let init = format!(
+        "init --host 127.0.0.1 --set development=true --instruments {}",
+        instruments.display()
+    );
+    assert!(run_lotus(&init, &restored, 1).contains("is the sum of the rows above"));
+
+    venue.run_command("admin list-instrument TOTAL --tick-size 0.01 --lot-size 1", 0);
+
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}
+
+#[test]
+fn adds_joined_nodes_to_a_rewritten_cluster_file_and_reports_a_file_without_its_node() {
+    let venue = Venue::start();
+    let stale_text = venue.read_file("cluster.toml");
+    let (addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
+    let mut nodes = lotus_admin::NodeAdministration::new(venue.cluster.get_config().clone());
+    nodes.add_node(addresses, None, &[lotus_config::Role::Gateway]).unwrap();
+    let cluster = lotus_admin::LocalCluster::open(venue.directory.path()).unwrap();
+    let cluster = cluster.with_executable(crate::common::LOTUS);
+    cluster.start_node(3).unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+
+    for command in ["set price_band=10%", "write-files", "apply-files --confirm"] {
+        edit_file(&venue, "cluster.toml", |_| stale_text.clone());
+        venue.wait_for_status(|status| {
+            status.nodes[3].warnings.iter().any(|warning| warning.contains("could not start again"))
+        });
+
+        venue.run_command(&format!("admin {command}"), 0);
+
+        let mut check = create_command("node --check --config node-3/node.toml");
+        capture_output(check.current_dir(&venue.directory), 0);
+    }
+}

@@ -1,0 +1,280 @@
+//! What `lotus journal` and `lotus restore` accept of a backup or an archived day.
+
+use super::list_trade_quantities;
+use crate::common::run_lotus;
+use crate::venue::*;
+use serde_json::Value;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const INIT: &str = "init --host 127.0.0.1,127.0.0.1,127.0.0.1 --partitions 3";
+
+impl Venue {
+    fn write_backup(&self, name: &str) -> PathBuf {
+        let path = self.directory.path().join(name);
+        self.run_operator_command(&format!("backup --to {}", path.display()), 0);
+        path
+    }
+
+    fn trade_quantity(&self, quantity: u64) {
+        self.run_command(&format!("order new sell AAPL {quantity} 99 {RETRIES}"), 0);
+        self.run_command(&format!("order new buy AAPL {quantity} 99 --session 1 {RETRIES}"), 0);
+    }
+
+    /// Returns the directory `name` of the archive, once it has `copy_count` finished copies.
+    fn wait_for_archived_copies(&self, name: &str, copy_count: usize) -> PathBuf {
+        let cluster_id = hex::encode(self.cluster.get_config().cluster_id);
+        let path = self.directory.path().join("archive").join(cluster_id).join(name);
+        lotus_testing::wait_until(|| {
+            let copies = fs::read_dir(&path).into_iter().flatten().flatten();
+            copies.filter(|copy| copy.path().join("log/manifest").exists()).count() == copy_count
+        });
+        path
+    }
+}
+
+fn start_archiving_venue() -> Venue {
+    Venue::start_with(&[SYMBOL], |settings| settings.archive_directory = Some("archive".into()))
+}
+
+#[track_caller]
+fn restore_backup(backup: &Path, directory: &Path, expected_status: i32) -> String {
+    run_lotus(&format!("restore --from {}", backup.display()), directory, expected_status)
+}
+
+#[track_caller]
+fn assert_backup_refused(backup: &Path, expected: &str) {
+    let verification = run_lotus("journal verify", backup, 1);
+    for output in [verification, restore_backup(backup, &backup.with_extension("restored"), 1)] {
+        assert!(output.contains(expected), "expected {expected:?} in {output}");
+    }
+}
+
+fn edit_description(backup: &Path, edit: impl FnOnce(&mut Value)) {
+    let path = backup.join("backup.json");
+    let mut description = lotus_admin::read_json(&path).unwrap();
+    edit(&mut description);
+    fs::write(path, description.to_string()).unwrap();
+}
+
+/// Cuts the journal of only `partition`, which must be the only one that its leader leads.
+fn cut_partition(venue: &Venue, partition: u16) {
+    let status = venue.wait_for_status(|status| {
+        let leaders = status.partitions.iter().filter_map(|partition| partition.leader);
+        std::collections::BTreeSet::from_iter(leaders).len() == usize::from(PARTITION_COUNT)
+    });
+    let client =
+        venue.cluster.get_admin_client(status.partitions[usize::from(partition)].leader.unwrap());
+    let request = lotus_partition::MarketRequest::CutJournal { cut_count: 0 };
+    lotus_testing::wait_until(|| {
+        let response: lotus_admin::MarketResponse = client.post_json("/market", &request).unwrap();
+        response.partitions.iter().any(|status| status.cut_count == 1)
+    });
+}
+
+fn find_copy(backup: &Path) -> PathBuf {
+    let prefix = format!("partition-{}-", SYMBOL.get_partition(PARTITION_COUNT));
+    let mut entries = fs::read_dir(backup).unwrap().map(Result::unwrap);
+    entries.find(|entry| entry.file_name().to_string_lossy().starts_with(&prefix)).unwrap().path()
+}
+
+#[test]
+fn refuses_a_backup_with_a_copy_from_an_earlier_one() {
+    let venue = Venue::start();
+    let stale_copy = find_copy(&venue.write_backup("first"));
+    venue.trade_quantity(3);
+    let backup = venue.write_backup("second");
+    let copy = find_copy(&backup);
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let other_node_copy = backup.join(format!("partition-{partition}-of-3-node-9"));
+
+    fs::rename(stale_copy, &other_node_copy).unwrap();
+    assert_backup_refused(&backup, "mixes several backups");
+
+    fs::remove_dir_all(&copy).unwrap();
+    fs::rename(other_node_copy, copy).unwrap();
+    assert_backup_refused(&backup, "from another backup");
+}
+
+#[test]
+fn refuses_a_backup_with_a_missing_or_truncated_file() {
+    let venue = Venue::start();
+    let backup = venue.write_backup("backup");
+    for name in ["backup.json", "reference.json", "instruments.csv", "firms.csv", "logins.csv"] {
+        let path = backup.join(name);
+        let text = fs::read_to_string(&path).unwrap();
+
+        fs::remove_file(&path).unwrap();
+        assert_backup_refused(&backup, name);
+        fs::write(&path, text.trim_end().rsplit_once('\n').unwrap_or_default().0).unwrap();
+        assert_backup_refused(&backup, name);
+
+        fs::write(&path, text).unwrap();
+    }
+    run_lotus("journal verify", &backup, 0);
+}
+
+#[test]
+fn restores_the_venue_settings_into_an_initialized_directory() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.extended_range = true);
+    venue.run_command("admin set max_order_quantity=900", 0);
+    let (backup, restored) =
+        (venue.write_backup("backup"), venue.directory.path().join("restored"));
+    run_lotus(&format!("{INIT} --set order_deadline=123ms"), &restored, 0);
+
+    let output = restore_backup(&backup, &restored, 0);
+
+    let actual = lotus_admin::load_cluster_config(&restored).unwrap().settings;
+    let expected = lotus_admin::load_cluster_config(venue.directory.path()).unwrap().settings;
+    assert_eq!(actual.format_venue_settings(), expected.format_venue_settings());
+    assert_eq!(actual.order_deadline.as_millis(), 123);
+    assert!(output.contains("max_order_quantity is 900 as in the backup"), "{output}");
+}
+
+#[test]
+fn refuses_to_restore_into_an_unused_directory_of_the_same_cluster() {
+    let (directory, machines) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let options = lotus_admin::LocalClusterOptions {
+        node_count: 3,
+        partition_count: Some(PARTITION_COUNT),
+        settings: create_test_settings(),
+        reference_data: Default::default(),
+    };
+    let _unused_cluster = lotus_admin::LocalCluster::create(directory.path(), &options).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-aT").args([directory.path(), machines.path()]).status().unwrap().success());
+    let venue = Venue::open(machines);
+
+    let output = restore_backup(&venue.write_backup("backup"), directory.path(), 1);
+
+    assert!(output.contains("belongs to the cluster that wrote the backup"), "{output}");
+}
+
+#[test]
+fn restores_a_login_without_a_firm_as_revoked() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    let backup = venue.write_backup("backup");
+    // Release 0.2.0 wrote this after an upgrade from 0.1.0 with a deleted firm.
+    edit_description(&backup, |value| drop(value.as_object_mut().unwrap().remove("fingerprints")));
+    fs::write(backup.join("firms.csv"), "firm,name\n0,A\n1,B\n2,C\n").unwrap();
+
+    restore_backup(&backup, restored.path(), 0);
+
+    drop(venue);
+    Venue::open(restored).assert_output("admin firms", 0, "\n3,Deleted firm 3,revoked");
+}
+
+#[test]
+fn restores_a_local_cluster_without_the_destinations_that_it_cannot_reach() {
+    let venue = Venue::start();
+    let (backup, restored) =
+        (venue.write_backup("backup"), venue.directory.path().join("restored"));
+    edit_description(&backup, |value| {
+        value["settings"]["itch_line_a"] = ["192.0.2.2:9000", "127.0.0.1:9000"].into();
+    });
+
+    let output = restore_backup(&backup, &restored, 0);
+
+    let settings = lotus_admin::load_cluster_config(&restored).unwrap().settings;
+    assert_eq!(settings.itch_line_a, ["127.0.0.1:9000".parse().unwrap()]);
+    assert!(output.contains("192.0.2.2:9000 is removed"), "{output}");
+}
+
+#[test]
+fn prints_the_book_of_an_instrument_that_was_listed_after_a_restore() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    drop(venue);
+    let venue = Venue::open(restored);
+    venue.run_command("admin phase continuous", 0);
+    let symbols = (0..).map(|number| format!("N{number}").parse::<lotus_types::Symbol>().unwrap());
+    let symbol = { symbols }
+        .find(|symbol| {
+            symbol.get_partition(PARTITION_COUNT) == SYMBOL.get_partition(PARTITION_COUNT)
+        })
+        .unwrap();
+    venue.run_command(&format!("admin list-instrument {symbol} --tick-size 0.01 --lot-size 1"), 0);
+    venue.run_command(&format!("order new buy {symbol} 7 12.34 {RETRIES}"), 0);
+    venue.cluster.stop().unwrap();
+
+    assert!(venue.run_operator_command(&format!("journal book {symbol}"), 0).contains("12.34"));
+}
+
+#[test]
+fn fails_the_verification_of_an_archived_day_with_one_incomplete_copy() {
+    let venue = start_archiving_venue();
+    for quantity in [3, 4] {
+        venue.run_command("admin phase continuous", 0);
+        venue.trade_quantity(quantity);
+        venue.run_operator_command("admin end-day", 0);
+    }
+    let day = venue.wait_for_archived_copies("day-000002", 9);
+    venue.cluster.stop().unwrap();
+    let paths = lotus_testing::list_files(&find_copy(&day));
+    assert!(paths.len() >= 4, "{paths:?}");
+
+    for path in paths {
+        let contents = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        run_lotus("journal verify", &day, 1);
+        fs::write(&path, contents).unwrap();
+    }
+    assert_eq!(list_trade_quantities(&day), [4]);
+}
+
+#[test]
+fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
+    let venue = start_archiving_venue();
+    venue.trade_quantity(3);
+    venue.trade_quantity(4);
+    for command in ["cut-journal", "break-trade AAPL 3", "end-day"] {
+        venue.run_operator_command(&format!("admin {command}"), 0);
+    }
+
+    let [first_part, _] = ["day-000001-part-000001", "day-000001-part-000002"]
+        .map(|name| venue.wait_for_archived_copies(name, 9));
+
+    assert_eq!(list_trade_quantities(&first_part), [4]);
+}
+
+#[test]
+fn reads_an_archived_day_that_was_cut_in_only_one_partition() {
+    let venue = start_archiving_venue();
+    venue.trade_quantity(3);
+    let partition = (SYMBOL.get_partition(PARTITION_COUNT).0 + 1) % PARTITION_COUNT;
+    cut_partition(&venue, partition);
+    venue.run_operator_command("admin end-day", 0);
+    let [day, first_part, last_part] =
+        [("", 6), ("-part-000001", 3), ("-part-000002", 3)].map(|(suffix, count)| {
+            venue.wait_for_archived_copies(&format!("day-000001{suffix}"), count)
+        });
+    venue.cluster.stop().unwrap();
+
+    assert_eq!(list_trade_quantities(&first_part), [3]);
+    assert!(list_trade_quantities(&last_part).is_empty());
+    run_lotus("journal verify", &day, 0);
+    assert!(run_lotus("journal export --kind trades", &day, 1).contains("read each of its parts"));
+    fs::remove_dir_all(day).unwrap();
+    for part in [first_part, last_part] {
+        assert!(run_lotus("journal verify", &part, 1).contains("has no finished copy"));
+    }
+}
+
+#[test]
+fn runs_exported_commands_as_a_script_with_the_same_trades() {
+    let venue = Venue::start();
+    venue.trade_quantity(3);
+    venue.run_command(&format!("order new sell AAPL 9 99 {RETRIES}"), 0);
+    venue.run_command(&format!("order mass-cancel {RETRIES}"), 0);
+    venue.run_command(&format!("order new buy AAPL 5 99 --session 1 {RETRIES}"), 0);
+    venue.cluster.stop().unwrap();
+    let [script, replayed] =
+        ["script.csv", "replayed"].map(|name| venue.directory.path().join(name));
+    fs::write(&script, venue.run_operator_command("journal export --kind commands", 0)).unwrap();
+
+    let options = "--nodes 3 --set order_deadline=5s --set cancel_deadline=10s --set failure_timeout=1s \
+                   --set election_timeout=2s";
+    run_lotus(&format!("bench {options} --script {}", script.display()), &replayed, 0);
+
+    assert_eq!(list_trade_quantities(&replayed), [3]);
+}
