@@ -30,6 +30,11 @@ impl TlsSession {
         self.0.is_handshaking()
     }
 
+    /// Returns a key for `label` that only the two ends know, once the handshake has finished.
+    pub fn export_key(&self, label: &[u8]) -> Option<[u8; 32]> {
+        self.0.export_keying_material([0; 32], label, None).ok()
+    }
+
     /// Takes all of `ciphertext` and passes the plaintext of each record that it completes to
     /// `deliver`. Returns false if the remote end has closed the session.
     pub fn decrypt(

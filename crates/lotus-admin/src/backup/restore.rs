@@ -29,6 +29,12 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             actual_count == partition_count,
             "the backup has {partition_count} partitions, but the cluster has {actual_count}"
         );
+        // The restored layout would lack them, which a group takes for the sign of a second venue.
+        ensure!(
+            config.nodes.iter().all(|node| !node.joined),
+            "{} lists joined nodes; restore into a new directory, or one from a new `lotus init`",
+            config.path.display()
+        );
         restore_stores(config, &copies, transaction)?;
         reference.restore_files(config, transaction)
     };

@@ -53,6 +53,7 @@ impl Stream {
         mut deliver: impl FnMut(&[u8]),
     ) -> io::Result<()> {
         let Some(path) = &mut self.dual_path else { return Ok(()) };
+        path.update_key(self.session.as_ref());
         path.handle_datagram(datagram, |bytes| {
             decrypt_input(&mut self.session, bytes, &mut deliver)
         })
@@ -69,7 +70,10 @@ impl Stream {
         let session = self.session.as_mut();
         let result = match &mut self.dual_path {
             _ if *is_full => Ok(0),
-            Some(path) => send_output(path.get_writer(&self.socket, now), session, bytes, is_full),
+            Some(path) => {
+                path.update_key(session.as_deref());
+                send_output(path.get_writer(&self.socket, now), session, bytes, is_full)
+            }
             None => send_output(&self.socket, session, bytes, is_full),
         };
         result.unwrap_or(bytes.len())

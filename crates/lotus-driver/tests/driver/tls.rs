@@ -1,6 +1,7 @@
 //! TLS and datagrams below the socket port, between two drivers.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use lotus_driver::{DriverOptions, NodeTls};
@@ -29,6 +30,11 @@ fn create_fixture(tls: &NodeTls) -> Fixture {
     Fixture::with_options(DriverOptions { tls: Some(tls.clone()), ..Default::default() })
 }
 
+fn count_datagrams(system: &lotus_runtime::System) -> u64 {
+    let counters = system.get_metrics().take_snapshot().counters;
+    counters.iter().find(|(_, label, _)| *label == "udp").unwrap().2
+}
+
 struct Pair {
     dialer: Fixture,
     acceptor: Fixture,
@@ -38,6 +44,15 @@ impl Pair {
     fn new() -> Pair {
         let tls = create_tls("127.0.0.1");
         Pair { dialer: create_fixture(&tls), acceptor: create_fixture(&tls) }
+    }
+
+    fn with_datagrams(tls: Option<NodeTls>) -> Pair {
+        let [dialer, acceptor] = [(); 2].map(|()| {
+            let port = ReservedPort::new();
+            let (peer_address, tls) = (Some(port.address), tls.clone());
+            Fixture::with_port(DriverOptions { peer_address, tls, ..Default::default() }, port)
+        });
+        Pair { dialer, acceptor }
     }
 
     /// Returns the dialer's and the acceptor's socket. The handshake may be unfinished.
@@ -87,28 +102,19 @@ fn transfers_more_than_all_buffers_hold_to_a_slow_reader_with_and_without_delay(
 #[test]
 fn carries_a_busy_peer_stream_in_datagrams_and_repeats_the_lost_ones() {
     for tls in [None, Some(create_tls("127.0.0.1"))] {
-        let [dialer, acceptor] = [(); 2].map(|()| {
-            let port = ReservedPort::new();
-            let (peer_address, tls) = (Some(port.address), tls.clone());
-            Fixture::with_port(DriverOptions { peer_address, tls, ..Default::default() }, port)
-        });
-        let system = acceptor.system.clone();
-        let count_datagrams = || {
-            let counters = system.get_metrics().take_snapshot().counters;
-            counters.iter().find(|(_, label, _)| *label == "udp").unwrap().2
-        };
-        let mut pair = Pair { dialer, acceptor };
+        let mut pair = Pair::with_datagrams(tls);
+        let system = pair.acceptor.system.clone();
         let (sender, receiver) = pair.connect_sockets();
         sender.set_peer_tag(1);
         receiver.set_peer_tag(0);
         let lose_datagram = |pair: &mut Pair| {
-            let (expected_count, mut unread_length) = (count_datagrams() + 100, 0);
+            let (expected_count, mut unread_length) = (count_datagrams(&system) + 100, 0);
             pair.run_until(|| {
                 write_bytes(&sender, b"x");
                 write_bytes(&receiver, b"y");
                 read_all(&sender);
                 unread_length = unread_length + 1 - read_all(&receiver).len();
-                count_datagrams() >= expected_count
+                count_datagrams(&system) >= expected_count
             });
             pair.run_until(|| receiver.get_input_length() == unread_length);
             read_all(&receiver);
@@ -200,4 +206,44 @@ fn closes_an_unencrypted_client_without_delivering_its_input() {
     fixture.run_until(|| socket.is_closed());
 
     assert_eq!(read_all(&socket), b"");
+}
+
+#[test]
+fn ignores_a_datagram_that_an_observer_of_the_connection_has_forged() {
+    let mut pair = Pair::with_datagrams(Some(create_tls("127.0.0.1")));
+    let (relay, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), pair.acceptor.port.address);
+    let sender =
+        pair.dialer.system.get_network().connect(relay.local_addr().unwrap(), Waker::noop());
+    let observer = std::thread::spawn(move || {
+        let streams = [relay.accept().unwrap().0, TcpStream::connect(address).unwrap()];
+        let forward = |source: usize| {
+            let [mut input, mut output] =
+                [source, 1 - source].map(|index| streams[index].try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+        };
+        forward(0);
+        let mut preamble = [0; 22];
+        (&streams[1]).read_exact(&mut preamble).unwrap();
+        (&streams[0]).write_all(&preamble).unwrap();
+        forward(1);
+        preamble
+    });
+    pair.dialer.driver.run_iteration().unwrap();
+    let receiver = pair.acceptor.accept_socket();
+    let transfer_byte = |pair: &mut Pair| {
+        write_bytes(&sender, b"x");
+        pair.run_until(|| receiver.is_closed() || receiver.get_input_length() > 0);
+        assert_eq!((read_all(&receiver), receiver.is_closed()), (b"x".to_vec(), false));
+    };
+    transfer_byte(&mut pair);
+    let (preamble, system) = (observer.join().unwrap(), pair.acceptor.system.clone());
+
+    // The payload continues the stream, with and without room for an authentication tag.
+    for length in [8000_u32, 7984] {
+        let parts = [&preamble[8..20], &[0; 8], &length.to_le_bytes(), &[0; 9], &[0xff; 8000]];
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&parts.concat(), address).unwrap();
+    }
+    pair.run_until(|| count_datagrams(&system) == 2);
+
+    transfer_byte(&mut pair);
 }

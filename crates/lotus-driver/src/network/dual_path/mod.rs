@@ -8,6 +8,7 @@
 //! Each direction of the TCP connection starts with a [`Preamble`]. A direction without one is a
 //! plain stream, so the peer handshake can name what else has connected.
 
+mod authentication;
 mod receiver;
 mod sender;
 mod socket;

@@ -4,10 +4,12 @@ use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 
 use lotus_runtime::Time;
+use lotus_tls::TlsSession;
 use mio::net::{TcpStream, UdpSocket};
 use socket2::SockRef;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::authentication::{Authenticator, TAG_LENGTH};
 use super::receiver::Receiver;
 use super::sender::{DatagramPath, Sender};
 use super::{ConnectionId, MAGIC, Preamble, SegmentHeader};
@@ -56,18 +58,21 @@ struct Destination {
     buffer: Vec<u8>,
 }
 
-impl DatagramPath for Option<Destination> {
+impl DatagramPath for (&mut Option<Destination>, &Authenticator) {
     fn get_max_length(&self) -> usize {
-        self.as_ref().map_or(0, |destination| destination.max_length)
+        self.0.as_ref().map_or(0, |destination| destination.max_length)
     }
 
     fn send_segment(&mut self, header: &SegmentHeader, payload: &[u8]) {
-        let Some(Destination { socket, local_address, address, buffer, .. }) = self else {
+        let (Some(Destination { socket, local_address, address, buffer, .. }), authenticator) =
+            self
+        else {
             return;
         };
         buffer.truncate(size_of::<ConnectionId>());
         buffer.extend_from_slice(header.as_bytes());
         buffer.extend_from_slice(payload);
+        authenticator.append_tag(buffer);
         // A failure is a lost datagram.
         if socket.is_none() {
             *socket = UdpSocket::bind(*local_address)
@@ -88,6 +93,7 @@ pub(crate) struct DualPath {
     /// Whether the output has segments. The first write decides: an acceptor follows its dialer.
     has_segments: Option<bool>,
     destination: Option<Destination>,
+    authenticator: Authenticator,
     sender: Sender,
     receiver: Receiver,
 }
@@ -103,6 +109,7 @@ impl DualPath {
             is_dialer,
             has_segments: None,
             destination: None,
+            authenticator: Authenticator::default(),
             sender: Sender::default(),
             receiver: Receiver::default(),
         })
@@ -111,6 +118,11 @@ impl DualPath {
     /// Returns the key of the connection that `datagram` claims to belong to.
     pub fn read_key(datagram: &[u8]) -> Option<usize> {
         Some(ConnectionId::read_from_prefix(datagram).ok()?.0.key.get() as usize)
+    }
+
+    /// Must precede each datagram's input and each write of a connection with TLS.
+    pub fn update_key(&mut self, session: Option<&TlsSession>) {
+        session.inspect(|session| self.authenticator.update_key(session));
     }
 
     /// Returns when the writer must be flushed next.
@@ -132,7 +144,7 @@ impl DualPath {
             && let Ok(mut address) = socket.peer_addr()
             && let Ok(segment_size) = SockRef::from(socket).tcp_mss()
         {
-            let header_length = size_of::<(ConnectionId, SegmentHeader)>();
+            let header_length = size_of::<(ConnectionId, SegmentHeader)>() + TAG_LENGTH;
             let datagram_length = MAX_DATAGRAM_LENGTH.min(segment_size as usize);
             // This keeps the scope id of a link-local IPv6 address.
             local_address.set_port(0);
@@ -154,6 +166,7 @@ impl DualPath {
         datagram: &[u8],
         deliver: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
+        let Some(datagram) = self.authenticator.verify_tag(datagram) else { return Ok(()) };
         match self.local.as_ref().and_then(|(_, local)| datagram.strip_prefix(local.id.as_bytes()))
         {
             Some(segment) => self.receiver.handle_datagram(segment, &mut self.sender, deliver),
@@ -177,7 +190,15 @@ struct Writer<'a> {
 impl Write for Writer<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.flush()?;
-        let DualPath { local, is_dialer, has_segments, destination, sender, receiver } = self.path;
+        let DualPath {
+            local,
+            is_dialer,
+            has_segments,
+            destination,
+            authenticator,
+            sender,
+            receiver,
+        } = self.path;
         let has_segments = *has_segments.get_or_insert_with(|| {
             let local = local.as_ref().filter(|_| *is_dialer || destination.is_some());
             local.inspect(|(_, preamble)| sender.tcp_output.extend(preamble.as_bytes())).is_some()
@@ -187,7 +208,7 @@ impl Write for Writer<'_> {
         }
         let acknowledgement = receiver.get_acknowledgement();
         receiver.has_unreported_probe = false;
-        Ok(sender.write(bytes, acknowledgement, self.now, destination))
+        Ok(sender.write(bytes, acknowledgement, self.now, &mut (destination, &*authenticator)))
     }
 
     fn flush(&mut self) -> io::Result<()> {
