@@ -71,6 +71,33 @@ class Member : public FIX::NullApplication {
     std::atomic<int> lastNumber_{0};
 };
 
+// QuickFIX stores every message that it sends, and a Logon contains the secret.
+class RedactingStore : public FIX::FileStore {
+   public:
+    using FileStore::FileStore;
+
+    bool set(int number, const std::string& text) noexcept override {
+        FIX::Message message(text, false);
+        if (!message.isSetField(FIX::FIELD::Password)) return FileStore::set(number, text);
+        message.removeField(FIX::FIELD::Password);
+        return FileStore::set(number, message.toString());
+    }
+};
+
+class RedactingStoreFactory : public FIX::MessageStoreFactory {
+   public:
+    explicit RedactingStoreFactory(const FIX::SessionSettings& settings) : settings_(settings) {}
+
+   private:
+    FIX::MessageStore* create(const FIX::SessionID& id) override {
+        return new RedactingStore(settings_.get(id).getString(FIX::FILE_STORE_PATH), id);
+    }
+
+    void destroy(FIX::MessageStore* store) override { delete store; }
+
+    const FIX::SessionSettings& settings_;
+};
+
 FIX::Message parseRequest(const std::string& line) {
     FIX::Message message;
     std::istringstream fields(line);
@@ -95,7 +122,7 @@ std::unique_ptr<FIX::Initiator> createInitiator(Member& member, FIX::MessageStor
 void runSession(const std::string& settingsPath, const std::string& secret) {
     const FIX::SessionSettings settings(settingsPath);
     Member member(secret);
-    FIX::FileStoreFactory store(settings);
+    RedactingStoreFactory store(settings);
     const auto initiator = createInitiator(member, store, settings);
     FIX::Session& session = *FIX::Session::lookupSession(*settings.getSessions().begin());
     initiator->start();

@@ -51,6 +51,8 @@ pub(super) struct Attachment {
     replay_nonce: Option<u64>,
     /// The number of the last report that the client has.
     delivered: u64,
+    /// The highest value of `delivered` before a rewind.
+    rewound_number: u64,
     /// The number of the last report known to exist.
     known: u64,
     /// No order at or below this id may be sent: it would enter twice, or after a later one.
@@ -151,6 +153,7 @@ impl Member {
         for (partition, &number) in (0..).map(PartitionId).zip(report_numbers) {
             let attachment = self.get_attachment(partition);
             if number < attachment.delivered {
+                attachment.rewound_number = attachment.rewound_number.max(attachment.delivered);
                 attachment.delivered = number;
                 self.advance(partition);
             }
@@ -293,7 +296,9 @@ impl Member {
         let attachment = self.get_attachment(partition);
         if attachment.replay_nonce.take().is_some() && attachment.delivered < last_report_number {
             // They may answer requests of this connection, which must not be declared void.
-            if attachment.is_announced || Some(last_report_number) > attachment.initial_number {
+            if last_report_number > attachment.rewound_number
+                && Some(last_report_number) > attachment.initial_number
+            {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             attachment.delivered = last_report_number;

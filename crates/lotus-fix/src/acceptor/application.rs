@@ -1,20 +1,20 @@
 //! The state of a connection above its [`Link`](crate::Link), and the messages that it receives.
 
 use super::checkpoint::{Checkpoint, Confirmation};
-use super::in_doubt::{InDoubt, RequestKey};
+use super::in_doubt::InDoubt;
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
-use super::outcomes::MassCancel;
 use super::report_log::ReportLog;
 use super::requests::{DecodedRequest, decode_request};
 use super::resend::ResendQueue;
+use super::restatements::Restatements;
 use super::store::{StoreLink, StoredMessage};
+use super::summaries::Summaries;
 use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
 use lotus_types::{PartitionId, RefuseReason, RequestId, Symbol, Timestamp};
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
@@ -46,15 +46,16 @@ pub(super) struct Application {
     pub checkpoint: Checkpoint,
     /// Whether `checkpoint.confirmed` has yet to be stored.
     pub has_new_position: bool,
+    /// The `outbound_number` that the member has last confirmed, which a rewind does not lower.
+    pub confirmed_number: u32,
     pub confirmation: Confirmation,
     /// The last report sent, indexed by partition.
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
     pub is_replay_awaited: bool,
     pub in_doubt: InDoubt,
-    /// The mass cancels in all instruments that some partition has not answered, and whether each
-    /// is from an earlier connection.
-    pub mass_cancels: BTreeMap<(RequestKey, bool), MassCancel>,
+    pub summaries: Summaries,
+    pub restatements: Restatements,
     pub report_log: ReportLog,
     pub stored_reports: StoreLink,
     /// The other application messages, which no partition can supply.
@@ -78,12 +79,14 @@ impl Application {
             logon_reply_time: 0,
             clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
             has_new_position: true,
+            confirmed_number: confirmed.outbound_number,
             confirmation: Confirmation::default(),
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
-            mass_cancels: BTreeMap::new(),
+            summaries: Summaries::default(),
+            restatements: Restatements::default(),
             report_log: ReportLog::new(checkpoint.next_outbound),
             stored_reports: StoreLink::default(),
             stored_responses: StoreLink::default(),
@@ -131,11 +134,12 @@ impl Application {
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
+                    self.confirmed_number = position.outbound_number;
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }
             TEST_REQUEST => match message.get_field(tag::TEST_REQ_ID)? {
-                REPLAY_COMPLETE_ID if !self.is_replayed(None) => self.is_replay_awaited = true,
+                REPLAY_COMPLETE_ID if !self.is_caught_up() => self.is_replay_awaited = true,
                 id => sender.send_heartbeat(id),
             },
             RESEND_REQUEST => self.queue_resend(sender, sender.link.get_resend_range(message)?),
@@ -149,6 +153,21 @@ impl Application {
     /// Returns whether the replay of `partition`, or of all partitions, is complete.
     pub fn is_replayed(&self, partition: Option<PartitionId>) -> bool {
         is_replayed(&self.partitions, partition)
+    }
+
+    /// Returns whether a report that was sent before has yet to be sent again.
+    pub fn is_rewinding(&self) -> bool {
+        let mut partitions = self.partitions.iter().zip(&self.report_numbers);
+        partitions.any(|(progress, &number)| number < progress.highest_number)
+    }
+
+    /// Returns whether everything that the member has missed or requested again has been sent.
+    pub fn is_caught_up(&self) -> bool {
+        self.resend_queue.is_empty()
+            && self.in_doubt.resume_time.is_none()
+            && !self.summaries.has_held_frames()
+            && self.is_replayed(None)
+            && !self.is_rewinding()
     }
 
     /// Returns the latest time at which the member can have sent an order, and probes the member's

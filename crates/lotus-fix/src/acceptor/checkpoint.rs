@@ -63,6 +63,12 @@ impl Checkpoint {
         })
     }
 
+    /// Withdraws every confirmation of messages and reports. The requests stay answered.
+    pub fn rewind_to_start(&mut self) {
+        self.confirmed.outbound_number = 1;
+        self.confirmed.report_numbers.clone_from(&self.start_report_numbers);
+    }
+
     /// Starts both directions at 1, with the reports after `report_numbers` still to be sent.
     fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
         Self {
@@ -89,6 +95,12 @@ pub(super) struct Confirmation {
 impl Confirmation {
     pub fn count_message(&mut self) {
         self.unconfirmed_count = self.unconfirmed_count.saturating_add(1);
+    }
+
+    /// Discards the noted position, so that a later one is noted.
+    pub fn restart(&mut self) {
+        self.candidate = None;
+        self.count_message();
     }
 
     pub fn is_complete(&self) -> bool {

@@ -10,7 +10,9 @@ mod report_log;
 mod requests;
 mod resend;
 mod responses;
+mod restatements;
 mod store;
+mod summaries;
 
 pub use logon::{Logon, VENUE_COMP_ID};
 pub use member_clock::MIN_ORDER_LIFETIME;
@@ -152,6 +154,8 @@ impl Acceptor {
         context: &mut AcceptorContext,
     ) -> Result<(), Disconnect> {
         self.is_storing = false;
+        // A position that was lowered after this checkpoint was taken needs the next one.
+        self.application.resend_queue.awaits_checkpoint &= self.application.has_new_position;
         self.link.set_outbound_limit(self.application.checkpoint.next_outbound);
         if std::mem::replace(&mut self.is_logged_on, true) {
             return Ok(());
@@ -211,7 +215,7 @@ impl Acceptor {
         if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
             self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
         }
-        let resend_time = if self.application.resend_queue.is_empty() {
+        let mut resend_time = if self.application.resend_queue.is_empty() {
             u64::MAX
         } else if context.should_yield {
             context.output.now + 1
@@ -219,6 +223,14 @@ impl Acceptor {
             self.application.poll_resends(&mut context.create_sender(&mut self.link))
         };
         self.application.failure.clone().map_or(Ok(()), Err)?;
+        let sender = &mut context.create_sender(&mut self.link);
+        if self.application.release_summaries(sender) {
+            resend_time = sender.output.now + 1;
+        }
+        if self.application.is_replay_awaited && self.application.is_caught_up() {
+            self.application.is_replay_awaited = false;
+            sender.send_heartbeat(REPLAY_COMPLETE_ID);
+        }
         let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
         let Application { logout_deadline, confirmation, in_doubt, .. } = &self.application;
         let now = context.output.now;
@@ -245,14 +257,15 @@ impl Acceptor {
         oldest_number: Option<u32>,
     ) -> Option<u64> {
         let Self { link, application, .. } = self;
-        let Application { confirmation, in_doubt, report_numbers, .. } = application;
+        let Application { confirmation, in_doubt, report_numbers, summaries, restatements, .. } =
+            application;
         let (now, next_inbound) = (context.output.now, link.get_next_inbound());
         // A request that has not been resent yet may have a report within `report_numbers`.
         if next_inbound <= in_doubt.numbers.end {
             return None;
         }
         // A gap fill can advance `next_inbound` past a queued request that has no response yet.
-        if link.has_ready_message() {
+        if link.has_ready_message() || summaries.has_held_frames() {
             return None;
         }
         if !in_doubt.numbers.is_empty()
@@ -263,7 +276,12 @@ impl Acceptor {
         }
         match confirmation.get_start_time(now, &mut context.next_confirmation_time) {
             Some(time) if now < time && application.logout_deadline.is_none() => return Some(time),
-            Some(_) => confirmation.start(now, next_inbound, report_numbers.clone()),
+            Some(_) => {
+                let mut report_numbers = report_numbers.clone();
+                summaries.limit_position(&mut report_numbers);
+                restatements.limit_position(&mut report_numbers);
+                confirmation.start(now, next_inbound, report_numbers)
+            }
             None => {}
         }
         let inbound_number = confirmation.candidate.as_ref()?.inbound_number;

@@ -1,9 +1,9 @@
 //! Passes the venue's reports and refusals to the member.
 
 use super::application::{Application, Delivery, PartitionProgress, is_replayed};
-use super::in_doubt::get_request_key;
 use super::responses::{Response, ResponseId, write_business_reject};
-use super::{Acceptor, AcceptorContext, REPLAY_COMPLETE_ID, Sender};
+use super::summaries::has_summary;
+use super::{Acceptor, AcceptorContext, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
 };
@@ -22,23 +22,6 @@ pub enum Decline {
     Invalid(RejectReason),
 }
 
-/// The partitions' outcomes of one request for which [`has_summary`] holds.
-#[derive(Debug, Default)]
-pub(super) struct MassCancel {
-    outcome_count: usize,
-    canceled_count: u64,
-    refusal: Option<(RefuseReason, u32)>,
-}
-
-/// Returns whether the gateway writes the request's last response, from its partitions' outcomes.
-fn has_summary(kind: RequestKind) -> bool {
-    kind == RequestKind::CancelAll || kind.is_mass_status()
-}
-
-fn count_parts(kind: RequestKind, partition_count: usize) -> usize {
-    if kind.covers_all_partitions() { partition_count } else { 1 }
-}
-
 impl Acceptor {
     /// Sends the next report of a partition.
     pub fn handle_report(&mut self, context: &mut AcceptorContext, report: &LabeledReport) {
@@ -53,6 +36,7 @@ impl Acceptor {
         partition: PartitionId,
         last_report_number: u64,
     ) {
+        self.application.skip_reports(partition, last_report_number);
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
@@ -67,8 +51,7 @@ impl Acceptor {
         partition: PartitionId,
         Fork { last_number, generation }: Fork,
     ) {
-        self.application.report_numbers[usize::from(partition.0)] = generation;
-        self.application.confirmation.count_message();
+        self.application.skip_reports(partition, generation);
         let text = format_args!(
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
@@ -124,7 +107,7 @@ impl Acceptor {
         };
         match label.kind {
             RequestKind::CancelAll | RequestKind::ListAll => {
-                application.collect_mass_cancel(sender, label, Err(refusal), false);
+                application.collect_outcome(sender, label, Err(refusal), false);
             }
             _ => application.refuse_request(sender, label, refusal, false),
         }
@@ -144,6 +127,7 @@ impl Acceptor {
         partitions[index] =
             PartitionProgress { highest_number: last_report_number, is_replayed: true };
         report_numbers[index] = last_report_number;
+        application.detect_replay_end(partition);
         application.resolve_waiting_requests(sender);
     }
 }
@@ -155,8 +139,23 @@ impl Application {
         for label in self.in_doubt.take_waiting(sender.output.now, is_resolvable) {
             self.resolve_in_doubt(sender, &label);
         }
-        if self.is_replay_awaited && self.in_doubt.resume_time.is_none() && self.is_replayed(None) {
-            sender.send_heartbeat(REPLAY_COMPLETE_ID);
+    }
+
+    /// Continues after the report `number`, because those up to it no longer exist.
+    fn skip_reports(&mut self, partition: PartitionId, number: u64) {
+        self.report_numbers[usize::from(partition.0)] = number;
+        self.confirmation.count_message();
+        self.detect_replay_end(partition);
+    }
+
+    fn detect_replay_end(&mut self, partition: PartitionId) {
+        let index = usize::from(partition.0);
+        let PartitionProgress { highest_number, is_replayed } = self.partitions[index];
+        if is_replayed
+            && self.report_numbers[index] >= highest_number
+            && self.restatements.finish_replay(partition)
+        {
+            self.confirmation.count_message();
         }
     }
 
@@ -173,13 +172,14 @@ impl Application {
         progress.highest_number = progress.highest_number.max(number);
         self.report_numbers[usize::from(partition.0)] = number;
         self.confirmation.count_message();
-        self.report_log.add_report(sender.link.get_next_outbound(), ReportId { partition, number });
+        let report_id = ReportId { partition, number };
+        self.report_log.add_report(sender.link.get_next_outbound(), report_id);
 
         let default_labels = ReportLabels::default();
         let labels = labels.as_deref().unwrap_or(&default_labels);
         let id = match labels.is_format_1 {
-            true => ResponseId::Format1Report(ReportId { partition, number }),
-            false => ResponseId::Report(ReportId { partition, number }, self.logon.session),
+            true => ResponseId::Format1Report(report_id),
+            false => ResponseId::Report(report_id, self.logon.session),
         };
         let response = Response { id, symbol, time: report.timestamp, labels };
         let delivery = Delivery { is_report: true, is_resend };
@@ -190,14 +190,9 @@ impl Application {
                         response.write_execution_report(writer, &kind);
                     });
                 }
-                let outcome = match kind {
-                    _ if is_rewound || kind.get_request_id().is_none() => return,
-                    ReportKind::OrderStatus { .. }
-                    | ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => Ok(0),
-                    ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
-                    _ => Err((RefuseReason::Unavailable, 0)),
-                };
-                return self.collect_mass_cancel(sender, request, outcome, is_resend);
+                if !is_rewound {
+                    self.collect_report(sender, request, (report_id, report), is_resend);
+                }
             }
             (Some(request), ReportKind::MassCanceled { canceled_count, .. }) => {
                 self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
@@ -219,55 +214,20 @@ impl Application {
                 response.write_execution_report(writer, &kind);
             }),
         }
-        if let Some(request) = labels.request.as_ref().filter(|_| is_resend) {
+        if !is_resend {
+            return;
+        }
+        if let Some(request) = labels.request.as_ref().filter(|label| !has_summary(label.kind)) {
             self.in_doubt.record_outcome(request);
         }
-    }
-
-    /// Adds one partition's outcome, and answers the request after the last.
-    fn collect_mass_cancel(
-        &mut self,
-        sender: &mut Sender,
-        request: &RequestLabel,
-        outcome: Result<u64, (RefuseReason, u32)>,
-        is_resend: bool,
-    ) {
-        let key = (get_request_key(request), is_resend);
-        let progress = self.mass_cancels.entry(key).or_default();
-        progress.outcome_count += 1;
-        progress.canceled_count += outcome.unwrap_or(0);
-        progress.refusal = progress.refusal.or(outcome.err());
-        if progress.outcome_count == count_parts(request.kind, self.partitions.len()) {
-            self.answer_mass_cancel(sender, request, is_resend);
-        }
-    }
-
-    /// Sends the summary of a request, once it can have no further effect.
-    fn answer_mass_cancel(&mut self, sender: &mut Sender, request: &RequestLabel, is_resend: bool) {
-        let progress = self.mass_cancels.remove(&(get_request_key(request), is_resend));
-        let MassCancel { outcome_count, canceled_count, refusal } = progress.unwrap_or_default();
-        let is_interrupted = outcome_count < count_parts(request.kind, self.partitions.len());
-        let refusal = refusal.or(is_interrupted.then_some((RefuseReason::DeadlineExpired, 0)));
-        self.in_doubt.record_outcome(request);
-        if let (Some(refusal), 0) = (refusal, canceled_count) {
-            return self.refuse_request(sender, request, refusal, is_resend);
-        }
-        let id = ResponseId::Request(self.logon.epoch, request.message_number, self.logon.session);
-        let (symbol, labels) = (Symbol([0; 8]), &ReportLabels::default());
-        let response = Response { id, symbol, time: sender.output.wall_time, labels };
-        let delivery = Delivery { is_report: false, is_resend };
-        if request.kind.is_mass_status() {
-            return self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
-                response.write_mass_status_end(writer, request);
+        let request_kind = labels.request.map(|label| label.kind);
+        if self.restatements.record_report(partition, report, request_kind) {
+            self.report_log.add_report(sender.link.get_next_outbound(), report_id);
+            self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
+                response.write_restatement(writer, &report.kind);
             });
         }
-        self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
-            response.write_mass_cancel_report(writer, request, canceled_count, refusal.is_none());
-            if let Some((reason, _)) = refusal {
-                writer
-                    .put_explanation(format_args!("{reason:?}: orders may remain; send it again"));
-            }
-        });
+        self.detect_replay_end(partition);
     }
 
     pub fn refuse_request(
@@ -305,9 +265,7 @@ impl Application {
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
         match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
             (true, _) => {}
-            (false, false) if has_summary(request.kind) => {
-                self.answer_mass_cancel(sender, request, true)
-            }
+            (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),
             (false, false) => {
                 self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }

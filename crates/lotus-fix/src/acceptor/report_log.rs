@@ -8,6 +8,14 @@ use std::collections::VecDeque;
 const CAPACITY: usize = 1 << 14;
 const RETAINED_CAPACITY: usize = 16;
 
+impl ReportId {
+    /// Lowers `report_numbers`, which is indexed by partition, so that this report follows them.
+    pub(super) fn exclude_from(self, report_numbers: &mut [u64]) {
+        let last_number = &mut report_numbers[usize::from(self.partition.0)];
+        *last_number = (self.number - 1).min(*last_number);
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct ReportLog {
     /// The log has every report from this message number on.

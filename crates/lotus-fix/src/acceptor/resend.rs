@@ -3,6 +3,9 @@
 //! Messages keep their numbers if all the requested reports are still in memory. Otherwise one gap
 //! fill covers everything sent so far, and the responses and reports follow under new numbers.
 //!
+//! A gap fill tells the member that it lacks nothing, so the stored position must already precede
+//! the reports that it covers. Otherwise a failure before their copies arrive would lose them.
+//!
 //! The start of an answer makes all its changes to the session's state, and copies its frames. They
 //! are then written in steps. New messages wait in the link, so the member receives numbers in order.
 
@@ -32,6 +35,8 @@ pub(super) struct ResendQueue {
     /// When the rate has paid for the answers so far.
     idle_time: u64,
     answer: Option<Box<Answer>>,
+    /// Whether the first request has lowered the position, and waits until that is stored.
+    pub awaits_checkpoint: bool,
 }
 
 impl ResendQueue {
@@ -117,6 +122,7 @@ impl Application {
     pub fn poll_resends(&mut self, sender: &mut Sender) -> u64 {
         let (now, queue) = (sender.output.now, &mut self.resend_queue);
         if !queue.is_answering()
+            && !queue.awaits_checkpoint
             && queue.idle_time <= now + BURST_TIME
             && let Some(numbers) = queue.requests.pop_front()
         {
@@ -132,7 +138,7 @@ impl Application {
             queue.answer = None;
             sender.link.release_new_messages(sender.output);
         }
-        match queue.requests.is_empty() {
+        match queue.requests.is_empty() || queue.awaits_checkpoint {
             true => u64::MAX,
             false => queue.idle_time.saturating_sub(BURST_TIME).max(now + 1),
         }
@@ -150,7 +156,7 @@ impl Application {
         let Sender { link, output, effects, store } = sender;
         let (mut response_link, mut report_link) = (self.stored_responses, self.stored_reports);
         let (mut messages, lost_number) = store.find_messages(&mut response_link, first_number);
-        if lost_number >= Some(self.checkpoint.confirmed.outbound_number) {
+        if lost_number >= Some(self.confirmed_number) {
             // A gap fill would leave a request unanswered. The next connection answers it.
             return self.failure = Some(Disconnect::TooFarBehind);
         }
@@ -158,12 +164,18 @@ impl Application {
         let (reports, missing_number) = store.find_messages(&mut report_link, first_number);
         self.resend_queue.idle_time += (messages.len() + reports.len()) as u64 * TIME_PER_MESSAGE;
         if is_before_replay || missing_number.is_some() {
+            if first_number < self.checkpoint.confirmed.outbound_number {
+                self.checkpoint.rewind_to_start();
+                (self.has_new_position, self.resend_queue.awaits_checkpoint) = (true, true);
+                self.confirmation.restart();
+                return self.resend_queue.requests.push_front(numbers);
+            }
             let next_outbound = link.get_next_outbound();
             let start = self.rewind_reports(first_number).min(numbers.start);
             self.replayed_numbers = start..next_outbound;
             effects.push_back(Effect::Rewind(self.report_numbers.clone()));
             // Later gap fills cover the whole rewound range, including its part before `numbers`.
-            let first_unconfirmed = self.checkpoint.confirmed.outbound_number.max(start);
+            let first_unconfirmed = self.confirmed_number.max(start);
             // The copies replace the originals, so that another rewind repeats each response once.
             let (mut messages, _) = store
                 .find_messages(&mut self.stored_responses, first_number.min(first_unconfirmed));
@@ -171,6 +183,7 @@ impl Application {
             // after it, ahead of the missing ones.
             link.send_gap_fill(output, numbers.start..next_outbound);
             messages.reverse();
+            messages.retain(|stored| !self.summaries.try_hold_frame(stored.frame));
             let mut answer = Answer::new(&messages, None);
             charge_bytes(answer.frames.len());
             answer.messages.retain_mut(|(number, range)| {
@@ -194,28 +207,20 @@ impl Application {
     /// message number.
     fn rewind_reports(&mut self, first_number: u32) -> u32 {
         // After the gap fill, a Heartbeat no longer proves that the member has the earlier reports.
-        self.confirmation.candidate = None;
-        self.confirmation.count_message();
+        self.confirmation.restart();
         if let Some(reports) = self.report_log.iterate_reports(first_number) {
-            for report in reports {
-                let current = &mut self.report_numbers[usize::from(report.partition.0)];
-                *current = (report.number - 1).min(*current);
-            }
+            reports.for_each(|report| report.exclude_from(&mut self.report_numbers));
             return first_number;
         }
         let confirmed = &self.checkpoint.confirmed;
-        let (start, report_numbers) = match confirmed.outbound_number <= first_number {
-            true => (confirmed.outbound_number, &confirmed.report_numbers),
-            false => (1, &self.checkpoint.start_report_numbers),
-        };
-        for (current, &earlier) in self.report_numbers.iter_mut().zip(report_numbers) {
+        for (current, &earlier) in self.report_numbers.iter_mut().zip(&confirmed.report_numbers) {
             *current = earlier.min(*current);
         }
-        start
+        confirmed.outbound_number
     }
 }
 
-fn parse_stored_frame(frame: &[u8]) -> Message<'_> {
+pub(super) fn parse_stored_frame(frame: &[u8]) -> Message<'_> {
     let Frame::Message(message) = split_frame(frame) else {
         unreachable!("only valid frames are stored");
     };
@@ -223,7 +228,7 @@ fn parse_stored_frame(frame: &[u8]) -> Message<'_> {
 }
 
 /// Writes the fields of `message` that follow its standard header.
-fn copy_body(message: &Message, writer: &mut Writer) {
+pub(super) fn copy_body(message: &Message, writer: &mut Writer) {
     let fields = message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME).skip(1);
     for (tag, value) in fields.filter(|field| field.0 != tag::POSS_RESEND) {
         writer.put_text(tag, value);

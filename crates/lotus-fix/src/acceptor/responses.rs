@@ -21,8 +21,10 @@ pub(super) enum ResponseId {
     Report(ReportId, SessionId),
     /// A report that the member may have got from format 1, and must recognize if it is repeated.
     Format1Report(ReportId),
-    /// The login epoch and the number of the request, for a response that is no single report.
+    /// A time in microseconds and the number of the request, for a response that is no single report.
     Request(u64, u32, SessionId),
+    /// A restatement, which is no report and answers no request.
+    None,
 }
 
 impl FormatValue for ResponseId {
@@ -30,6 +32,7 @@ impl FormatValue for ResponseId {
         match *self {
             Self::Report(id, session) => (id, session.0).format_value(buffer),
             Self::Format1Report(id) => id.format_value(buffer),
+            Self::None => buffer.push(b'0'),
             Self::Request(epoch, number, session) => {
                 buffer.push(b'R');
                 ((epoch, number), session.0).format_value(buffer);
@@ -68,32 +71,34 @@ impl OrderState {
 impl Response<'_> {
     /// Writes the body of the `ExecutionReport` for a report about an order.
     pub fn write_execution_report(&self, writer: &mut Writer, kind: &ReportKind) {
-        let mut price = self.labels.order.and_then(|order| order.price);
-        let mut terms = self.labels.order.and_then(|order| order.terms);
-        let (mut removed_quantity, mut final_status) = (0, None);
-        let (execution_type, sequence): (_, Option<Sequence>) = match *kind {
-            ReportKind::Accepted { sequence, price: limit, time_in_force, options, .. } => {
-                price = limit;
-                terms = Some((time_in_force, options));
-                ("0", Some(sequence))
-            }
-            ReportKind::Replaced { sequence, order_id, price: limit, .. } => {
-                price = Some(limit);
+        let execution = self.write_event(writer, kind);
+        self.write_order(writer, kind, execution);
+    }
+
+    /// Writes the body of a status report with the order's state after a report of `kind`.
+    pub fn write_restatement(&self, writer: &mut Writer, kind: &ReportKind) {
+        let labels = &ReportLabels { request: None, ..*self.labels };
+        Response { id: ResponseId::None, labels, ..*self }.write_order(writer, kind, ("I", None));
+    }
+
+    /// Writes the fields of the event itself, and returns its `ExecType` and sequence number.
+    fn write_event(&self, writer: &mut Writer, kind: &ReportKind) -> (&str, Option<Sequence>) {
+        match *kind {
+            ReportKind::Accepted { sequence, .. } => ("0", Some(sequence)),
+            ReportKind::Replaced { sequence, order_id, .. } => {
                 let name =
                     self.labels.request.as_ref().map(|label| &label.original_client_order_id);
                 put_name(writer, tag::ORIG_CL_ORD_ID, name.map(|name| name.as_str()), order_id);
                 ("5", Some(sequence))
             }
-            ReportKind::Canceled { sequence, order_id, canceled_quantity, reason, .. } => {
+            ReportKind::Canceled { sequence, order_id, reason, .. } => {
                 if self.labels.request.is_some() {
                     put_name(writer, tag::ORIG_CL_ORD_ID, self.get_order_name(), order_id);
                 }
                 if reason != CancelReason::Requested {
                     writer.put_explanation(format_args!("{reason:?}"));
                 }
-                removed_quantity = canceled_quantity.0;
-                let status = if reason == CancelReason::Expired { "C" } else { "4" };
-                (*final_status.insert(status), Some(sequence))
+                (get_cancel_status(reason), Some(sequence))
             }
             ReportKind::Executed { sequence, price, quantity, liquidity, .. } => {
                 let indicator = match liquidity {
@@ -114,20 +119,43 @@ impl Response<'_> {
                 writer
                     .put_value(tag::LAST_PX, execution.price)
                     .put_value(tag::LAST_QTY, execution.quantity);
-                if execution.is_canceled {
-                    (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
-                }
                 ("H", Some(execution.trade_sequence))
+            }
+            ReportKind::OrderStatus { .. } => ("I", None),
+            ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
+                unreachable!("{kind:?} is not about an order")
+            }
+        }
+    }
+
+    /// Writes the order's terms, and its state after a report of `kind`.
+    fn write_order(
+        &self,
+        writer: &mut Writer,
+        kind: &ReportKind,
+        (execution_type, sequence): (&str, Option<Sequence>),
+    ) {
+        let mut price = self.labels.order.and_then(|order| order.price);
+        let mut terms = self.labels.order.and_then(|order| order.terms);
+        let (mut removed_quantity, mut final_status) = (0, None);
+        match *kind {
+            ReportKind::Accepted { price: limit, time_in_force, options, .. } => {
+                (price, terms) = (limit, Some((time_in_force, options)));
+            }
+            ReportKind::Replaced { price: limit, .. } => price = Some(limit),
+            ReportKind::Canceled { canceled_quantity, reason, .. } => {
+                (removed_quantity, final_status) =
+                    (canceled_quantity.0, Some(get_cancel_status(reason)));
+            }
+            ReportKind::TradeBroken(execution) if execution.is_canceled => {
+                (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
             }
             ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
                 price = Some(limit);
                 terms.get_or_insert((time_in_force, OrderOptions::NONE));
-                ("I", None)
             }
-            ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
-                unreachable!("{kind:?} is not about an order")
-            }
-        };
+            _ => {}
+        }
         if let Some((time_in_force, options)) = terms {
             let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
             writer.put_text(tag::ORD_TYPE, if price.is_some() { "2" } else { "1" });
@@ -218,7 +246,9 @@ impl Response<'_> {
     fn write_state(&self, writer: &mut Writer, [kind, status]: [&str; 2], order: OrderState) {
         self.write_order_id(writer);
         match kind {
-            "I" => writer.put_text(tag::EXEC_ID, "0").put_value(tag::SECONDARY_ORDER_ID, self.id),
+            "I" if !matches!(self.id, ResponseId::None) => {
+                writer.put_text(tag::EXEC_ID, "0").put_value(tag::SECONDARY_ORDER_ID, self.id)
+            }
             _ => writer.put_value(tag::EXEC_ID, self.id),
         };
         writer.put_text(tag::EXEC_TYPE, kind);
@@ -397,6 +427,10 @@ impl Response<'_> {
         writer.put_value(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
         writer.put_time(tag::TRANSACT_TIME, self.time);
     }
+}
+
+fn get_cancel_status(reason: CancelReason) -> &'static str {
+    if reason == CancelReason::Expired { "C" } else { "4" }
 }
 
 /// Writes the name of an order or, for one that the native protocol entered, its number.

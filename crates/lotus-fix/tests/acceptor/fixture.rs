@@ -56,6 +56,16 @@ impl Gateway {
         gateway
     }
 
+    /// Returns a gateway whose member has confirmed order `a` and its report. Both next numbers are 4.
+    pub fn start_with_confirmed_order() -> Self {
+        let mut gateway = Self::start();
+        gateway.enter_order(2, "a", 1);
+        gateway.advance_time(1000);
+        gateway.expect_messages(&["35=8|34=2", "35=1|34=3|112=3"]);
+        gateway.send("35=0|34=3|112=3");
+        gateway
+    }
+
     /// Starts a connection. An earlier one that is still open ends as in a crash.
     pub fn log_on(&mut self, fields: &str) {
         let frame = create_frame(&format!("35=A|{fields}|98=0|108=30|554={}", "ab".repeat(32)));
@@ -137,6 +147,19 @@ impl Gateway {
         });
     }
 
+    pub fn get_report_number(&self) -> u64 {
+        self.acceptor.as_ref().unwrap().get_report_numbers()[0]
+    }
+
+    /// Waits for the `TestRequest` of a confirmation, and answers it with the message `number`.
+    pub fn confirm_position(&mut self, number: u32) {
+        self.advance_time(2000);
+        let messages = self.take_messages();
+        let request = messages.iter().rfind(|text| text.contains("|35=1|")).unwrap();
+        let id = request.split('|').find(|field| field.starts_with("112=")).unwrap();
+        self.send(&format!("35=0|34={number}|{id}"));
+    }
+
     /// Removes the submitted requests, which then count as answered.
     pub fn take_requests(&mut self) -> Vec<LabeledRequest> {
         let find_request = |effect| match effect {
@@ -164,10 +187,19 @@ impl Gateway {
             time_in_force,
             options,
         };
+        self.deliver_report((request.symbol, Some(request.label)), number, kind);
+    }
+
+    pub fn deliver_report(
+        &mut self,
+        (symbol, request): (Symbol, Option<RequestLabel>),
+        number: u64,
+        kind: ReportKind,
+    ) {
         let report = LabeledReport {
-            report: Report { number, timestamp: Timestamp(0), symbol: request.symbol, kind },
+            report: Report { number, timestamp: Timestamp(0), symbol, kind },
             labels: Some(Box::new(ReportLabels {
-                request: Some(request.label),
+                request,
                 is_format_1: self.is_format_1,
                 ..Default::default()
             })),

@@ -4,4 +4,5 @@ mod bounded_work;
 mod expiry;
 mod fixture;
 mod recovery;
+mod rewinds;
 mod session;

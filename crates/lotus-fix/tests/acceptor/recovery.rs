@@ -4,28 +4,14 @@ use crate::fixture::*;
 use lotus_fix::{Decline, Effect, LabeledRequest};
 use lotus_types::*;
 
-/// Returns a gateway whose member has confirmed order `a` and its report. Both next numbers are 4.
-fn start_with_confirmed_order() -> Gateway {
-    let mut gateway = Gateway::start();
-    gateway.enter_order(2, "a", 1);
-    gateway.advance_time(1000);
-    gateway.expect_messages(&["35=8|34=2", "35=1|34=3|112=3"]);
-    gateway.send("35=0|34=3|112=3");
-    gateway
-}
-
-fn get_report_number(gateway: &Gateway) -> u64 {
-    gateway.acceptor.as_ref().unwrap().get_report_numbers()[0]
-}
-
 #[test]
 fn answers_resent_orders_from_the_replay_and_never_executes_them() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     let journaled = gateway.enter_order(4, "journaled", 2);
 
     gateway.log_on("34=6");
     gateway.expect_messages(&["35=A|34=100004", "35=2|7=3|16=0"]);
-    assert_eq!(get_report_number(&gateway), 1);
+    assert_eq!(gateway.get_report_number(), 1);
     gateway.send("35=2|34=7|7=4|16=0");
     gateway.expect_messages(&["35=4|34=4|36=100006"]);
     for fields in ["35=4|34=3|123=Y|36=4", &create_order(4, "journaled"), &create_order(5, "lost")]
@@ -49,7 +35,7 @@ fn answers_resent_orders_from_the_replay_and_never_executes_them() {
 
 #[test]
 fn answers_many_resent_orders_in_batches_before_it_reads_again() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.log_on("34=304");
     gateway.resend("35=4|34=3|123=Y|36=4");
     (4..304).for_each(|number| gateway.resend(&create_order(number, &format!("o{number}"))));
@@ -70,7 +56,7 @@ fn answers_many_resent_orders_in_batches_before_it_reads_again() {
 
 #[test]
 fn confirms_the_replay_after_exactly_one_batch_of_resent_orders() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.log_on("34=132");
     gateway.resend("35=4|34=3|123=Y|36=4");
     (4..132).for_each(|number| gateway.resend(&create_order(number, &format!("o{number}"))));
@@ -104,7 +90,7 @@ fn continues_without_a_gap_or_a_duplicate_after_a_logout() {
 
     gateway.log_on("34=5");
     gateway.expect_messages(&["35=A|34=5"]);
-    assert_eq!(get_report_number(&gateway), 1);
+    assert_eq!(gateway.get_report_number(), 1);
 }
 
 #[test]
@@ -116,22 +102,22 @@ fn repeats_the_reports_that_a_member_did_not_confirm_at_its_logout() {
     gateway.expect_messages(&["35=8", "35=1", "35=5"]);
 
     gateway.log_on("34=4");
-    assert_eq!(get_report_number(&gateway), 0);
+    assert_eq!(gateway.get_report_number(), 0);
 }
 
 #[test]
 fn keeps_the_unconfirmed_reports_across_a_reset() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.enter_order(4, "b", 2);
 
     gateway.log_on("34=1|141=Y");
     gateway.expect_messages(&["35=A|34=1|141=Y"]);
-    assert_eq!(get_report_number(&gateway), 1);
+    assert_eq!(gateway.get_report_number(), 1);
 }
 
 #[test]
 fn accepts_number_1_without_the_reset_flag_only_on_a_new_day() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.log_on("34=1");
     assert!(gateway.take_messages()[0].contains("MsgSeqNum too low, expecting 3 but received 1"));
 
@@ -142,7 +128,7 @@ fn accepts_number_1_without_the_reset_flag_only_on_a_new_day() {
 
 #[test]
 fn fills_the_gap_that_the_logon_announces() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.log_on("34=4|789=4");
 
     gateway.expect_messages(&["35=A|34=100004|789=3", "35=4|34=4|36=100005", "35=2|7=3"]);
@@ -150,7 +136,7 @@ fn fills_the_gap_that_the_logon_announces() {
 
 #[test]
 fn rewinds_to_the_start_for_a_member_that_lost_confirmed_messages() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.log_on("34=3");
     gateway.send("35=2|34=4|7=3|16=0");
     assert_eq!(gateway.context.effects, []);
@@ -162,7 +148,7 @@ fn rewinds_to_the_start_for_a_member_that_lost_confirmed_messages() {
 
 #[test]
 fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     let request = gateway.enter_order(4, "b", 2);
     (3..20_000).for_each(|number| gateway.accept_order(&request, number));
     gateway.take_messages();
@@ -175,7 +161,7 @@ fn rewinds_to_the_confirmed_position_when_too_many_reports_are_missing() {
 
 #[test]
 fn rewinds_only_to_each_gap_and_still_serves_an_earlier_one() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     let request = gateway.enter_order(4, "b", 2);
     gateway.send(&create_order(5, "c").replace("1.25", "x"));
     let mut rewind = |first_report_number, fields| {
@@ -195,7 +181,7 @@ fn rewinds_only_to_each_gap_and_still_serves_an_earlier_one() {
 #[test]
 fn covers_every_sent_message_with_one_gap_fill_when_it_rewinds() {
     for end_number in [0, 4] {
-        let mut gateway = start_with_confirmed_order();
+        let mut gateway = Gateway::start_with_confirmed_order();
         let request = gateway.enter_order(4, "b", 2);
         gateway.run(|acceptor, context| {
             let decline = Decline::Refused(RefuseReason::Overloaded, 0);
@@ -276,7 +262,7 @@ fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
 
 #[test]
 fn accepts_a_checked_logon_although_the_previous_connection_has_advanced() {
-    let mut gateway = start_with_confirmed_order();
+    let mut gateway = Gateway::start_with_confirmed_order();
     gateway.previewed_checkpoint = Some(Vec::new());
 
     gateway.log_on("34=2");

@@ -264,13 +264,16 @@ impl Replays {
         partition: &Partition,
     ) -> Answer {
         let ReplayQuery { session, after_number, .. } = query;
-        if let Some(fork) = query.find_fork(ledger).filter(|fork| after_number >= fork.last_number)
-        {
+        let fork = query.find_fork(ledger);
+        if let Some(fork) = fork.filter(|fork| after_number >= fork.last_number) {
             return Answer::Ready(Downstream::Forked { session, fork });
         }
         if let Some(&last_report_number) = self.expired_numbers.get(&session)
             && after_number < last_report_number
         {
+            // The session must reach the fork, which voids reports that it may have.
+            let last_report_number =
+                fork.map_or(last_report_number, |fork| fork.last_number.min(last_report_number));
             return Answer::Ready(Downstream::ReportsExpired { session, last_report_number });
         }
         let create_answer = |reports| Answer::Ready(Downstream::Replayed { session, reports });

@@ -223,3 +223,27 @@ fn restarts_the_numbers_of_a_live_connection_and_keeps_its_orders() {
 
     session.expect_messages(&["35=A|34=1|141=Y", "34=2|150=0|97=Y", "34=3|150=4|41=resting"]);
 }
+
+#[test]
+fn resends_the_retained_reports_after_the_earlier_ones_have_expired() {
+    let venue = Venue::start_without_retained_days();
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 1, "100"));
+    venue.remove_all_reports();
+    let mut session = RawSession::log_on(&venue, 0, [0, 0], 1);
+    session.expect_messages(&["35=A", "148=Reports expired"]);
+    for id in 0..11 {
+        session.send("D", &format!("11=o{id}|55=AAPL|54=1|38=100|40=2|44=100|111=1"));
+        session.expect_messages(&["150=0"]);
+    }
+    submit_action(&mut venue.connect_client(1, 1), create_order(1, Side::Sell, 1100, "100"));
+    (0..1100).for_each(|_| session.expect_messages(&["150=F"]));
+    let request = session.receive_any_message().unwrap();
+    session.send("0", request.split('|').find(|field| field.starts_with("112=")).unwrap());
+
+    session.send("2", "7=14|16=0");
+    session.send("1", "112=ReplayComplete");
+
+    session.expect_messages(&["35=4|34=14", "148=Reports expired"]);
+    (0..1111).for_each(|_| session.expect_messages(&["35=8|97=Y"]));
+    session.expect_messages(&["112=ReplayComplete"]);
+}

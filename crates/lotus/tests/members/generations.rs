@@ -221,3 +221,23 @@ fn tells_a_fix_member_of_a_restore_and_declares_no_acknowledged_order_void() {
         assert_eq!(std::collections::BTreeSet::from(values).len(), 4, "{values:?}");
     }
 }
+
+#[test]
+fn tells_a_fix_member_of_a_restore_whose_day_has_expired() {
+    let (mut venue, backup) = (Venue::start_without_retained_days(), tempfile::tempdir().unwrap());
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 1, "100"));
+    venue.run_operator_command(&format!("backup --to {}", backup.path().display()), 0);
+    venue = restore_venue(venue, backup.path());
+    submit_action(&mut connect_at(&venue, 0, None).unwrap(), create_order(2, Side::Buy, 1, "100"));
+    venue.remove_all_reports();
+
+    let mut fix = QuickFix::log_on(&venue);
+
+    let name = format!("partition {} ", get_partition());
+    let news = std::iter::repeat_with(|| fix.receive_message());
+    let mut headlines =
+        news.filter(|news| news[&58].contains(&name)).map(|news| news[&148].clone());
+    for expected in ["Reports expired", "History changed", "Reports expired"] {
+        assert_eq!(headlines.next().unwrap(), expected);
+    }
+}

@@ -87,6 +87,37 @@ impl QuickFix {
     }
 }
 
+impl Venue {
+    pub fn start_without_retained_days() -> Self {
+        Self::start_with(&[SYMBOL], |settings| {
+            (settings.archive_directory, settings.retained_days) =
+                (Some("archive".into()), Some(0));
+        })
+    }
+
+    /// Removes the current day, and opens the next.
+    pub fn remove_all_reports(&self) {
+        self.end_and_remove_day();
+        // A restart empties the memory of recent reports.
+        self.cluster.stop().unwrap();
+        self.cluster.start().unwrap();
+        self.run_command("admin phase continuous", 0);
+    }
+}
+
+#[test]
+fn writes_no_secret_to_its_message_store() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages("35=D|11=stored|55=AAPL|54=1|38=9|40=2|44=100", "150=0");
+
+    let path = venue.directory.path().join("store/FIX.4.4-0-LOTUS.body");
+    let messages = std::fs::read_to_string(path).unwrap();
+
+    assert!(messages.contains("11=stored"));
+    assert!(!messages.contains(&venue.get_credentials(0).secret.expose_hex()));
+}
+
 #[test]
 fn trades_with_every_request_type() {
     let symbols = ["AAPL", "MSFT", "IBM"].map(|text| text.parse::<Symbol>().unwrap());
@@ -219,18 +250,12 @@ fn logs_out_a_revoked_login_cancels_its_orders_and_refuses_its_next_logon() {
 
 #[test]
 fn resumes_from_a_position_that_is_older_than_the_retained_history() {
-    let venue = Venue::start_with(&[SYMBOL], |settings| {
-        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
-    });
+    let venue = Venue::start_without_retained_days();
     let mut fix = QuickFix::log_on(&venue);
     fix.exchange_messages("35=D|11=resting|55=AAPL|54=1|38=9|40=2|44=100|59=1", "150=0");
     fix.0.wait_for_success();
     submit_action(&mut venue.connect_client(1, 1), create_order(1, Side::Sell, 3, "100"));
-    venue.end_and_remove_day();
-    // A restart empties the memory of recent reports.
-    venue.cluster.stop().unwrap();
-    venue.cluster.start().unwrap();
-    venue.run_command("admin phase continuous", 0);
+    venue.remove_all_reports();
     submit_action(&mut venue.connect_client(2, 1), create_order(1, Side::Sell, 4, "100"));
 
     let mut fix = QuickFix::log_on(&venue);

@@ -1,0 +1,187 @@
+//! Reports that are sent again, and the messages that must follow them.
+
+use crate::fixture::*;
+use lotus_fix::{Effect, LabeledRequest};
+use lotus_types::*;
+
+/// Delivers the status of the unfilled order 1 as the report `number`. `is_last` ends a list.
+fn deliver_status(gateway: &mut Gateway, request: &LabeledRequest, number: u64, is_last: bool) {
+    let kind = ReportKind::OrderStatus {
+        request_id: if is_last { request.min_request_id } else { RequestId(0) },
+        order_id: OrderId(1),
+        side: Side::Buy,
+        price: Price(1),
+        open_quantity: Quantity(100),
+        executed_quantity: Quantity(0),
+        average_price: AveragePrice::default(),
+        time_in_force: TimeInForce::Day,
+    };
+    gateway.deliver_report((request.symbol, Some(request.label)), number, kind);
+}
+
+fn deliver_fill(gateway: &mut Gateway, order_id: u64, number: u64) {
+    let kind = ReportKind::Executed {
+        sequence: Sequence(number),
+        order_id: OrderId(order_id),
+        side: Side::Buy,
+        price: Price(1),
+        quantity: Quantity(100),
+        open_quantity: Quantity(0),
+        executed_quantity: Quantity(100),
+        average_price: AveragePrice::default(),
+        liquidity: Liquidity::Maker,
+    };
+    gateway.deliver_report(("AAPL".parse().unwrap(), None), number, kind);
+}
+
+fn submit_request(gateway: &mut Gateway, fields: &str) -> LabeledRequest {
+    gateway.send(fields);
+    gateway.take_requests()[0]
+}
+
+#[test]
+fn repeats_confirmed_reports_on_the_next_connection_after_a_gap_fill_over_them() {
+    for has_next_expected in [false, true] {
+        let mut gateway = Gateway::start_with_confirmed_order();
+        if has_next_expected {
+            gateway.log_on("34=3|789=2");
+        } else {
+            gateway.log_on("34=3");
+            gateway.send("35=2|34=4|7=2|16=0");
+        }
+        gateway.advance_time(1);
+        gateway.expect_messages(&["35=A", "35=4|34=2"]);
+
+        gateway.log_on("34=5");
+
+        assert_eq!(gateway.get_report_number(), 0);
+        gateway.expect_messages(&["35=A", "35=2|7=3"]);
+    }
+}
+
+#[test]
+fn sends_no_gap_fill_over_confirmed_reports_until_the_lower_position_is_stored() {
+    let mut gateway = Gateway::start_with_confirmed_order();
+    gateway.log_on("34=3");
+    gateway.is_cut_off = true;
+
+    gateway.send("35=2|34=4|7=2|16=0");
+    gateway.advance_time(100);
+
+    gateway.expect_messages(&["35=A"]);
+}
+
+#[test]
+fn answers_replay_complete_once_and_only_after_the_rewound_reports_or_their_expiry() {
+    for is_expired in [false, true] {
+        let mut gateway = Gateway::start_with_confirmed_order();
+        gateway.log_on("34=3");
+        gateway.complete_replay(1);
+        gateway.send("35=2|34=4|7=2|16=0");
+        gateway.send("35=1|34=5|112=ReplayComplete");
+        gateway.expect_messages(&["35=A", "35=4"]);
+
+        if is_expired {
+            gateway.run(|acceptor, context| {
+                acceptor.handle_expiry(context, PartitionId(0), 1);
+                Ok(())
+            });
+        } else {
+            deliver_fill(&mut gateway, 1, 1);
+        }
+        gateway.advance_time(1);
+
+        let first = if is_expired { "35=B" } else { "150=F|97=Y" };
+        gateway.expect_messages(&[first, "35=0|112=ReplayComplete"]);
+    }
+}
+
+#[test]
+fn ends_a_rewound_list_after_its_reports_and_confirms_nothing_before() {
+    for is_ended_before_rewind in [true, false] {
+        let mut gateway = Gateway::start_with(2);
+        gateway.run(|acceptor, context| {
+            acceptor.handle_replay_complete(context, PartitionId(1), 0);
+            Ok(())
+        });
+        gateway.send("35=AF|34=2|584=list|585=7");
+        let [first, second] = gateway.take_requests()[..] else { panic!("expected two parts") };
+        let deliver_first_part = |gateway: &mut Gateway| {
+            (1..=1100).for_each(|number| deliver_status(gateway, &first, number, number == 1100));
+        };
+        deliver_first_part(&mut gateway);
+        if is_ended_before_rewind {
+            deliver_status(&mut gateway, &second, 1, true);
+        }
+        gateway.take_messages();
+
+        gateway.send("35=2|34=3|7=2|16=0");
+        assert_eq!(gateway.context.effects, [Effect::Rewind(vec![0, 0])]);
+        deliver_status(&mut gateway, &second, 1, true);
+        gateway.advance_time(2000);
+        gateway.expect_messages(&["35=4|34=2", "150=I|39=0"]);
+        deliver_first_part(&mut gateway);
+
+        let mut expected = vec!["150=I|39=0|97=Y"; 1100];
+        expected.extend(["912=Y|584=list", "35=1"]);
+        gateway.expect_messages(&expected);
+    }
+}
+
+#[test]
+fn confirms_no_position_inside_a_list() {
+    let mut gateway = Gateway::start_with_confirmed_order();
+    let request = submit_request(&mut gateway, "35=AF|34=4|584=list|585=1|55=AAPL");
+    (2..=5000).for_each(|number| deliver_status(&mut gateway, &request, number, number == 5000));
+    gateway.confirm_position(5);
+
+    gateway.log_on("34=6");
+
+    assert_eq!(gateway.get_report_number(), 1);
+}
+
+#[test]
+fn restates_an_order_that_has_changed_since_its_repeated_status() {
+    for (fields, is_list) in [("35=H|34=2|11=1|55=AAPL", false), ("35=AF|34=2|584=l|585=7", true)] {
+        let mut gateway = Gateway::start();
+        let request = submit_request(&mut gateway, fields);
+        gateway.log_on("34=1|141=Y");
+        deliver_status(&mut gateway, &request, 1, true);
+        // A connection that starts after the status would not know that the member has applied it.
+        gateway.confirm_position(2);
+        gateway.log_on("34=2");
+        assert_eq!(gateway.get_report_number(), 0);
+        deliver_status(&mut gateway, &request, 1, true);
+        gateway.take_messages();
+
+        deliver_fill(&mut gateway, 1, 2);
+        gateway.expect_messages(&["150=F|11=1", "150=I|17=0|11=1|39=2|14=100|151=0|97=Y"]);
+        deliver_fill(&mut gateway, 2, 3);
+        gateway.expect_messages(&["150=F|11=2", "150=I|11=2"][..1 + usize::from(is_list)]);
+        gateway.complete_replay(3);
+        deliver_fill(&mut gateway, 1, 4);
+        gateway.expect_messages(&["150=F"]);
+
+        gateway.confirm_position(3);
+        gateway.log_on("34=4");
+        assert_eq!(gateway.get_report_number(), 4);
+    }
+}
+
+#[test]
+fn repeats_the_summary_of_a_mass_cancel_with_its_id_and_time() {
+    let mut gateway = Gateway::start();
+    let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    let kind = ReportKind::MassCanceled { request_id: request.min_request_id, canceled_count: 1 };
+    let read_summary = |gateway: &mut Gateway| {
+        gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        let text = gateway.take_messages().pop().unwrap();
+        text[text.find("|37=").unwrap()..text.find("|10=").unwrap()].to_owned()
+    };
+    let original = read_summary(&mut gateway);
+
+    gateway.context.output.wall_time.0 += 1000 * MILLISECOND;
+    gateway.log_on("34=3|52=20270115-08:00:01.000");
+
+    assert_eq!(read_summary(&mut gateway), original);
+}
