@@ -140,6 +140,13 @@ impl NodeAdministration {
         Ok(node)
     }
 
+    /// Gives up the retiring replicas of `node`, although their replacements may lack history.
+    pub fn discard_retiring_replicas(&mut self, node: u16) -> Result<()> {
+        let path = format!("/nodes/{node}/discard-replicas");
+        self.status.layout = self.select_client()?.post_json(&path, &())?;
+        Ok(())
+    }
+
     /// Drains, undrains or removes `node`, without waiting for replicas to move.
     pub fn set_node_state(&mut self, node: u16, state: NodeState) -> Result<()> {
         let path = format!("/nodes/{node}/state");

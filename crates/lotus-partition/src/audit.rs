@@ -261,11 +261,26 @@ impl ClusterJournals {
     }
 }
 
-/// Returns the index of the snapshot with which the retained history starts, or 0.
+/// Returns the index of the snapshot with which the retained history starts, or 0. Replicas can
+/// retain different ranges, so it is the earliest start from which their archives have no hole.
 fn find_start_index(replicas: &[ReplicaLog]) -> u64 {
-    let first_indexes =
-        replicas.iter().map(|replica| replica.log.archive.get_coverage().first_index);
-    first_indexes.max().filter(|index| *index > 1).unwrap_or(0)
+    let archives = || replicas.iter().map(|replica| &replica.log.archive);
+    let first_indexes = archives().map(|archive| archive.get_coverage().first_index);
+    let latest_start = first_indexes.clone().max().unwrap_or(1);
+    let mut consecutive_start = latest_start;
+    while let Some(index) = archives()
+        .filter(|archive| archive.contains_entry(consecutive_start - 1))
+        .map(|archive| archive.find_consecutive_start(consecutive_start - 1))
+        .find(|index| *index < consecutive_start)
+    {
+        consecutive_start = index;
+    }
+    let is_usable = |index: &u64| {
+        *index >= consecutive_start
+            && (*index == 1 || archives().any(|archive| archive.list_snapshots().contains(index)))
+    };
+    let start_index = first_indexes.filter(is_usable).min().unwrap_or(latest_start);
+    if start_index > 1 { start_index } else { 0 }
 }
 
 fn load_initial_state(replicas: &[ReplicaLog]) -> Result<Replay, HistoryError> {

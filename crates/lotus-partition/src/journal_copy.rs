@@ -79,7 +79,7 @@ impl Backup {
 
     /// Writes the copy into a subdirectory of `directory`. It blocks, and calls `pause` between steps.
     pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> lotus_journal::Result<()> {
-        let indexes = self.log.archive.get_coverage().first_index..=self.log.get_last_index();
+        let indexes = self.log.archive.find_replayable_start()..=self.log.get_last_index();
         let (LogView { archive, tail, .. }, path) =
             (self.log, directory.join(self.name.to_string()));
         let mut copy = archive.start_copy(&path, indexes, tail)?;

@@ -5,7 +5,7 @@ use super::planner::{GroupReport, Report};
 use super::{Change, Control, Submission};
 use lotus_replication::{Group, Readiness, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
-use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
+use lotus_transport::{CONTROL_GROUP, GroupId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The application's side of the replicas that a node runs.
@@ -88,6 +88,7 @@ impl Hosting {
         }
         for (&id, hosted) in &self.groups {
             hosted.group.set_target_voters(layout.placement.get_voters(id));
+            hosted.group.set_retiring_nodes(layout.iterate_retiring_nodes(id).collect());
         }
         self.layout_version = Some(layout.version);
         true
@@ -148,24 +149,17 @@ impl Hosting {
 
     pub fn create_report(&self) -> Report {
         let local_node = self.control.0.peers.get_local_node();
-        // A replica that was replaced while it was down may hold the last copy of some history. It
-        // stays until the leader has that history, or an operator drains its node.
-        let layout = self.control.get_layout();
-        let has_retiring_copy = |group: &Group| {
-            let mut nodes = layout.iterate_retiring_nodes(group.get_id());
-            nodes.any(|node| layout.placement.get_node_state(node) == NodeState::Active)
-        };
         let create_group_report = |HostedGroup { group, load, .. }: &HostedGroup| {
             let (term, status) = (group.get_serving_term()?, group.get_status());
             let followers = (status.followers.iter())
                 .filter(|follower| follower.is_caught_up && follower.readiness == Readiness::Ready);
+            let ready_leader = (status.history.missing_entry_count == 0).then_some(local_node);
             Some(GroupReport {
                 group: group.get_id().0,
                 term,
                 load: *load,
-                is_settled: status.is_settled
-                    && (status.history.missing_entry_count == 0 || !has_retiring_copy(group)),
-                ready_nodes: followers.map(|follower| follower.node).chain([local_node]).collect(),
+                is_settled: status.is_settled,
+                ready_nodes: followers.map(|follower| follower.node).chain(ready_leader).collect(),
             })
         };
         Report {

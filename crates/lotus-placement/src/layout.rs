@@ -57,6 +57,9 @@ pub enum LayoutChange {
         /// The new [`Layout::protocol_version`].
         protocol_version: u16,
     },
+    /// An operator's override: gives up the node's retiring replicas, and with them any history that
+    /// their replacements lack.
+    DiscardRetiringReplicas(NodeId),
 }
 
 impl Layout {
@@ -104,6 +107,9 @@ impl Layout {
         match change {
             LayoutChange::AddNode(id, node, joined) => layout.add_node(id, node, joined)?,
             LayoutChange::SetNodeState(node, state) => layout.set_node_state(node, state)?,
+            LayoutChange::DiscardRetiringReplicas(node) => {
+                layout.retiring_replicas.retain(|&(_, host)| host != node);
+            }
             LayoutChange::Plan { base_version, .. } if base_version != self.version => {
                 return Err(format!("layout version {base_version} is outdated"));
             }

@@ -10,6 +10,7 @@ use super::GroupStatus;
 use super::arena::EntryArena;
 use super::consensus::Replica;
 use super::process::ReplicaProcess;
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 /// A replica that is dropped with more entries in memory frees them in a job.
@@ -89,6 +90,12 @@ impl Group {
     /// If `voters` is empty or names a node twice.
     pub fn set_target_voters(&self, voters: &[NodeId]) {
         self.state.consensus.borrow_mut().set_target_voters(voters);
+        self.address.wake();
+    }
+
+    /// Declares the former voters whose replicas still run. They serve as sources of backfills.
+    pub fn set_retiring_nodes(&self, nodes: NodeSet) {
+        self.state.consensus.borrow_mut().set_retiring_nodes(nodes);
         self.address.wake();
     }
 

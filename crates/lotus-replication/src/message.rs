@@ -72,7 +72,7 @@ pub(super) enum Message {
 pub(super) struct ChunkHeader {
     pub nonce: u64,
     pub term: u64,
-    /// The first index that the sender retains.
+    /// The first index that the sender retains, or the end of the expired gap that was requested.
     pub first_index: u64,
     /// The last index of the sender's archive.
     pub archived_index: u64,

@@ -40,6 +40,9 @@ pub struct ReplicaOptions {
     pub scrub_step_interval: Duration,
     /// The time before each pass of the scrubber over the archive.
     pub scrub_pause: Duration,
+    /// Whether entries that one peer has removed are removed here too. It is always set for the
+    /// control group, whose snapshots replace its history.
+    pub adopts_peer_expiry: bool,
 }
 
 impl Default for ReplicaOptions {
@@ -60,6 +63,7 @@ impl Default for ReplicaOptions {
             scrub_step_bytes: 256 << 10,
             scrub_step_interval: Duration::from_secs(1),
             scrub_pause: Duration::from_mins(10),
+            adopts_peer_expiry: false,
         }
     }
 }

@@ -17,7 +17,7 @@ use super::message::Message;
 use super::process::ReplicaProcess;
 use super::tombstones::{TombstoneProcess, Tombstones};
 use super::witness::{CommittedPositions, WitnessProcess};
-use lotus_transport::{PeerHandler, Peers, Service};
+use lotus_transport::{CONTROL_GROUP, PeerHandler, Peers, Service};
 use lotus_types::{NodeId, prefetch};
 
 /// What the replicas of a node share.
@@ -196,7 +196,9 @@ impl Replicas {
         let voters = peers.get_placement().get_voters(group).to_vec();
         let (now, node, random) =
             (system.get_time(), peers.get_local_node(), system.generate_random());
-        let mut consensus = Consensus::new(now, node, &voters, stored, *options, random);
+        let mut options = *options;
+        options.adopts_peer_expiry |= group == CONTROL_GROUP;
+        let mut consensus = Consensus::new(now, node, &voters, stored, options, random);
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));
         let (consensus, subscribers) = (RefCell::new(consensus.into()), RefCell::default());

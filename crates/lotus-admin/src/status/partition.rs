@@ -20,6 +20,8 @@ pub struct PartitionSummary {
     pub term: u64,
     /// The highest commit index of any replica.
     pub commit_index: u64,
+    /// Whether the leader has committed that the target voters are the only members.
+    pub is_settled: bool,
     /// In order of preference as leader.
     pub replicas: Vec<ReplicaSummary>,
 }
@@ -168,6 +170,9 @@ pub(super) fn summarize_group(
     // A deposed leader believes that it trades until it learns of the higher term.
     let leader = views()
         .find(|(_, view)| view.phase == PartitionPhase::Trading && view.replica.term == term);
+    let is_settled = leader.is_some_and(|(_, ReplicaView { replica, .. })| {
+        replica.is_settled && replica.target_voters == layout.placement.get_voters(group)
+    });
     let leader = leader.map(|(node, _)| node);
     let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
         node,
@@ -200,5 +205,5 @@ pub(super) fn summarize_group(
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
     };
     let replicas = voters.iter().map(summarize_replica).collect();
-    PartitionSummary { id: PartitionId(group.0), leader, term, commit_index, replicas }
+    PartitionSummary { id: PartitionId(group.0), leader, term, commit_index, is_settled, replicas }
 }

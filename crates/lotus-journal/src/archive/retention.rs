@@ -1,5 +1,7 @@
 //! Removing a prefix of the history.
 
+use std::ops::RangeInclusive;
+
 use super::{Archive, lock};
 use crate::{OpenMode, Result};
 
@@ -26,6 +28,44 @@ impl Archive {
         gap_file.take_if(|file| file.first_index < first_index);
         self.change_coverage(|contents| contents.expired_index = first_index - 1);
         directory.remove_file(&get_marker_name(old_index))
+    }
+
+    /// Declares which gaps of the [coverage](Self::get_coverage) have expired on the peers. The
+    /// entries before such a gap stay.
+    pub fn set_expired_gaps(&self, gaps: Vec<RangeInclusive<u64>>) {
+        lock(&self.0.contents).expired_gaps = gaps;
+    }
+
+    /// Returns the first index, or the index after the last expired gap. No replay that reaches the
+    /// last entry will ever start before it.
+    pub fn find_replayable_start(&self) -> u64 {
+        let contents = lock(&self.0.contents);
+        let first_index = contents.expired_index + 1;
+        let mut gaps = contents.get_coverage().gaps;
+        // A missing snapshot interrupts no replay, unless the history starts with it.
+        gaps.retain(|gap| *gap.start() == first_index || contents.find_file(*gap.end()).is_none());
+        let Some(gap) = gaps.iter().rfind(|gap| contents.expired_gaps.contains(gap)) else {
+            return first_index;
+        };
+        let next_index = gap.end() + 1;
+        contents.snapshots.range(next_index..).next().copied().unwrap_or(next_index)
+    }
+
+    /// Returns whether the history at `indexes` cannot be replayed, and no backfill will change that.
+    pub fn is_range_expired(&self, indexes: RangeInclusive<u64>) -> bool {
+        let start_index = self.find_consecutive_start(*indexes.end());
+        let contents = lock(&self.0.contents);
+        let snapshot_index = contents.snapshots.range(start_index - 1..).next();
+        let is_replayable = start_index == 1
+            || (start_index <= *indexes.start()
+                && snapshot_index.is_some_and(|index| index <= indexes.start()));
+        let mut gaps = contents.get_coverage().gaps;
+        gaps.retain(|gap| gap.start() <= indexes.end());
+        // The last condition fails if a gap was filled between the two uses of the lock.
+        !is_replayable
+            && gaps.iter().all(|gap| contents.expired_gaps.contains(gap))
+            && (start_index == contents.expired_index + 1
+                || contents.find_file(start_index - 1).is_none())
     }
 
     /// Removes one file that lies before the first index, and returns whether there was one.

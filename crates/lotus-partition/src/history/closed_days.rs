@@ -5,11 +5,15 @@
 
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
-use lotus_journal::ArchiveCopy;
+use lotus_journal::{Archive, ArchiveCopy};
 use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
+
+/// Starts the directory name of a day of which this replica has only the beginning.
+const INCOMPLETE_PREFIX: &str = "incomplete-";
 
 /// What happens to the journal of closed trading days. The default keeps it in the data directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,6 +54,18 @@ pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
         }
     }
     periods
+}
+
+/// Returns the entries of `indexes` before their first gap, if they can be replayed.
+fn find_held_prefix(
+    archive: &Archive,
+    indexes: RangeInclusive<u64>,
+) -> Option<RangeInclusive<u64>> {
+    let mut gap_starts = archive.get_coverage().gaps.into_iter().map(|gap| *gap.start());
+    let end_index =
+        gap_starts.find(|index| indexes.contains(index) && !archive.contains_entry(*index))?;
+    let prefix = *indexes.start()..=end_index - 1;
+    (prefix.start() < prefix.end() && !archive.is_range_expired(prefix.clone())).then_some(prefix)
 }
 
 /// The work for a partition's closed days, oldest first. It blocks, so it runs in jobs.
@@ -134,17 +150,30 @@ impl ClosedDays {
         let is_expired =
             self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
 
-        if let Some(directory) = &self.options.archive_directory {
-            let path = directory.join(format!("{}/{}", day.format_name(), self.name));
-            if !archive.has_copy(&path, day.index)? {
+        let indexes = previous_index.unwrap_or(1)..=day.index;
+        let is_incomplete = archive.is_range_expired(indexes.clone());
+        let (name_prefix, held_indexes) = match is_incomplete {
+            true => (INCOMPLETE_PREFIX, find_held_prefix(&archive, indexes)),
+            false => ("", Some(indexes)),
+        };
+        if let (Some(directory), Some(indexes)) = (&self.options.archive_directory, held_indexes) {
+            let path = directory.join(format!("{name_prefix}{}/{}", day.format_name(), self.name));
+            if !archive.has_copy(&path, *indexes.end())? {
                 self.missing_snapshot =
                     previous_index.filter(|index| archive.verify_snapshot(*index).is_err());
                 if self.missing_snapshot.is_none() {
-                    let indexes = previous_index.unwrap_or(1)..=day.index;
                     self.copy = Some(archive.start_copy(&path, indexes, Vec::new())?);
                 }
                 return Ok(());
             }
+        }
+        if is_incomplete {
+            tracing::warn!(replica = %self.name, day = day.day_number, "the peers removed a day before this replica received all of it");
+        }
+        if archive.is_range_expired(day.index..=day.index) {
+            // The history cannot start here, so the day is removed together with a later one.
+            self.finished_count += 1;
+            return Ok(());
         }
         if (is_expired || later_days.is_empty()) && archive.verify_snapshot(day.index).is_err() {
             self.missing_snapshot = Some(day.index);

@@ -33,7 +33,7 @@ impl History {
     /// Returns why no replay can start before `earliest`.
     pub(super) fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
         let (index, first_index) =
-            (earliest.ledger.applied_index, self.log.archive.get_coverage().first_index);
+            (earliest.ledger.applied_index, self.log.archive.find_replayable_start());
         match first_index > 1 && index <= first_index {
             true => HistoryError::Expired(first_index),
             false => HistoryError::MissingEntry(index),

@@ -15,7 +15,7 @@ use super::{Layout, LayoutChange};
 use lotus_journal::DiskLevel;
 use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
 use lotus_types::NodeId;
-use observer::{Health, Observation};
+use observer::{GroupView, Health, Observation};
 
 /// The most replicas that one node builds at a time.
 const MAX_BUILDS_PER_NODE: usize = 2;
@@ -66,7 +66,16 @@ impl<'a> Draft<'a> {
         for group in layout.placement.iterate_all_groups() {
             let view = observation.groups.get(&group);
             let is_moving = layout.iterate_retiring_nodes(group).next().is_some();
-            if is_moving && view.is_some_and(|view| view.is_settled) {
+            // A retiring replica, running or dead, may hold history that a target voter lacks.
+            // Every node stores the control records, so there the leader's copy suffices.
+            let is_replaced = |view: &GroupView| {
+                let mut voters = layout.placement.get_voters(group).iter();
+                voters.all(|&node| {
+                    view.ready_nodes.contains(node)
+                        || (group == CONTROL_GROUP && node != view.leader)
+                })
+            };
+            if is_moving && view.is_some_and(|view| view.is_settled && is_replaced(view)) {
                 settled_groups.push(group.0);
             }
             for &node in layout.placement.get_voters(group) {

@@ -43,7 +43,7 @@ pub(crate) struct GroupReport {
     pub load: u32,
     /// Whether the group's members are exactly its target voters.
     pub is_settled: bool,
-    /// The replicas that could lead at once.
+    /// The replicas that could lead at once and hold the whole history.
     pub ready_nodes: NodeSet,
 }
 

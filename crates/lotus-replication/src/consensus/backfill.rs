@@ -2,10 +2,25 @@
 //!
 //! Each transfer covers one gap from its newest snapshot to its end, so the history that the
 //! application can replay grows backwards from the present. A catch-up takes precedence.
+//!
+//! Each node has its own retention, so a peer's expiry removes nothing here. A gap is *expired* if
+//! one peer has removed its entries and no other holds them. It does not make the replica incomplete.
 
 use std::ops::RangeInclusive;
 
 use lotus_journal::Coverage;
+use lotus_transport::NodeSet;
+
+use crate::options::TICKS_PER_TIMEOUT;
+
+/// The ticks between two requests for an expired gap, which a peer may have filled since it answered.
+const EXPIRED_RETRY_TICKS: u32 = 10 * TICKS_PER_TIMEOUT;
+
+struct ExpiredGap {
+    indexes: RangeInclusive<u64>,
+    /// The peers that have answered that they lack `indexes`.
+    sources: NodeSet,
+}
 
 #[derive(Default)]
 pub(super) struct Backfill {
@@ -17,11 +32,53 @@ pub(super) struct Backfill {
     is_waiting: bool,
     /// Whether the archive has been incomplete since this replica recovered as a voter.
     is_restoring: bool,
+    /// Each equals one of `coverage.gaps`.
+    expired_gaps: Vec<ExpiredGap>,
+    /// Whether the archive has yet to be told of a change of `expired_gaps`.
+    has_expiry_changed: bool,
+    ticks_since_attempt: u32,
 }
 
 impl Backfill {
     pub fn is_complete(&self) -> bool {
-        self.coverage.gaps.is_empty() && !self.coverage.has_damage
+        self.iterate_missing_ranges().next().is_none() && !self.coverage.has_damage
+    }
+
+    /// Iterates over the gaps that have not expired.
+    pub fn iterate_missing_ranges(&self) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        self.coverage.gaps.iter().filter(|gap| !self.is_expired(*gap.start()))
+    }
+
+    /// Returns whether `index` is in an expired gap.
+    pub fn is_expired(&self, index: u64) -> bool {
+        self.expired_gaps.iter().any(|gap| gap.indexes.contains(&index))
+    }
+
+    /// Records that `sources` lack `indexes`, unless those are only a part of a gap.
+    pub fn record_expiry(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
+        if let Some(gap) = self.expired_gaps.iter_mut().find(|gap| gap.indexes == indexes) {
+            gap.sources = sources;
+        } else if self.coverage.gaps.contains(&indexes) {
+            self.expired_gaps.push(ExpiredGap { indexes, sources });
+            self.has_expiry_changed = true;
+        }
+    }
+
+    /// Makes each expired gap missing again that one of `required_sources` has not answered for.
+    pub fn reopen_gaps(&mut self, required_sources: NodeSet) {
+        self.retain_expired_gaps(|gap| (required_sources - gap.sources).is_empty());
+    }
+
+    fn retain_expired_gaps(&mut self, predicate: impl Fn(&ExpiredGap) -> bool) {
+        let old_count = self.expired_gaps.len();
+        self.expired_gaps.retain(predicate);
+        self.has_expiry_changed |= self.expired_gaps.len() != old_count;
+    }
+
+    /// Returns the expired gaps, if they have changed since the last call.
+    pub fn take_expiry_change(&mut self) -> Option<Vec<RangeInclusive<u64>>> {
+        std::mem::take(&mut self.has_expiry_changed)
+            .then(|| self.expired_gaps.iter().map(|gap| gap.indexes.clone()).collect())
     }
 
     pub fn get_coverage(&self) -> &Coverage {
@@ -39,30 +96,36 @@ impl Backfill {
 
     /// Returns what survives a restart of the replica process.
     pub fn restart(self) -> Self {
-        Self { is_restoring: self.is_restoring, ..Self::default() }
+        Self { attempt_count: 0, is_waiting: false, ..self }
     }
 
     /// Reports what the archive holds: at each start, and whenever it has changed.
     pub fn set_coverage(&mut self, coverage: Coverage) {
         if coverage != self.coverage {
-            let was_restoring = self.is_restoring;
-            *self = Backfill { coverage, ..Backfill::default() };
+            let was_restoring = self.is_restoring();
+            self.retain_expired_gaps(|gap| coverage.gaps.contains(&gap.indexes));
+            (self.coverage, self.attempt_count, self.is_waiting) = (coverage, 0, false);
             self.is_restoring = was_restoring && !self.is_complete();
         }
     }
 
     pub fn tick_backfill(&mut self) {
         self.is_waiting = false;
+        self.ticks_since_attempt = self.ticks_since_attempt.saturating_add(1);
     }
 
     pub fn take_due_gap(&mut self) -> Option<RangeInclusive<u64>> {
-        let gaps = &self.coverage.gaps;
+        let gaps = if self.ticks_since_attempt >= EXPIRED_RETRY_TICKS {
+            Vec::from_iter(&self.coverage.gaps)
+        } else {
+            Vec::from_iter(self.iterate_missing_ranges())
+        };
         if gaps.is_empty() || self.is_waiting {
             return None;
         }
         let gap = gaps[gaps.len() - 1 - self.attempt_count % gaps.len()].clone();
         self.attempt_count += 1;
-        self.is_waiting = true;
+        (self.is_waiting, self.ticks_since_attempt) = (true, 0);
         Some(gap)
     }
 }

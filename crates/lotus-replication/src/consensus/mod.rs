@@ -412,6 +412,10 @@ impl Consensus {
         }
     }
 
+    pub fn set_retiring_nodes(&mut self, nodes: NodeSet) {
+        self.core.peers.set_retiring_nodes(nodes);
+    }
+
     pub fn set_eligible(&mut self, is_eligible: bool) {
         self.is_eligible = is_eligible;
     }

@@ -146,6 +146,8 @@ pub(super) struct Peers {
     voters: NodeSet,
     /// Likewise, the nodes that a leader replicates to.
     replicas: NodeSet,
+    /// The former voters whose replicas still run, because they may hold the last copy of an entry.
+    retiring_nodes: NodeSet,
 }
 
 impl Deref for Peers {
@@ -173,6 +175,7 @@ impl Peers {
             target_set: NodeSet::default(),
             voters: NodeSet::default(),
             replicas: NodeSet::default(),
+            retiring_nodes: NodeSet::default(),
         }
     }
 
@@ -196,6 +199,15 @@ impl Peers {
         let target_set: NodeSet = target.iter().copied().collect();
         assert_eq!(target_set.len(), target.len().max(1), "invalid target voters {target:?}");
         (self.target, self.target_set) = (target.to_vec(), target_set);
+    }
+
+    pub fn get_retiring_nodes(&self) -> NodeSet {
+        self.retiring_nodes
+    }
+
+    pub fn set_retiring_nodes(&mut self, nodes: NodeSet) {
+        self.retiring_nodes = nodes - self.local_node.into();
+        self.add_peers(nodes);
     }
 
     /// Assigns the peers' roles, and returns the previous voters and replicas.
@@ -226,6 +238,7 @@ impl Peers {
             peer.idle_ticks = peer.idle_ticks.saturating_add(1);
             !(peer.role == PeerRole::External
                 && peer.idle_ticks > 2 * TICKS_PER_TIMEOUT
+                && !self.retiring_nodes.contains(peer.node)
                 && may_forget(peer.node))
         });
         old_nodes - self.get_peer_nodes()

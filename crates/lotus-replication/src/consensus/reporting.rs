@@ -1,6 +1,6 @@
 //! Assembles the status of a replica.
 
-use lotus_journal::{Coverage, DiskLevel};
+use lotus_journal::DiskLevel;
 
 use super::core::Core;
 use super::forcing;
@@ -94,10 +94,10 @@ fn get_follower_status(core: &Core, peer: &Peer) -> FollowerStatus {
 }
 
 pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
-    let Coverage { first_index, gaps, .. } = transfers.backfill.get_coverage();
+    let gaps = transfers.backfill.iterate_missing_ranges();
     HistoryStatus {
-        first_index: *first_index,
-        missing_entry_count: gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum(),
+        first_index: transfers.backfill.get_coverage().first_index,
+        missing_entry_count: gaps.map(|gap| gap.end() - gap.start() + 1).sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
         // A gap that no replica can fill must not keep the node out of service.
         is_restoring: transfers.backfill.is_restoring()

@@ -6,6 +6,7 @@
 //! outstanding, and tries its peers in turn.
 
 mod catch_up;
+mod gap_fill;
 
 use bytes::Bytes;
 use lotus_journal::{ArchiveEnd, DiskLevel};
@@ -21,6 +22,7 @@ use crate::message::{ChunkHeader, Message};
 use crate::options::TICKS_PER_TIMEOUT;
 
 use self::catch_up::CatchUp;
+use self::gap_fill::GapFill;
 
 /// Bounds the memory of one answer. A chunk of the default size has ten pieces.
 const MAX_PIECE_COUNT: usize = 1024;
@@ -29,10 +31,7 @@ const MAX_READS_PER_PEER: usize = 2;
 
 enum Purpose {
     CatchUp(CatchUp),
-    /// Fills a gap that ends at `last_index`.
-    Backfill {
-        last_index: u64,
-    },
+    Backfill(GapFill),
 }
 
 struct Request {
@@ -112,19 +111,20 @@ impl Transfers {
             && self.pending_update_count == 0
             && let Some(gap) = self.backfill.take_due_gap()
         {
-            let purpose = Purpose::Backfill { last_index: *gap.end() };
+            let purpose = Purpose::Backfill(GapFill::new(*gap.end()));
             self.start_transfer(core, purpose, *gap.start(), core.raft.get_leader());
         }
     }
 
     /// Sends the next request, or ends the transfer if it is complete.
     pub fn advance_transfer(&mut self, core: &mut Core) {
+        self.update_expired_gaps(core);
         self.start_due_backfill(core);
         let Some(transfer @ Transfer { request: None, .. }) = &self.transfer else { return };
         // A backfill receives one chunk while it stores another. A catch-up awaits each result.
         let (max_pending_count, max_disk_level) = match transfer.purpose {
             Purpose::CatchUp(_) => (0, DiskLevel::Critical),
-            Purpose::Backfill { .. } => (1, DiskLevel::Low),
+            Purpose::Backfill(_) => (1, DiskLevel::Low),
         };
         if self.pending_update_count > max_pending_count
             || core.persistence.get_disk_level() > max_disk_level
@@ -134,7 +134,7 @@ impl Transfers {
         let query = match (transfer.snapshot, &transfer.purpose) {
             (Some((index, offset)), _) => Some(ArchiveQuery::Snapshot { index, offset }),
             (None, Purpose::CatchUp(_)) => self.create_catch_up_query(core),
-            (None, &Purpose::Backfill { last_index }) => {
+            (None, &Purpose::Backfill(GapFill { last_index, .. })) => {
                 let Transfer { next_index: first_index, may_skip, .. } = *transfer;
                 (first_index <= last_index).then_some(ArchiveQuery::Entries {
                     first_index,
@@ -173,6 +173,8 @@ impl Transfers {
         }
         if let Some(source) = select_source(core, transfer.leader, transfer.failed_sources) {
             self.transfer = Some(Transfer { source, snapshot: None, request: None, ..transfer });
+        } else if let Purpose::Backfill(gap_fill) = transfer.purpose {
+            self.handle_unfilled_gap(core, transfer.next_index, gap_fill);
         }
     }
 
@@ -229,10 +231,14 @@ impl Transfers {
         nonce: u64,
         Chunk { content, pieces }: Chunk,
     ) {
+        let first_index = match content {
+            ChunkContent::Gap { next } if self.backfill.is_expired(next.index - 1) => next.index,
+            _ => self.backfill.get_coverage().first_index,
+        };
         let header = ChunkHeader {
             nonce,
             term: core.raft.get_term(),
-            first_index: self.backfill.get_coverage().first_index,
+            first_index,
             archived_index: core.raft.get_log().archived_index,
             piece_count: pieces.len(),
             content,
@@ -260,18 +266,25 @@ impl Transfers {
         else {
             return;
         };
-        if let (ChunkContent::Gap { next }, source) = (header.content, transfer.source) {
-            self.handle_source_gap(core, source, header.term, next);
-            return self.leave_source(core);
+        let is_expired = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
+        let (source, retained_index) = (transfer.source, is_expired.then_some(header.first_index));
+        match (&transfer.purpose, header.content, retained_index) {
+            (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
+                self.handle_source_gap(core, source, header.term, next);
+                return self.leave_source(core);
+            }
+            (Purpose::CatchUp(_), ChunkContent::Nothing, Some(index)) => {
+                return self.handle_source_expiry(core, source, index);
+            }
+            (Purpose::Backfill(_), ChunkContent::Gap { .. }, _)
+            | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {
+                return self.handle_absent_range(core, retained_index);
+            }
+            _ => {}
         }
         // Pieces are lost if the link changes between them.
         if header.content == ChunkContent::Nothing || pieces.len() != header.piece_count {
-            return match query {
-                ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index => {
-                    self.handle_expired_range(core, header.first_index)
-                }
-                _ => self.leave_source(core),
-            };
+            return self.leave_source(core);
         }
         // No entry replaces the snapshot at which the history starts, so every peer is asked for it.
         let start = self.backfill.get_coverage().first_index;
@@ -310,27 +323,9 @@ impl Transfers {
         };
         if lacks_start_snapshot {
             (transfer.next_index, transfer.may_skip) = (start, true);
-            self.leave_source(core);
+            self.handle_absent_range(core, None);
         }
         self.update_archive(core, update);
-    }
-
-    /// Skips the entries that the source has removed. Retention is a policy of the whole group,
-    /// so what has expired on one replica has expired on all.
-    fn handle_expired_range(&mut self, core: &mut Core, first_index: u64) {
-        if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), snapshot, .. }) =
-            &mut self.transfer
-        {
-            catch_up.first_retained_index = first_index;
-            *snapshot = Some((first_index, 0));
-        } else {
-            self.transfer = None;
-            // An archive cannot start after its end, so the next attempt needs a longer one.
-            if core.raft.get_log().archived_index < first_index {
-                core.persistence.request_checkpoint(&core.raft);
-            }
-            self.update_archive(core, ArchiveUpdate::SetFirstIndex(first_index));
-        }
     }
 
     fn update_archive(&mut self, core: &mut Core, update: ArchiveUpdate) {

@@ -4,10 +4,12 @@
 //! Like the venue, it recomputes one that a backfill has skipped once retention needs it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use lotus_journal::format::BodySummary;
 use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, SnapshotPart};
+use lotus_types::NodeId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -201,8 +203,19 @@ impl World {
                 self.summary.installed_snapshot_count += 1;
                 self.get_archive(node).snapshots.insert(part.index);
             }
-            ArchiveUpdate::Snapshot(..) => {}
-            ArchiveUpdate::SetFirstIndex(index) => self.get_archive(node).set_first_index(*index),
+            ArchiveUpdate::Snapshot(..) | ArchiveUpdate::SetExpiredGaps(_) => {}
+            ArchiveUpdate::SetFirstIndex(index) => {
+                let may_remove = self.parameters.options.adopts_peer_expiry;
+                let archive = self.get_archive(node);
+                // The entry at a first index above 1 has no use without the snapshot there.
+                let start_index = archive.expired_index + 1 + u64::from(archive.expired_index > 0);
+                let mut held = archive.entries.range(start_index..).map(|(held, _)| *held);
+                if let Some(held) = held.next().filter(|held| held < index && !may_remove) {
+                    let description = format!("node {node} removes entry {held} before {index}");
+                    return Err((ViolationKind::RemovedHistory, description));
+                }
+                archive.set_first_index(*index);
+            }
         }
         Ok(())
     }
@@ -215,7 +228,15 @@ impl World {
         }
     }
 
-    /// Applies retention on `node`: its history then starts at one of its snapshots.
+    /// Applies retention on `node`: its history then starts with the snapshot at `index`.
+    pub fn expire_entries(&mut self, node: usize, index: u64) {
+        self.summary.removed_prefix_count += 1;
+        self.max_first_index = self.max_first_index.max(index);
+        self.get_archive(node).set_first_index(index);
+        self.report_coverage(node);
+    }
+
+    /// Applies retention on `node`, up to a random one of its snapshots.
     pub fn remove_prefix(&mut self, node: usize) {
         let archive = &mut self.nodes[node].disk.archive;
         let candidates =
@@ -225,9 +246,7 @@ impl World {
         let holders = self.select_nodes(|node| node.disk.archive.snapshots.contains(&index));
         let last_entry = &self.checker.committed.last().expect("a snapshot exists").0;
         if holders.is_quorum_of(last_entry.configuration.get_voters()) {
-            self.summary.removed_prefix_count += 1;
-            self.get_archive(node).set_first_index(index);
-            self.report_coverage(node);
+            self.expire_entries(node, index);
         }
     }
 
@@ -241,11 +260,25 @@ impl World {
         }
     }
 
-    /// Requires that the archive of `node` has no gap and yields the state at its end.
+    /// Requires that the archive of `node` yields the state at its end, and has only gaps that
+    /// retention has removed somewhere and that no target voter can fill.
     pub fn check_history(&self, node: usize) -> Result<(), Failure> {
         let archive = &self.nodes[node].disk.archive;
         let coverage = archive.get_coverage();
-        if coverage.gaps.is_empty() && archive.can_rebuild(archive.get_last_position().index) {
+        let is_expired = |gap: &RangeInclusive<u64>| {
+            let can_fill = |voter: &NodeId| {
+                let source = &self.nodes[voter.get_index()].disk.archive;
+                gap.clone().all(|index| source.entries.contains_key(&index))
+                    && (!archive.entries.contains_key(gap.end())
+                        || source.snapshots.contains(gap.end()))
+            };
+            !self.parameters.options.adopts_peer_expiry
+                && *gap.end() < self.max_first_index
+                && !self.target.iter().any(can_fill)
+        };
+        if coverage.gaps.iter().all(is_expired)
+            && archive.can_rebuild(archive.get_last_position().index)
+        {
             return Ok(());
         }
         Err((ViolationKind::IncompleteHistory, format!("node {node} has {coverage:?}")))

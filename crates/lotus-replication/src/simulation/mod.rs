@@ -86,6 +86,8 @@ pub enum ViolationKind {
     NoProgress,
     /// An archive kept a gap after the faults.
     IncompleteHistory,
+    /// A replica removed an archived entry because a peer had removed it.
+    RemovedHistory,
     /// An assertion failed.
     Panic,
 }
@@ -96,7 +98,9 @@ type Failure = (ViolationKind, String);
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violation> {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
-    let parameters = Parameters::generate(&mut random);
+    let mut parameters = Parameters::generate(&mut random);
+    // These seeds simulate the control group.
+    parameters.options.adopts_peer_expiry = seed % 4 == 1;
     let plan = FaultPlan::generate(&mut random, parameters.spare_count > 0);
     let mut world = World::new(parameters, random, options.is_traced);
     // A witness deposes stale leaders early, so most seeds run without one.

@@ -2,6 +2,7 @@
 
 mod loss;
 mod membership;
+mod retention;
 
 use std::time::Duration;
 

@@ -73,6 +73,8 @@ pub(super) struct World {
     pub network: Network,
     pub checker: Checker,
     pub summary: Summary,
+    /// The highest index up to which retention has removed entries on any node.
+    pub max_first_index: u64,
     pub is_proposing: bool,
     /// Whether a replica learns the latest committed position whenever its view of a peer changes.
     pub has_witness: bool,
@@ -107,6 +109,7 @@ impl World {
             network: Network::new(node_count),
             checker: Checker::default(),
             summary: Summary::default(),
+            max_first_index: 1,
             is_proposing: true,
             has_witness: false,
             is_in_transition: false,

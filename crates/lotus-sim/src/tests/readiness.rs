@@ -4,6 +4,7 @@ use super::administration::{create_stop, get_control, restart_nodes, run_cluster
 use super::scenarios::{PARTITION, get_status, send_traffic};
 use super::storage::set_small_files;
 use crate::administration::{AdminAction, add_spare_node};
+use crate::fault::Fault;
 use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
@@ -138,4 +139,56 @@ fn regains_history_whose_last_holder_was_replaced_while_it_was_down() {
         simulation.end_fault(&stop);
         Ok(())
     });
+}
+
+fn is_hosted(simulation: &mut Simulation, node: usize) -> bool {
+    simulation.refresh_layout().iterate_hosts(GroupId(0)).any(|host| host.get_index() == node)
+}
+
+/// The replacement of an unavailable voter votes before it has the history.
+#[test]
+fn keeps_a_replaced_replica_until_every_voter_has_the_history() {
+    for is_drained in [false, true] {
+        run_cluster((6, 1), set_slow_backfill, |simulation| {
+            let [leader, node, _] = get_voters(simulation);
+            simulation.set_trading(false);
+            send_traffic(simulation, 10_000)?;
+            if is_drained {
+                simulation.start_admin_action(leader, AdminAction::Drain(node));
+            }
+            let stop = create_stop(&[node], None);
+            simulation.start_fault(&stop);
+
+            simulation.poll_until(60 * SECOND, MILLISECOND, |simulation| {
+                (!is_hosted(simulation, node)).then_some(()).ok_or("the replica stays".into())
+            })?;
+
+            for voter in get_voters(simulation) {
+                assert_eq!(get_status(simulation, voter).history.missing_entry_count, 0);
+            }
+            simulation.end_fault(&stop);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn regains_history_whose_last_holder_was_drained_while_it_was_unavailable() {
+    for is_paused in [false, true] {
+        run_cluster((6, 1), set_slow_backfill, |simulation| {
+            let voters = get_voters(simulation);
+            wipe_two_voters(simulation, voters)?;
+            let nodes = vec![voters[0]];
+            let fault = if is_paused { Fault::Pause { nodes } } else { create_stop(&nodes, None) };
+            simulation.start_fault(&fault);
+            simulation.run_for(2 * SECOND)?;
+            simulation.start_admin_action(voters[1], AdminAction::Drain(voters[0]));
+            simulation.run_for(5 * SECOND)?;
+
+            assert!(get_status(simulation, voters[1]).history.missing_entry_count > 0);
+            assert!(is_hosted(simulation, voters[0]));
+            simulation.end_fault(&fault);
+            Ok(())
+        });
+    }
 }

@@ -33,6 +33,16 @@ fn wait_for_removal(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
     })
 }
 
+fn wait_for_days(simulation: &mut Simulation, nodes: &[usize], expected_count: usize) -> Verdict {
+    simulation.wait_until(30 * SECOND, |simulation| {
+        nodes.iter().try_for_each(|&node| {
+            let status = simulation.nodes[node].get_status().ok_or("a node is not running")?;
+            let count = status.partitions[0].retention.finished_day_count;
+            (count == expected_count).then_some(()).ok_or(format!("node {node} has {count} days"))
+        })
+    })
+}
+
 /// The history check reads the removed days from the archive directories.
 #[test]
 fn archives_and_removes_days_while_replicas_lose_power_and_disks() {
@@ -102,5 +112,35 @@ fn removes_nothing_by_default_or_while_a_day_cannot_be_archived() {
             wait_for_removal(simulation, if is_configured { &REPLICAS } else { &[] })
         });
         assert_eq!(violations, Vec::<String>::new());
+    }
+}
+
+#[test]
+fn archives_what_it_holds_of_the_days_that_the_others_removed_while_it_was_down() {
+    for seed in 0..4 {
+        let violations = find_violations(seed, set_retention, |simulation, roles| {
+            // Without space for the copy, the replica stops before it has archived day 1.
+            let reserve_size = simulation.plan.store.disk_reserve_size;
+            simulation.nodes[roles.third].set_free_bytes(Some(reserve_size - 1));
+            trade_day(simulation, 1)?;
+            send_traffic(simulation, 100)?;
+            simulation.run_for(SECOND)?;
+            let absence = create_kill(&[roles.third]);
+            simulation.start_fault(&absence);
+            simulation.nodes[roles.third].set_free_bytes(None);
+            (2..=4).try_for_each(|day_number| trade_day(simulation, day_number))?;
+            wait_for_days(simulation, &[roles.leader, roles.successor], 4)?;
+            simulation.end_fault(&absence);
+            wait_for_days(simulation, &REPLICAS, 4)?;
+            wait_for_removal(simulation, &REPLICAS)?;
+
+            for name in ["day-000001", "incomplete-day-000002"] {
+                let files =
+                    list_files(simulation, roles.third, &format!("{ARCHIVE_DIRECTORY}/{name}"));
+                assert!(format!("{files:?}").contains("manifest"), "{name} has {files:?}");
+            }
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }

@@ -112,6 +112,25 @@ impl Transfers {
             core.raft.commit_to(position.index);
             core.collect_raft_output();
         }
+        self.archive_committed_tail(core, source);
+    }
+
+    /// Handles a `source` whose history starts at `first_index`, after the requested entry. What
+    /// the replica skips becomes a gap, for which the backfill asks every peer.
+    pub fn handle_source_expiry(&mut self, core: &mut Core, source: NodeId, first_index: u64) {
+        if !core.env.options.adopts_peer_expiry && !self.may_discard_log(core) {
+            self.archive_committed_tail(core, source);
+            self.leave_source(core);
+        } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), snapshot, .. }) =
+            &mut self.transfer
+        {
+            catch_up.first_retained_index = first_index;
+            *snapshot = Some((first_index, 0));
+        }
+    }
+
+    /// Archives the committed entries, and then records that `source` can confirm no later one.
+    fn archive_committed_tail(&mut self, core: &mut Core, source: NodeId) {
         if core.raft.get_log().archived_index < core.raft.get_log().hard_state.commit {
             core.persistence.request_checkpoint(&core.raft);
         } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) =

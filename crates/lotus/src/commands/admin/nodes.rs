@@ -33,11 +33,11 @@ pub enum Command {
     /// Give a drained node work again
     Undrain(NodeArguments),
     /// Drain a running or dead node, and take it out of the cluster permanently
-    Remove(NodeArguments),
+    Remove(RemovalArguments),
     /// Add a node with the zone and roles of an old one, and then remove the old one
     Replace {
         #[command(flatten)]
-        old: NodeArguments,
+        old: RemovalArguments,
         #[command(flatten)]
         machine: MachineArguments,
     },
@@ -53,6 +53,15 @@ pub struct NodeArguments {
     /// How long to wait. The cluster continues afterwards, and the command can be repeated
     #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 3600)]
     timeout_seconds: u64,
+}
+
+#[derive(clap::Args)]
+pub struct RemovalArguments {
+    #[command(flatten)]
+    target: NodeArguments,
+    /// Do not wait until the new replicas hold the node's history. What only this node has is lost
+    #[arg(long = "accept-data-loss")]
+    accepts_data_loss: bool,
 }
 
 #[derive(clap::Args)]
@@ -91,12 +100,14 @@ pub fn run(command: Command) -> Result<()> {
             open_node(&arguments)?.0.set_node_state(arguments.node, NodeState::Active)?;
             print_state(arguments.node, "active", ".")
         }
-        Command::Remove(arguments) => remove_node(&mut open_node(&arguments)?.0, &arguments),
+        Command::Remove(arguments) => remove_node(&mut open_node(&arguments.target)?.0, &arguments),
         Command::Replace { old, machine } => {
-            let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old)?;
+            let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old.target)?;
             let new = NewNodeArguments { machine, zone: Some(zone), roles };
-            let id = add_node(&mut cluster, &old.directory, &new)?;
-            wait_until(&mut cluster, old.timeout_seconds, |status| check_answer(status, id))?;
+            let id = add_node(&mut cluster, &old.target.directory, &new)?;
+            wait_until(&mut cluster, old.target.timeout_seconds, |status| {
+                check_answer(status, id)
+            })?;
             remove_node(&mut cluster, &old)
         }
     }
@@ -184,7 +195,9 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     let node = NodeId(arguments.node);
     cluster.set_node_state(node.0, NodeState::Draining)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
-    wait_until(cluster, arguments.timeout_seconds, |status| status.check_drained(node))?;
+    wait_until(cluster, arguments.timeout_seconds, |status| {
+        check_backfills(status, node).and_then(|()| status.check_drained(node))
+    })?;
     let remark = match is_replaceable {
         true => "",
         false => " It keeps its replicas, because no other active node is in a suitable zone.",
@@ -192,28 +205,52 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     print_state(node.0, "drained", &format!(".{remark}"))
 }
 
-fn remove_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
+fn remove_node(cluster: &mut NodeAdministration, removal: &RemovalArguments) -> Result<()> {
+    let arguments = &removal.target;
     let (node, placement) = (NodeId(arguments.node), &cluster.status.layout.placement);
     ensure!(
         placement.is_replaceable(node),
         "no active node can take the replicas of node {node}; add a node to its zone first, or \
          use `lotus admin replace`"
     );
+    if removal.accepts_data_loss {
+        cluster.set_node_state(node.0, NodeState::Draining)?;
+        wait_until(cluster, arguments.timeout_seconds, |status| check_votes_moved(status, node))?;
+        cluster.discard_retiring_replicas(node.0)?;
+    }
     drain_node(cluster, arguments)?;
-    wait_until(cluster, arguments.timeout_seconds, check_backfills)?;
     cluster.set_node_state(node.0, NodeState::Removed)?;
     print_state(node.0, "removed", ", and stops if it is running.")
 }
 
-/// Fails while a replica lacks history that another one has. The replacement of a dead replica
-/// votes, and so ends the drain, before it has copied the history.
-fn check_backfills(status: &ClusterStatus) -> Result<()> {
-    status.iterate_groups().try_for_each(|group| {
-        let has_gap = group.replicas.iter().any(|replica| replica.missing_entry_count > 0);
+/// Fails while `node` is a target voter of a group, or a member in the view of its leader.
+fn check_votes_moved(status: &ClusterStatus, node: NodeId) -> Result<()> {
+    for group in status.iterate_groups() {
+        let replica = group.replicas.iter().find(|replica| replica.node == node.0);
+        let has_left = replica.is_none_or(|replica| replica.is_retiring && group.is_settled);
+        ensure!(has_left, group.describe_group());
+    }
+    Ok(())
+}
+
+/// Fails while `node` keeps a retiring replica for a target voter that lacks history.
+fn check_backfills(status: &ClusterStatus, node: NodeId) -> Result<()> {
+    for group in status.iterate_groups() {
+        let is_kept = |replica: &ReplicaSummary| replica.node == node.0 && replica.is_retiring;
+        let has_gap =
+            |replica: &ReplicaSummary| !replica.is_retiring && replica.missing_entry_count > 0;
         let has_source = group.replicas.iter().any(ReplicaSummary::is_ready);
-        ensure!(!(has_gap && has_source), group.describe_group());
-        Ok(())
-    })
+        let remark = match has_source {
+            true => String::new(),
+            false => format!(
+                "; node {node} may hold the last copy, so start it, or give that history up with \
+                 `lotus admin remove {node} --accept-data-loss`"
+            ),
+        };
+        let is_waiting = group.replicas.iter().any(is_kept) && group.replicas.iter().any(has_gap);
+        ensure!(!is_waiting, "{}{remark}", group.describe_group());
+    }
+    Ok(())
 }
 
 fn print_state(node: u16, state: &str, suffix: &str) -> Result<()> {

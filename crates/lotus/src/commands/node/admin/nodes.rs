@@ -1,5 +1,6 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
-//! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state` and `/restart`.
+//! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
+//! `POST /nodes/{node}/discard-replicas` and `/restart`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
@@ -21,6 +22,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/cluster-files", get(get_cluster_files))
         .route("/nodes", post(add_node))
         .route("/nodes/{node}/state", post(set_node_state))
+        .route("/nodes/{node}/discard-replicas", post(discard_replicas))
         .route("/restart", get(check_restart).post(restart_node))
         .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
@@ -81,6 +83,12 @@ async fn set_node_state(
         return Err(create_refusal(format!("node {id} is the last active gateway")));
     }
     api.submit_change(Change::Layout(LayoutChange::SetNodeState(NodeId(id), state))).await?;
+    get_layout(State(api)).await
+}
+
+async fn discard_replicas(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Layout> {
+    tracing::warn!(node = id, "an operator discards the retiring replicas of a node");
+    api.submit_change(Change::Layout(LayoutChange::DiscardRetiringReplicas(NodeId(id)))).await?;
     get_layout(State(api)).await
 }
 

@@ -1,0 +1,88 @@
+//! What the transfer for one gap concludes from sources that lack its entries.
+
+use lotus_transport::NodeSet;
+
+use super::{Purpose, Transfer, Transfers};
+use crate::chunk::ArchiveUpdate;
+use crate::consensus::core::Core;
+
+pub(super) struct GapFill {
+    /// The end of the gap.
+    pub last_index: u64,
+    /// The sources that have answered that they lack the requested entry.
+    lacking_sources: NodeSet,
+    /// The lowest index at which the history of a source continues after an expiry of the gap.
+    retained_index: Option<u64>,
+}
+
+impl GapFill {
+    pub fn new(last_index: u64) -> Self {
+        Self { last_index, lacking_sources: NodeSet::default(), retained_index: None }
+    }
+}
+
+/// Returns the peers that must lack a gap for it to expire. A dead retiring node is not awaited,
+/// because its replacement would then never be complete in a group that has removed a day.
+fn select_required_sources(core: &Core) -> NodeSet {
+    let linked_nodes = core.peers.select_nodes(|peer| peer.view.link.is_some());
+    (core.peers.get_voters() | (core.peers.get_retiring_nodes() & linked_nodes))
+        - core.env.node.into()
+}
+
+impl Transfers {
+    /// Handles a source that lacks the requested entry. If it has expired there, the source's
+    /// history continues at `retained_index`.
+    pub(super) fn handle_absent_range(&mut self, core: &mut Core, retained_index: Option<u64>) {
+        let Some(Transfer {
+            purpose: Purpose::Backfill(fill), source, next_index, may_skip, ..
+        }) = &mut self.transfer
+        else {
+            return self.leave_source(core);
+        };
+        match retained_index {
+            Some(index) if core.env.options.adopts_peer_expiry => {
+                self.transfer = None;
+                // An archive cannot start after its end, so the next attempt needs a longer one.
+                if core.raft.get_log().archived_index < index {
+                    core.persistence.request_checkpoint(&core.raft);
+                }
+                self.update_archive(core, ArchiveUpdate::SetFirstIndex(index));
+            }
+            Some(index) if index <= fill.last_index => {
+                (*next_index, *may_skip, *fill) = (index, true, GapFill::new(fill.last_index));
+            }
+            _ => {
+                fill.lacking_sources = fill.lacking_sources | (*source).into();
+                fill.retained_index = fill.retained_index.into_iter().chain(retained_index).min();
+                self.leave_source(core);
+            }
+        }
+    }
+
+    /// Handles the end of a transfer in which no source has sent the entry at `first_index`.
+    pub(super) fn handle_unfilled_gap(&mut self, core: &mut Core, first_index: u64, fill: GapFill) {
+        let GapFill { last_index, lacking_sources, retained_index } = fill;
+        let have_answered = |nodes: NodeSet| (nodes - lacking_sources).is_empty();
+        if retained_index.is_none() || !have_answered(select_required_sources(core)) {
+            return;
+        }
+        let (gap, coverage) = (first_index..=last_index, self.backfill.get_coverage());
+        // Starting the history after a leading gap removes nothing, but cannot be undone.
+        if first_index == coverage.first_index
+            && coverage.gaps.contains(&gap)
+            && retained_index == Some(last_index + 1)
+            && have_answered(core.peers.get_retiring_nodes())
+        {
+            self.update_archive(core, ArchiveUpdate::SetFirstIndex(last_index + 1));
+        } else {
+            self.backfill.record_expiry(gap, lacking_sources);
+        }
+    }
+
+    pub(super) fn update_expired_gaps(&mut self, core: &mut Core) {
+        self.backfill.reopen_gaps(select_required_sources(core));
+        if let Some(gaps) = self.backfill.take_expiry_change() {
+            self.update_archive(core, ArchiveUpdate::SetExpiredGaps(gaps));
+        }
+    }
+}

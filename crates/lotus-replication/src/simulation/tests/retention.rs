@@ -1,0 +1,46 @@
+//! Replicas whose retention differs.
+
+use super::*;
+
+impl Scenario {
+    /// Stops node 1 while `expiring_nodes` remove the entries that follow its log, and starts it
+    /// again. Returns its commit index at the stop.
+    fn miss_expiry(expiring_nodes: &[usize]) -> (Self, u64) {
+        let mut scenario = Self::start_with(|parameters| parameters.snapshot_interval = 200);
+        scenario.stop_load();
+        scenario.advance(ELECTION_TIMEOUT);
+        let GroupStatus { commit_index, archived_index, .. } = scenario.get_status(1);
+        assert!(archived_index < commit_index);
+        scenario.inject(&[Crash(1)]);
+        scenario.0.is_proposing = true;
+        scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+        expiring_nodes.iter().for_each(|&node| scenario.0.expire_entries(node, 1200));
+        scenario.inject(&[Start(1)]);
+        scenario.advance(10 * ELECTION_TIMEOUT);
+        (scenario, commit_index)
+    }
+}
+
+#[test]
+fn fetches_entries_that_one_peer_has_removed_from_the_other() {
+    let (mut scenario, _) = Scenario::miss_expiry(&[2]);
+    assert_eq!(scenario.0.nodes[1].disk.archive.get_coverage(), Default::default());
+
+    scenario.inject(&[Wipe(1), Start(1)]);
+    scenario.finish();
+    assert_eq!(scenario.0.nodes[1].disk.archive.get_coverage(), Default::default());
+}
+
+#[test]
+fn keeps_its_entries_and_is_ready_when_every_peer_has_removed_the_next_ones() {
+    let (mut scenario, commit_index) = Scenario::miss_expiry(&[0, 2]);
+    let coverage = scenario.0.nodes[1].disk.archive.get_coverage();
+    assert_eq!((coverage.first_index, &coverage.gaps[..]), (1, &[commit_index + 1..=1199][..]));
+    let status = scenario.get_status(1);
+    assert_eq!((status.readiness, status.history.missing_entry_count), (Readiness::Ready, 0));
+
+    scenario.inject(&[Wipe(1), Start(1)]);
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(1).history.first_index, 1200);
+    scenario.finish();
+}
