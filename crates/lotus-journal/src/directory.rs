@@ -108,17 +108,18 @@ impl Directory {
         Ok(OpenFile { file, path, pacing: self.pacing.clone() })
     }
 
-    /// Reads a file that is expected to exist. Unlike [`OpenFile::read_at`] it fails on an
-    /// unreadable page, which at the end of the write-ahead log would pass for a torn tail.
-    pub fn read_file(&self, name: &str) -> Result<Vec<u8>> {
+    /// Reads a file that is expected to exist. An unreadable page reads as zeros and is also returned
+    /// as damage, because at the end of the write-ahead log it would pass for a torn tail.
+    pub fn read_file(&self, name: &str) -> Result<(Vec<u8>, Option<Error>)> {
         let handle = self.open_file(name, OpenMode::Read)?;
         let mut bytes = vec![0; handle.get_length()? as usize];
-        let mut throttle = Throttle::new();
+        let (mut throttle, mut unreadable_offset) = (Throttle::new(), None);
         for (piece, offset) in bytes.chunks_mut(PIECE_SIZE).zip((0..).step_by(PIECE_SIZE)) {
-            handle.file.read_at(piece, offset).add_context("read", &handle.path)?;
+            unreadable_offset = unreadable_offset.or(handle.read_pages(piece, offset)?);
             throttle.complete_piece();
         }
-        Ok(bytes)
+        let detail = unreadable_offset.map(|offset| format!("offset {offset} has a bad sector"));
+        Ok((bytes, detail.map(|detail| Error::new_damage(&handle.path, detail))))
     }
 
     /// Fails if the file has an intact header of another format version, node or cluster.
@@ -131,7 +132,7 @@ impl Directory {
 
     /// Reads and verifies a file that [`write_body`](Self::write_body) wrote.
     pub fn read_body(&self, name: &str, label: FileLabel) -> Result<Vec<u8>> {
-        decode_file(&self.read_file(name)?, label, &self.path.join(name)).map(<[u8]>::to_vec)
+        decode_file(&self.read_file(name)?.0, label, &self.path.join(name)).map(<[u8]>::to_vec)
     }
 
     /// Atomically and durably writes a file with a checksummed body.

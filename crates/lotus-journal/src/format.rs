@@ -30,6 +30,8 @@
 //! The log's payloads form one stream of records, each with a group, a kind, an optional hard state
 //! and entries. An archive's payloads are whole entries.
 
+mod invalid_frame;
+
 use std::borrow::Cow;
 use std::path::Path;
 
@@ -38,6 +40,7 @@ use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::invalid_frame::InvalidFrame;
 use crate::{
     ClusterId, Configuration, Entry, Error, GroupId, HardState, Identity, LogPosition, Result,
 };

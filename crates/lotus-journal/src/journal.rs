@@ -22,6 +22,8 @@ use crate::{
 };
 
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// From a sync until the update of the end marker that covers it.
+const MARKER_UPDATE_DELAY: Duration = Duration::from_millis(100);
 
 /// A handle to a node's write-ahead log. Only [`close`](Self::close) blocks.
 ///
@@ -52,6 +54,9 @@ struct State {
     /// When to try again to allocate a segment, after the disk was full.
     allocation_retry_time: Time,
     sync: Option<Job<Result<()>>>,
+    marker_update: Option<Job<Result<()>>>,
+    /// When to update the end marker, if it is outdated.
+    marker_update_time: Option<Time>,
     /// From the submission of a write to its completion.
     write_latency: Histogram,
     /// From an append until it is durable, which includes the wait for earlier writes.
@@ -95,6 +100,8 @@ impl Journal {
             preparation: None,
             allocation_retry_time: Time::ZERO,
             sync: None,
+            marker_update: None,
+            marker_update_time: None,
             write_latency: system.get_metrics().register_stage("journal_write"),
             append_latency: system.get_metrics().register_stage("journal_append"),
             _lock: lock,
@@ -201,9 +208,6 @@ impl State {
             self.write_latency.record_interval(write.start_time, context.get_time());
             self.writer.complete_write(write);
         }
-        if let Some(time) = self.device.get_delayed_completion_time() {
-            context.set_timer(time);
-        }
         let durable_ticket = self.writer.get_durable_ticket();
         while let Some(append) =
             self.pending_appends.pop_front_if(|append| append.ticket <= durable_ticket)
@@ -220,21 +224,35 @@ impl State {
         if let Some(()) = take_job_result(&mut self.sync)? {
             self.writer.complete_sync();
         }
+        take_job_result(&mut self.marker_update)?;
         Ok(())
     }
 
     fn start_jobs(&mut self, context: &mut Context<JournalProcess>) -> Outcome {
-        let system = context.get_system();
+        let (system, now) = (context.get_system(), context.get_time());
         if let Some(task) = self.writer.start_sync() {
             self.sync = Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
         }
-        if context.get_time() < self.allocation_retry_time {
-            context.set_timer(self.allocation_retry_time);
-        } else if let Some(task) =
-            self.writer.start_preparation().map_err(ExitReason::from_error)?
+        if now >= self.allocation_retry_time
+            && let Some(task) = self.writer.start_preparation().map_err(ExitReason::from_error)?
         {
             self.preparation =
                 Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
+        }
+        if self.writer.is_end_marker_outdated()
+            && now >= *self.marker_update_time.get_or_insert(now + MARKER_UPDATE_DELAY)
+            && self.marker_update.is_none()
+        {
+            let update = self.writer.start_marker_update();
+            self.marker_update =
+                Some(system.spawn_job(JobQueue::Write, context.get_waker(), update));
+            self.marker_update_time = None;
+        }
+        let job_times = self.marker_update_time.into_iter().chain([self.allocation_retry_time]);
+        let times =
+            job_times.filter(|time| *time > now).chain(self.device.get_delayed_completion_time());
+        if let Some(time) = times.min() {
+            context.set_timer(time);
         }
         Ok(())
     }
@@ -257,6 +275,8 @@ impl Process for JournalProcess {
     fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
         self.0.borrow_mut().is_flush_requested = false;
         context.wake();
+        // The first timer allocates, which the first order should not do.
+        context.set_timer(context.get_time());
         Ok(())
     }
 

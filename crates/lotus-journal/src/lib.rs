@@ -40,7 +40,9 @@ pub use options::StoreOptions;
 pub use paths::{get_archive_path, get_log_path};
 pub use restore::{read_identity, restore_store};
 pub use state_file::StateFile;
-pub use store::{Store, StoreContents, create_store, open_store, read_store};
+pub use store::{
+    Store, StoreContents, create_store, open_store, read_store, read_store_with_segment_size,
+};
 pub use types::{
     ClusterId, Configuration, Durability, Entry, ForcedRange, GroupId, HardState, Identity,
     LogPosition, StoredGroup, Ticket, get_fork_count, get_next_fork_term,

@@ -30,23 +30,32 @@ impl OpenFile {
 
     /// Fills `buffer` from `offset`, with zeros for each page that the disk cannot read. A checksum
     /// then reports the page as damage, which a peer repairs.
-    pub fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<()> {
+    pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.read_pages(buffer, offset).map(drop)
+    }
+
+    /// Like [`read_at`](Self::read_at), and returns the offset of the first unreadable page.
+    pub fn read_pages(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<Option<u64>> {
         match self.file.read_at(buffer, offset) {
             Err(error) if is_medium_error(&error) => {
                 tracing::error!(path = %self.path.display(), offset, %error, "a read failed");
             }
-            result => return result.add_context("read", &self.path),
+            result => return result.add_context("read", &self.path).map(|()| None),
         }
+        let mut unreadable_offset = None;
         while !buffer.is_empty() {
             let length = buffer.len().min((PAGE_SIZE - offset % PAGE_SIZE) as usize);
             let (page, rest) = buffer.split_at_mut(length);
             match self.file.read_at(page, offset) {
-                Err(error) if is_medium_error(&error) => page.fill(0),
+                Err(error) if is_medium_error(&error) => {
+                    page.fill(0);
+                    unreadable_offset.get_or_insert(offset);
+                }
                 result => result.add_context("read", &self.path)?,
             }
             (buffer, offset) = (rest, offset + length as u64);
         }
-        Ok(())
+        Ok(unreadable_offset)
     }
 
     /// Reads from `start` to `end` or to the end of the file, whichever comes first.

@@ -56,7 +56,7 @@ pub fn restore_store(
         copy.configuration = Some(stored.base_configuration);
         while copy.copy_part()? {}
         *stored = copy.get_stored_group();
-        stored.hard_state.term = crate::get_next_fork_term(stored.hard_state.term);
+        stored.hard_state.term = crate::get_next_fork_term(stored.base.term);
         stored.hard_state.vote = crate::HardState::INITIAL_VOTE;
     }
     manifest.write(&log)

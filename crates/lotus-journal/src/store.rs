@@ -11,6 +11,7 @@ use std::sync::Arc;
 use crate::archive::{ArchiveScan, scan_archive};
 use crate::directory::Directory;
 use crate::log::boot_marker::{has_stale_marker, remove_markers, write_marker};
+use crate::log::end_marker::{EndMarker, LogEnd};
 use crate::log::manifest::{INITIAL_MANIFEST_NAME, MANIFEST_NAME, Manifest};
 use crate::log::replay::{rebase_group, replay_log};
 use crate::log::segments::SegmentFactory;
@@ -65,7 +66,7 @@ pub fn open_store(
     let root = Directory::new(file_system, directory, identity);
     root.create()?;
     let lock = root.lock()?;
-    let mut scan = StoreScan::read(&root)?;
+    let mut scan = StoreScan::read(&root, options.segment_size)?;
     for error in &scan.damage {
         tracing::error!(%error, "keeping the intact prefix; the rest must come from peers");
     }
@@ -109,7 +110,12 @@ pub fn open_store(
     let segments = factory
         .prepare_initial_segments(scan.next_generation, scan.manifest.quarantine_generation)?;
     let is_direct = segments[0].file.file.get_direct_descriptor().is_some();
-    let writer = LogWriter::new(factory, segments, &scan.manifest);
+    let end = LogEnd {
+        first_generation: scan.next_generation,
+        last_generation: segments[segments.len() - 1].generation,
+        synced_position: 0,
+    };
+    let writer = LogWriter::new(factory, EndMarker::create(&log, end)?, segments, &scan.manifest);
     let contents = StoreContents::new(root, scan, Some(options));
     Ok(Store {
         contents,
@@ -124,8 +130,20 @@ pub fn read_store(
     directory: &Path,
     identity: Identity,
 ) -> Result<StoreContents> {
+    let segment_size = StoreOptions::default().segment_size;
+    read_store_with_segment_size(file_system, directory, identity, segment_size)
+}
+
+/// Like [`read_store`], with the node's configured [`StoreOptions::segment_size`], which segments
+/// of format 1 do not state.
+pub fn read_store_with_segment_size(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+    segment_size: u64,
+) -> Result<StoreContents> {
     let root = Directory::new(file_system, directory, identity);
-    let mut scan = StoreScan::read(&root)?;
+    let mut scan = StoreScan::read(&root, segment_size)?;
     if !scan.damage.is_empty() {
         // Files that a running node changes during the scan can look damaged.
         root.lock()?;
@@ -142,8 +160,8 @@ struct StoreScan {
 }
 
 impl StoreScan {
-    fn read(root: &Directory) -> Result<Self> {
-        let replay = replay_log(&root.get_child(LOG_DIRECTORY))?;
+    fn read(root: &Directory, segment_size: u64) -> Result<Self> {
+        let replay = replay_log(&root.get_child(LOG_DIRECTORY), segment_size)?;
         crate::StateFile(root.clone()).check_compatibility()?;
         let (mut manifest, mut damage) = (replay.manifest, Vec::from_iter(replay.damage));
         let mut archives = BTreeMap::new();

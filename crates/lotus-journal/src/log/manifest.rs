@@ -14,7 +14,7 @@ pub(crate) const MANIFEST_NAME: &str = "manifest";
 pub(crate) const INITIAL_MANIFEST_NAME: &str = "initial-manifest";
 
 /// The largest valid generation. It leaves room for arithmetic.
-const MAX_GENERATION: u64 = 1 << 62;
+pub(super) const MAX_GENERATION: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {

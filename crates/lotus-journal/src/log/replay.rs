@@ -1,16 +1,21 @@
 //! Rebuilds the state of every group from the manifest and the segments. Changes no file.
 //!
-//! The stream ends at its first gap. The gap is a torn tail unless some valid frame states that a
-//! later position had been synced, or a segment is missing, truncated or misnamed; then it is damage.
+//! The stream ends at its first gap. The gap is a torn tail unless a valid frame or the end marker
+//! states that a later position had been synced, one inverted bit explains it, or a segment is
+//! missing, truncated, unreadable or misnamed; then it is damage.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
+use super::end_marker::LogEnd;
 use super::manifest::{MANIFEST_NAME, Manifest};
 use super::segments::{
     INITIAL_SEGMENT_COUNT, get_segment_label, get_segment_name, list_generations, verify_segment,
 };
 use crate::directory::Directory;
-use crate::format::{FrameCodec, FrameHeader, Record, RecordKind, decode_value};
+use crate::format::{
+    FILE_HEADER_SIZE, FrameCodec, FrameHeader, InvalidFrame, Record, RecordKind, decode_value,
+};
 use crate::{ArchiveEnd, Error, GroupId, Result, StoredGroup};
 
 pub(crate) struct LogReplay {
@@ -24,8 +29,10 @@ pub(crate) struct LogReplay {
 
 type OwnedFrame = (FrameHeader, Vec<u8>);
 
-pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
+pub(crate) fn replay_log(directory: &Directory, segment_size: u64) -> Result<LogReplay> {
     let mut damage = None;
+    // Read first, so that it is a lower bound even while a node writes the log.
+    let marked_end = LogEnd::read(directory)?;
     let generations = list_generations(directory)?;
     let mut manifest = Manifest::default();
     if Manifest::is_present(directory)? {
@@ -34,21 +41,37 @@ pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
     let first_generation = manifest.first_generation;
 
     let (mut frames, mut was_written) = (Vec::new(), false);
+    // For each segment that may be truncated: the number of frames up to its end, and the error.
+    let mut possible_truncations = Vec::new();
     for &generation in &generations {
         let (name, label) = (get_segment_name(generation), get_segment_label(directory));
-        let bytes = directory.read_file(&name)?;
-        catch_damage(verify_segment(directory, generation, &bytes), &mut damage)?;
+        let (path, (bytes, read_damage)) =
+            (directory.path.join(&name), directory.read_file(&name)?);
+        damage = damage.or(read_damage);
+        let verification = verify_segment(directory, generation, &bytes, segment_size);
+        let may_be_truncated = catch_damage(verification, &mut damage)? == Some(true);
         if let Some(actual) = FrameCodec::find_generation(label, &bytes) {
             was_written = true;
             // A recycled file keeps frames only of a generation below all that remain.
             if actual != generation && actual >= generations[0] {
                 let detail = format!("it holds the records of {}", get_segment_name(actual));
-                damage.get_or_insert(Error::new_damage(&directory.path.join(name), detail));
+                damage.get_or_insert(Error::new_damage(&path, detail));
             }
         }
         if first_generation.is_none_or(|first| generation >= first) {
-            let scan = FrameCodec::new(label, generation).scan_frames(&bytes, 0);
-            frames.extend(scan.map(|frame| (frame.header, frame.payload.to_vec())));
+            let codec = FrameCodec::new(label, generation);
+            catch_damage(collect_frames(codec, &bytes, &path, &mut frames), &mut damage)?;
+            if may_be_truncated {
+                let detail =
+                    format!("the records reach the end of the file's {} bytes", bytes.len());
+                possible_truncations.push((frames.len(), Error::new_damage(&path, detail)));
+            }
+        }
+    }
+    for (frame_count, error) in possible_truncations {
+        let next_position = frames.get(frame_count).map(|frame| frame.0.position);
+        if next_position != Some(get_end_position(&frames[..frame_count])) {
+            damage.get_or_insert(error);
         }
     }
 
@@ -64,8 +87,13 @@ pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
             frames.first().is_some_and(|frame| (1..=replay_position).contains(&frame.0.position));
         let min_count = if frames.is_empty() { 1 } else { INITIAL_SEGMENT_COUNT };
         report(check_generations(&generations, first_generation, has_start, min_count));
+        let end = marked_end.filter(|end| end.first_generation == first_generation);
+        let LogEnd { last_generation, synced_position, .. } = end.unwrap_or_default();
+        if generations.last() < Some(&last_generation) {
+            report(Err(format!("{} is missing", get_segment_name(last_generation))));
+        }
         let mut stream = Vec::new();
-        report(join_frames(frames, replay_position, &mut stream));
+        report(join_frames(frames, replay_position, synced_position, &mut stream));
         report(apply_records(&stream, &mut manifest));
     } else if was_written || !frames.is_empty() {
         report(Err(format!("segments hold records, but no {MANIFEST_NAME} refers to them")));
@@ -75,8 +103,48 @@ pub(crate) fn replay_log(directory: &Directory) -> Result<LogReplay> {
         manifest.is_damaged = true;
         manifest.groups.values_mut().for_each(|group| group.is_damaged = true);
     }
-    let last_generation = generations.last().copied().max(first_generation).unwrap_or(0);
+    let last_generation = generations.last().copied().max(first_generation);
+    // The next stream must not get the generation of the one that the marker describes.
+    let last_generation =
+        last_generation.max(marked_end.map(|end| end.last_generation)).unwrap_or(0);
     Ok(LogReplay { manifest, next_generation: last_generation + 1, damage })
+}
+
+fn get_end_position(frames: &[OwnedFrame]) -> u64 {
+    frames
+        .last()
+        .map_or(0, |(header, payload)| header.position.saturating_add(payload.len() as u64))
+}
+
+/// Appends all valid frames of the segment `bytes` to `frames`. Fails if another frame is corrupt.
+fn collect_frames(
+    codec: FrameCodec,
+    bytes: &[u8],
+    path: &Path,
+    frames: &mut Vec<OwnedFrame>,
+) -> Result<()> {
+    let (mut end_offset, mut result) = (2 * FILE_HEADER_SIZE as u64, Ok(()));
+    for frame in codec.scan_frames(bytes, 0).map(Some).chain([None]) {
+        let position = get_end_position(frames);
+        if frame.is_none_or(|frame| frame.header.position != position) {
+            let invalid_bytes = &bytes[..frame.map_or(bytes.len(), |frame| frame.offset as usize)];
+            match codec.find_invalid_frame(invalid_bytes, end_offset, position) {
+                Some(InvalidFrame::InvertedBit) => {
+                    let detail = format!("the write at position {position} has an inverted bit");
+                    result = result.and(Err(Error::new_damage(path, detail)));
+                }
+                Some(InvalidFrame::Torn) => {
+                    tracing::info!(path = %path.display(), position, "ignoring an incomplete write");
+                }
+                None => {}
+            }
+        }
+        if let Some(frame) = frame {
+            end_offset = frame.get_end_offset();
+            frames.push((frame.header, frame.payload.to_vec()));
+        }
+    }
+    result
 }
 
 fn catch_damage<T>(result: Result<T>, damage: &mut Option<Error>) -> Result<Option<T>> {
@@ -111,13 +179,15 @@ fn check_generations(
     })
 }
 
-/// Collects the stream from `replay_position` to its first gap.
+/// Collects the stream from `replay_position` to its first gap. `synced_position` is the end
+/// marker's.
 fn join_frames(
     frames: Vec<OwnedFrame>,
     replay_position: u64,
+    mut synced_position: u64,
     stream: &mut Vec<u8>,
 ) -> Result<(), String> {
-    let (mut end_position, mut synced_position) = (replay_position, 0);
+    let mut end_position = replay_position;
     for (header, payload) in frames {
         synced_position = header.synced_position.max(synced_position);
         let skipped_length = end_position.checked_sub(header.position);

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use super::end_marker::EndMarker;
 use crate::directory::Directory;
 use crate::error::IoContext;
 use crate::format::{FileKind, FileLabel, FrameCodec, decode_file, encode_file_header};
@@ -19,7 +20,7 @@ use crate::{Durability, Error, OpenMode, Result, StoreOptions};
 /// Segments that a store starts with: three for what replay needs, and one spare.
 pub(crate) const INITIAL_SEGMENT_COUNT: usize = 4;
 /// The default length of a segment of format 1, which has no body.
-const FORMAT_1_SEGMENT_SIZE: usize = 16 << 20;
+const FORMAT_1_SEGMENT_SIZE: u64 = 16 << 20;
 
 const SEGMENT_PREFIX: &str = "segment-";
 
@@ -35,18 +36,25 @@ pub(crate) fn get_segment_label(directory: &Directory) -> FileLabel {
     FileLabel::new(FileKind::Segment, directory.identity)
 }
 
-/// Verifies the header and the length of the segment whose contents are `bytes`.
-pub(crate) fn verify_segment(directory: &Directory, generation: u64, bytes: &[u8]) -> Result<()> {
-    let (label, length) = (get_segment_label(directory), bytes.len());
+/// Verifies the header and the length of the segment whose contents are `bytes`. Returns whether it
+/// may be truncated: it has format 1, an unexpected length, and records up to its end.
+pub(crate) fn verify_segment(
+    directory: &Directory,
+    generation: u64,
+    bytes: &[u8],
+    configured_size: u64,
+) -> Result<bool> {
+    let (label, length) = (get_segment_label(directory), bytes.len() as u64);
     let path = directory.path.join(get_segment_name(generation));
-    let detail = match decode_file(bytes, label, &path)?.try_into().map(u64::from_le_bytes) {
-        Ok(expected) if expected == length as u64 => return Ok(()),
-        Ok(expected) => format!("the file has {length} bytes, but was created with {expected}"),
-        Err(_) if length == FORMAT_1_SEGMENT_SIZE => return Ok(()),
-        Err(_) if !FrameCodec::new(label, generation).reaches_end(bytes) => return Ok(()),
-        Err(_) => format!("the records reach the end of the file's {length} bytes"),
-    };
-    Err(Error::new_damage(&path, detail))
+    match decode_file(bytes, label, &path)?.try_into().map(u64::from_le_bytes) {
+        Ok(expected) if expected == length => Ok(false),
+        Ok(expected) => {
+            let detail = format!("the file has {length} bytes, but was created with {expected}");
+            Err(Error::new_damage(&path, detail))
+        }
+        Err(_) => Ok(![FORMAT_1_SEGMENT_SIZE, configured_size].contains(&length)
+            && FrameCodec::new(label, generation).reaches_end(bytes)),
+    }
 }
 
 /// A segment that is ready for writes.
@@ -160,6 +168,7 @@ impl SegmentFactory {
 /// Background work that yields spare segments, or none if the disk is full.
 pub(crate) struct PrepareTask {
     pub factory: SegmentFactory,
+    pub end_marker: EndMarker,
     pub first_generation: u64,
     /// The segments to recycle, oldest first. If there are none, one is allocated.
     pub obsolete_segments: Vec<Segment>,
@@ -167,6 +176,15 @@ pub(crate) struct PrepareTask {
 
 impl PrepareTask {
     pub fn run(self) -> Result<Vec<Segment>> {
+        let end_marker = self.end_marker.clone();
+        let segments = self.prepare_segments()?;
+        if let Some(last) = segments.last() {
+            end_marker.record_generation(last.generation)?;
+        }
+        Ok(segments)
+    }
+
+    fn prepare_segments(self) -> Result<Vec<Segment>> {
         if self.obsolete_segments.is_empty() {
             return match self.factory.allocate_segment(self.first_generation, None) {
                 Err(error) if error.is_disk_full() => Ok(Vec::new()),

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use super::boot_marker::remove_markers;
 use super::checkpoints::CheckpointSchedule;
+use super::end_marker::EndMarker;
 use super::manifest::Manifest;
 use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
@@ -42,6 +43,9 @@ struct Prefix {
 pub(crate) struct LogWriter {
     options: StoreOptions,
     factory: SegmentFactory,
+    end_marker: EndMarker,
+    /// The synced position that the end marker states, or that a task is writing to it.
+    marked_position: u64,
     schedule: CheckpointSchedule,
     /// For each group, the indexes at which its next append may start.
     append_indexes: BTreeMap<GroupId, Range<u64>>,
@@ -72,7 +76,12 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(factory: SegmentFactory, segments: Vec<Segment>, manifest: &Manifest) -> Self {
+    pub fn new(
+        factory: SegmentFactory,
+        end_marker: EndMarker,
+        segments: Vec<Segment>,
+        manifest: &Manifest,
+    ) -> Self {
         let options = factory.options;
         let segment_size = options.segment_size as usize;
         let write_depth =
@@ -88,6 +97,8 @@ impl LogWriter {
         Self {
             options,
             factory,
+            end_marker,
+            marked_position: 0,
             schedule: CheckpointSchedule::new(options.segment_size * 3 / 2),
             append_indexes: append_indexes.collect(),
             queue,
@@ -295,6 +306,17 @@ impl LogWriter {
         self.set_synced(synced);
     }
 
+    pub fn is_end_marker_outdated(&self) -> bool {
+        self.marked_position < self.synced.end_position
+    }
+
+    /// Returns a task that records the synced position in the end marker.
+    pub fn start_marker_update(&mut self) -> impl FnOnce() -> Result<()> + Send + use<> {
+        let (end_marker, position) = (self.end_marker.clone(), self.synced.end_position);
+        self.marked_position = position;
+        move || end_marker.record_synced_position(position)
+    }
+
     /// Syncs every completed write and records that on disk. Unlike the other methods it blocks.
     pub fn close(&self) -> Result<()> {
         if self.options.durability == Durability::Written {
@@ -302,6 +324,7 @@ impl LogWriter {
             let ranges = files.map(|file| (file, 0..self.options.segment_size)).collect();
             SyncTask { ranges, has_failed: self.has_sync_failed.clone() }.run()?;
         }
+        self.end_marker.record_synced_position(self.completed.end_position)?;
         remove_markers(&self.factory.directory)
     }
 
@@ -332,7 +355,8 @@ impl LogWriter {
         }
         self.is_preparing = true;
         let (factory, first_generation) = (self.factory.clone(), self.next_generation);
-        Ok(Some(PrepareTask { factory, first_generation, obsolete_segments }))
+        let end_marker = self.end_marker.clone();
+        Ok(Some(PrepareTask { factory, end_marker, first_generation, obsolete_segments }))
     }
 
     pub fn complete_preparation(&mut self, segments: Vec<Segment>) {

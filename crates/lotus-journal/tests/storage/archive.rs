@@ -194,3 +194,18 @@ fn scrubbing_finds_damage_in_every_file() {
         assert_eq!(archive.get_coverage() == Coverage::default(), path.is_none(), "{path:?}");
     }
 }
+
+#[test]
+fn restore_raises_the_fork_count_of_a_log_that_has_forks() {
+    for fork_count in 0..3 {
+        let archive = open(&create_disk()).unwrap().get_archive(GROUP);
+        archive.append(&create_entries(1..=3, (fork_count << 32) + 5)).unwrap();
+        let (disk, archives) = (create_disk(), [(GROUP, archive)].into());
+
+        restore_store(std::sync::Arc::new(disk.clone()), DIRECTORY.as_ref(), IDENTITY, &archives)
+            .unwrap();
+
+        let term = open(&disk).unwrap().get_group(GROUP).hard_state.term;
+        assert_eq!(get_fork_count(term), fork_count + 1);
+    }
+}

@@ -10,10 +10,10 @@ use lotus_journal::*;
 use crate::node::*;
 
 /// `StoreOptions::for_simulation` has one header block and 31 frames in a segment.
-const BLOCK_SIZE: u64 = 512;
+pub const BLOCK_SIZE: u64 = 512;
 
 /// Returns the disk of a stopped node that wrote one frame for each entry.
-fn create_log(entries: &[Entry]) -> MemoryFileSystem {
+pub fn create_log(entries: &[Entry]) -> MemoryFileSystem {
     let disk = create_disk();
     Node::with_disk(&disk).append_each(entries);
     disk.copy_disk()
@@ -27,7 +27,7 @@ fn create_archived_log(entries: &[Entry]) -> MemoryFileSystem {
 }
 
 #[track_caller]
-fn assert_damaged_with_prefix(disk: &MemoryFileSystem, expected: &[Entry]) {
+pub fn assert_damaged_with_prefix(disk: &MemoryFileSystem, expected: &[Entry]) {
     assert!(read(disk).is_err_and(|error| error.is_damage()));
     for _ in 0..2 {
         let store = open(disk).unwrap();

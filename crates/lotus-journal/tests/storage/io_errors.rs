@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lotus_journal::*;
 
+use crate::damage::{assert_damaged_with_prefix, create_log};
 use crate::node::*;
 
 #[test]
@@ -103,13 +104,15 @@ fn repairs_entries_and_snapshots_that_have_a_bad_sector() {
 }
 
 #[test]
-fn refuses_to_start_with_a_bad_sector_in_the_write_ahead_log() {
-    for prefix in ["manifest", "segment"] {
-        let disk = create_disk();
-        Node::with_disk(&disk).append_each(&create_entries(1..=3, 1));
-        disk.crash_process();
-        disk.make_unreadable(&find_files(&disk, prefix)[0], 70).unwrap();
+fn reports_a_bad_sector_in_the_write_ahead_log_as_damage() {
+    let entries = create_entries(1..=8, 1);
+    // The page at offset 4096 holds only the last frame, whose loss would pass for a torn tail.
+    for (prefix, offset, intact_count) in
+        [("manifest", 70, 0), ("segment", 70, 0), ("segment", 4096, 7)]
+    {
+        let disk = create_log(&entries);
+        disk.make_unreadable(&find_files(&disk, prefix)[0], offset).unwrap();
 
-        assert!(matches!(open(&disk), Err(Error::Io { operation: "read", .. })), "{prefix}");
+        assert_damaged_with_prefix(&disk, &entries[..intact_count]);
     }
 }

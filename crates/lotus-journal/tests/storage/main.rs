@@ -7,6 +7,7 @@ mod crash_fuzzer;
 mod damage;
 mod io_errors;
 mod journal;
+mod log_end;
 mod memory_file_system;
 mod node;
 mod parsers;

@@ -1,0 +1,119 @@
+//! Damage at the end of the write-ahead log, where no later frame reveals it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lotus_journal::format::{FRAME_HEADER_SIZE, FileKind, FileLabel, encode_file_header};
+use lotus_journal::*;
+
+use crate::damage::{BLOCK_SIZE, assert_damaged_with_prefix, create_log};
+use crate::node::*;
+
+fn open_segment(disk: &MemoryFileSystem, index: usize) -> Arc<dyn File> {
+    disk.open_file(&find_files(disk, "segment")[index], OpenMode::Write).unwrap()
+}
+
+fn zero_first_segment_from(disk: &MemoryFileSystem, offset: u64) {
+    let file = open_segment(disk, 0);
+    file.write_at(&vec![0; (file.get_length().unwrap() - offset) as usize], offset).unwrap();
+}
+
+#[test]
+fn reports_a_zeroed_tail_after_a_clean_stop() {
+    for durability in [Durability::Synced, Durability::Written] {
+        let disk = create_disk();
+        let options = StoreOptions { durability, ..StoreOptions::for_simulation() };
+        let mut node = Node::with_options(&disk, options);
+        node.append_each(&create_entries(1..=5, 1));
+        node.journal.close().unwrap();
+        disk.lose_power(0);
+
+        zero_first_segment_from(&disk, BLOCK_SIZE);
+
+        assert_damaged_with_prefix(&disk, &[]);
+    }
+}
+
+#[test]
+fn reports_a_zeroed_tail_that_was_synced_100_ms_before_a_crash() {
+    let (disk, entries) = (create_disk(), create_entries(1..=3, 1));
+    let mut node = Node::with_disk(&disk);
+    for (index, entry) in entries.chunks(1).enumerate() {
+        node.append_each(entry);
+        node.advance_time(Duration::from_millis(100));
+        node.run_until_idle();
+        let disk = disk.copy_disk();
+        disk.lose_power(0);
+
+        zero_first_segment_from(&disk, (index as u64 + 1) * BLOCK_SIZE);
+
+        assert_damaged_with_prefix(&disk, &entries[..index]);
+    }
+}
+
+#[test]
+fn reports_missing_last_segments_of_a_grown_log() {
+    // Each entry takes most of a segment, so the log grows before any position is recorded.
+    let entries = Vec::from_iter((1..=6).map(|index| create_entry(index, 1, 15_500)));
+    for kept_count in [4, 5] {
+        let disk = create_log(&entries);
+        for path in &find_files(&disk, "segment")[kept_count..] {
+            disk.remove_file(path).unwrap();
+        }
+        assert_damaged_with_prefix(&disk, &entries[..kept_count]);
+    }
+}
+
+#[test]
+fn reports_each_inverted_bit_of_the_last_write() {
+    // The first frame of the log, a later one, and the first of the second segment.
+    for entry_count in [1, 5, 32] {
+        let original = create_log(&create_entries(1..=entry_count, 1));
+        let frame_offset = ((entry_count - 1) % 31 + 1) * BLOCK_SIZE;
+        for bit_index in 0..(FRAME_HEADER_SIZE as u64 + 100) * 8 {
+            let disk = original.copy_disk();
+            let (file, mut byte) = (open_segment(&disk, entry_count as usize / 32), [0]);
+            let offset = frame_offset + bit_index / 8;
+            file.read_at(&mut byte, offset).unwrap();
+            file.write_at(&[byte[0] ^ (1 << (bit_index % 8))], offset).unwrap();
+
+            assert!(read(&disk).is_err_and(|error| error.is_damage()), "bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn drops_a_torn_write_that_differs_from_the_whole_one_in_one_bit() {
+    for (length, old_byte) in (440..480).flat_map(|length| [(length, 0), (length, 3)]) {
+        let data = [vec![0; length], vec![1]].concat().into();
+        let disk = create_log(&[Entry { data, ..create_entry(1, 1, 0) }]);
+        let (file, mut sector) = (open_segment(&disk, 0), [0; BLOCK_SIZE as usize]);
+        file.read_at(&mut sector, 2 * BLOCK_SIZE).unwrap();
+        file.write_at(&[&[old_byte], &[0; 511][..]].concat(), 2 * BLOCK_SIZE).unwrap();
+
+        let entry_count = read(&disk).unwrap().get_group(GROUP).entries.len();
+
+        assert_eq!(entry_count == 0, sector.contains(&1), "length {length}");
+    }
+}
+
+#[test]
+fn opens_full_segments_of_format_1_that_have_a_custom_size() {
+    let options = StoreOptions::for_simulation();
+    // 62 entries fill the active segment too, so only the configured size shows that it is whole.
+    for (entry_count, segment_size) in [(70, 2 * options.segment_size), (62, options.segment_size)]
+    {
+        let entries = create_entries(1..=entry_count, 1);
+        let disk = create_log(&entries);
+        let header = encode_file_header(FileLabel::new(FileKind::Segment, IDENTITY), &[]);
+        (0..4).for_each(|index| open_segment(&disk, index).write_at(&header, 0).unwrap());
+
+        let (files, path) = (Arc::new(disk.clone()), Path::new(DIRECTORY));
+        read_store_with_segment_size(files, path, IDENTITY, segment_size).unwrap();
+        let store = Node::with_options(&disk, StoreOptions { segment_size, ..options }).store;
+
+        assert!(!store.get_group(GROUP).is_damaged);
+        assert_eq!(read_log(&store, GROUP).unwrap(), entries);
+    }
+}
