@@ -5,7 +5,9 @@ use crate::backup::check_backup;
 use crate::copies::{Copies, JournalCopy, check_partitions};
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
-use lotus_journal::{ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_store};
+use lotus_journal::{
+    ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_store_with_segment_size,
+};
 use lotus_partition::audit::ClusterJournals;
 use lotus_placement::{Layout, check_founding};
 use lotus_replication::{detect_data_loss, is_initial_state};
@@ -47,7 +49,9 @@ impl OpenedJournals {
 pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
     let read_node = |node: &NodeConfig| {
         let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: node.id };
-        read_store(Arc::new(OsFileSystem), &node.data_directory, identity)
+        let (directory, segment_size) =
+            (&node.data_directory, config.settings.journal_segment_size);
+        read_store_with_segment_size(Arc::new(OsFileSystem), directory, identity, segment_size)
     };
     let (mut stores, mut errors, mut empty_nodes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut missing_nodes, placement) = (Vec::new(), crate::compute_placement(config));
