@@ -20,6 +20,8 @@ const HEARTBEAT_BACKOFF_FACTOR: u32 = 4;
 /// at another session's name, so it must first have time to request the last messages.
 const SESSION_END_DURATION: Duration = Duration::from_secs(1);
 const SESSION_END_INTERVAL: Duration = Duration::from_millis(100);
+/// A sender that is not current keeps its position for this long, which covers an election.
+const MAX_INTERRUPTION: Duration = Duration::from_secs(1);
 /// Once a turn has queued this many datagrams, each channel adds only one packet.
 const DATAGRAMS_PER_TURN: usize = 16;
 
@@ -65,6 +67,7 @@ pub(super) struct LineSender {
     day: u32,
     heartbeat_interval: Duration,
     next_heartbeat_time: Time,
+    last_active_time: Time,
     /// The packet that ended the previous session, and until when it is repeated.
     session_end: (Vec<u8>, Time),
 }
@@ -77,6 +80,7 @@ impl LineSender {
             day: 0,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
             next_heartbeat_time: Time::ZERO,
+            last_active_time: Time::ZERO,
             session_end: (Vec::new(), Time::ZERO),
         }
     }
@@ -85,7 +89,11 @@ impl LineSender {
     pub fn send_packets(&mut self, endpoint: &mut Endpoint, now: Time) -> Time {
         // A stale replica stays silent, so that its heartbeats do not hide a failure.
         let is_active = !self.destinations.is_empty() && self.cursor.channel.is_current();
-        if !is_active || self.day == 0 {
+        if is_active {
+            self.last_active_time = now;
+        }
+        let is_outdated = now > self.last_active_time + MAX_INTERRUPTION;
+        if self.destinations.is_empty() || is_outdated || self.day == 0 {
             self.skip_backlog(now);
         }
         if !is_active {
