@@ -58,4 +58,11 @@ pub enum CrashTarget {
     Instrument(String),
     /// The process with this registered name, as listed in the node's supervision tree.
     Name(String),
+    /// One of several processes with the same name.
+    Child {
+        /// The keys that lead to it from the root of the supervision tree.
+        path: Vec<u64>,
+        /// Its name.
+        name: String,
+    },
 }

@@ -66,13 +66,17 @@ pub struct InstrumentView {
     pub offers: Vec<(String, String)>,
     /// The latest trades that the node has in memory, newest first.
     pub trades: Vec<TradeView>,
+    /// The trades that were broken after the query's `after_feed_number`.
+    pub broken_sequences: Vec<lotus_types::Sequence>,
 }
 
-/// A trade, or all trades of an auction.
+/// A trade that stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TradeView {
     /// The number of its feed message.
     pub feed_number: u64,
+    /// Its trade id within the instrument.
+    pub sequence: lotus_types::Sequence,
     /// Unix time in milliseconds.
     pub time_ms: u64,
     /// Its price.

@@ -15,6 +15,7 @@ mod journals;
 mod local_cluster;
 mod market;
 mod members;
+mod names;
 mod nodes;
 mod ports;
 mod process;
@@ -43,9 +44,10 @@ pub use market::{
     MarketResponse, execute_market_request, fetch_market_status, wait_for_market_status,
 };
 pub use members::{
-    ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, TraceView, cancel_order,
+    ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, QueryTimeouts, TraceView, cancel_order,
     fetch_connections, fetch_open_orders, fetch_traces,
 };
+pub use names::{check_action, check_names};
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes, refresh_nodes};
 pub use ports::reserve_addresses;
 pub use protection::{execute_operator_action, fetch_firm_risks};

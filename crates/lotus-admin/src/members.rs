@@ -2,8 +2,10 @@
 
 use crate::broadcast::call_all_nodes;
 use crate::replicas::Replicas;
-use crate::{discover_nodes, execute_operator_action, fetch_market_status, map_concurrently};
-use anyhow::{Result, ensure};
+use crate::{
+    check_action, discover_nodes, execute_operator_action, fetch_market_status, map_concurrently,
+};
+use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_node::ConnectionView;
 use lotus_partition::{OrderQuery, OrderState, TraceFilter, TraceQuery};
@@ -15,6 +17,21 @@ use std::time::Duration;
 pub const MAX_ORDER_COUNT: usize = 100_000;
 const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONNECTIONS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a query waits for each partition.
+#[derive(Clone, Copy)]
+pub struct QueryTimeouts {
+    /// For a replica that follows a live leader.
+    pub replica_timeout: Duration,
+    /// For that replica's answer, which can take a long replay.
+    pub answer_timeout: Duration,
+}
+
+impl From<Duration> for QueryTimeouts {
+    fn from(timeout: Duration) -> Self {
+        Self { replica_timeout: timeout, answer_timeout: timeout }
+    }
+}
 
 /// The order-entry connections of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -92,6 +109,9 @@ pub fn fetch_connections(
     let mut connections = Vec::from_iter(answers.into_values().flatten().filter(|view| {
         firm.is_none_or(|only| only == view.firm) && session.is_none_or(|only| only == view.session)
     }));
+    if connections.is_empty() && (firm.is_some() || session.is_some()) {
+        check_action(config, OperatorAction::MassCancel { firm, session, symbol: None })?;
+    }
     connections.sort_by_key(|view| view.session);
     Ok(ConnectionList { connections, unanswered_nodes })
 }
@@ -101,7 +121,7 @@ fn query_partitions<T: DeserializeOwned + Send>(
     config: &ClusterConfig,
     symbol: Option<Symbol>,
     (name, query): (&str, &(impl Serialize + Sync)),
-    timeout: Duration,
+    QueryTimeouts { replica_timeout, answer_timeout }: QueryTimeouts,
     mut handle_answer: impl FnMut(T),
 ) -> Result<()> {
     let partitions = match symbol {
@@ -110,7 +130,9 @@ fn query_partitions<T: DeserializeOwned + Send>(
     };
     let query_partition = |&partition: &PartitionId| {
         let path = format!("/partitions/{partition}/{name}");
-        Replicas::find(config, partition, timeout)?.post_json(&path, query, timeout)
+        Replicas::find(config, partition, replica_timeout)
+            .with_context(|| format!("partition {partition} has no replica that follows a leader"))?
+            .post_json(&path, query, answer_timeout)
     };
     for batch in partitions.chunks(CONCURRENT_PARTITION_COUNT) {
         for answer in map_concurrently(batch, query_partition) {
@@ -124,14 +146,24 @@ fn query_partitions<T: DeserializeOwned + Send>(
 pub fn fetch_open_orders(
     config: &ClusterConfig,
     query: OrderQuery,
-    timeout: Duration,
+    timeouts: impl Into<QueryTimeouts>,
 ) -> Result<OrderList> {
     let mut list = OrderList::default();
-    query_partitions(config, query.symbol, ("orders", &query), timeout, |answer: OrderList| {
-        list.total_count += answer.total_count;
-        list.orders.extend(answer.orders);
-        list.orders.truncate(query.max_count);
-    })?;
+    query_partitions(
+        config,
+        query.symbol,
+        ("orders", &query),
+        timeouts.into(),
+        |answer: OrderList| {
+            list.total_count += answer.total_count;
+            list.orders.extend(answer.orders);
+            list.orders.truncate(query.max_count);
+        },
+    )?;
+    if list.total_count == 0 {
+        let OrderQuery { firm, session, symbol, .. } = query;
+        check_action(config, OperatorAction::MassCancel { firm, session, symbol })?;
+    }
     Ok(list)
 }
 
@@ -140,7 +172,7 @@ pub fn fetch_traces(
     config: &ClusterConfig,
     filter: TraceFilter,
     first_day_number: Option<u32>,
-    timeout: Duration,
+    timeouts: impl Into<QueryTimeouts>,
 ) -> Result<Vec<TraceView>> {
     let current_day = fetch_market_status(config)?.iter().map(|status| status.day_number).max();
     let first_day_number = first_day_number.unwrap_or(current_day.unwrap_or_default().max(2) - 1);
@@ -149,7 +181,7 @@ pub fn fetch_traces(
         config,
         query.filter.symbol,
         ("traces", &query),
-        timeout,
+        timeouts.into(),
         |answer: Vec<_>| traces.extend(answer),
     )?;
     ensure!(

@@ -2,7 +2,7 @@
 
 use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
@@ -46,7 +46,8 @@ pub fn execute_operator_action(
     };
     let counts = collect_partitions::<u64>(config, partitions, timeout, |client| {
         client.post_json("/operator-commands", &command)
-    })?;
+    })
+    .context("the command is not confirmed, and may still take effect")?;
     Ok(counts.values().sum())
 }
 

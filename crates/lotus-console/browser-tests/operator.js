@@ -75,10 +75,14 @@ async function checkMembers(page) {
   await page.keyboard.press("Enter");
   await waitForText(page, "#search-results", /Canceled: AAPL, session 1.*7 removed \(operator\)/);
   await page.getByLabel("Order id").fill("AAPL-1");
+  await page.getByLabel("Firm", { exact: true }).fill("0");
   await clickButton(page, "Trace order");
   await clickButton(page, "Break trade");
   await clickButton(page, "Confirm");
   await waitForText(page, "#notice", "Trade AAPL#3 is broken: 40 at 187.50");
+  await waitForText(page, "#search-results", "trade 3 broken");
+  assert.equal(await page.getByRole("button", { name: "Break trade" }).count(), 0);
+  await page.locator("#trades", { hasNotText: "187.50" }).waitFor();
   await page.locator("#notice").click();
   await page.locator("#notice").waitFor({ state: "hidden" });
 }

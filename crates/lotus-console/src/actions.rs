@@ -27,7 +27,7 @@ enum Action {
     ResumeAll,
     Drain { node: u16 },
     Undrain { node: u16 },
-    CrashProcess { node: u16, name: String },
+    CrashProcess { node: u16, path: Vec<u64>, name: String },
     CancelOrder { symbol: String, session: SessionId, order_id: String },
     BreakTrade { symbol: String, sequence: Sequence },
     SetFault { node: u16, fault: Option<DemoFault> },
@@ -102,11 +102,13 @@ impl Console {
                 lotus_admin::break_trade(&self.config, request, crate::members::SEARCH_TIMEOUT)?
                     .text
             }
-            Action::CrashProcess { node, name } => {
+            Action::CrashProcess { node, path, name } => {
                 let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);
                 let address =
                     found.with_context(|| format!("there is no node {node}"))?.admin_address;
-                let crash = NodeFault::CrashProcess { target: CrashTarget::Name(name.clone()) };
+                let crash = NodeFault::CrashProcess {
+                    target: CrashTarget::Child { path, name: name.clone() },
+                };
                 AdminClient::for_cluster(&self.config, address).inject_fault(&crash)?;
                 format!("Process {name} on node {node} has crashed.")
             }

@@ -1,12 +1,17 @@
 //! Turns the failure of an admin API call into a sentence for the operator.
 
-/// `error` is the text of an error and its causes. One that names no failed call is kept.
+/// `error` is the text of an error and its causes. What precedes a failed call is kept, because it
+/// can say that the outcome is in doubt.
 pub(crate) fn describe_error(error: &str) -> String {
-    let is_call = |prefix: &str| prefix.contains("GET /") || prefix.contains("POST /");
-    let Some((_, cause)) = error.split_once(" failed: ").filter(|(prefix, _)| is_call(prefix))
-    else {
-        return error.to_owned();
-    };
+    let index = ["GET /", "POST /"].into_iter().filter_map(|call| error.find(call)).min();
+    let (context, call) = error.split_at(index.unwrap_or(error.len()));
+    match call.split_once(" failed: ") {
+        Some((_, cause)) => format!("{context}{}", describe_cause(cause)),
+        None => error.to_owned(),
+    }
+}
+
+fn describe_cause(cause: &str) -> String {
     match cause.strip_prefix("HTTP ").and_then(|response| response.split_once(": ")) {
         Some((status, _)) if status.starts_with("401") => {
             "The node does not accept this console's admin secret.".to_owned()

@@ -5,7 +5,10 @@ use anyhow::{Context, Result, ensure};
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
-use lotus_admin::{fetch_connections, fetch_open_orders, fetch_traces};
+use lotus_admin::{
+    Directory, OrderList, OrderView, QueryTimeouts, fetch_connections, fetch_open_orders,
+    fetch_traces,
+};
 use lotus_partition::{OrderQuery, TraceFilter};
 use lotus_types::{FirmId, SessionId};
 use serde::Deserialize;
@@ -15,6 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+/// A failover takes less than a second, so a longer wait for a replica would only hide an outage.
+const QUERY_TIMEOUTS: QueryTimeouts =
+    QueryTimeouts { replica_timeout: Duration::from_secs(3), answer_timeout: SEARCH_TIMEOUT };
 const MAX_ORDER_COUNT: usize = 500;
 
 #[derive(Deserialize)]
@@ -62,13 +68,43 @@ impl Console {
             SearchKind::Connections => json!(fetch_connections(&self.config, firm, session)?),
             SearchKind::Orders => {
                 let query = OrderQuery { firm, session, symbol, max_count: MAX_ORDER_COUNT };
-                json!(fetch_open_orders(&self.config, query, SEARCH_TIMEOUT)?)
+                json!(self.search_orders(query, &id)?)
             }
             SearchKind::Traces => {
                 ensure!(!id.is_empty(), "A trace needs an order id, a ClOrdID or an OrderID.");
-                let filter = TraceFilter { id, symbol, session };
-                json!(fetch_traces(&self.config, filter, None, SEARCH_TIMEOUT)?)
+                let filter = TraceFilter { id: id.clone(), symbol, session };
+                let mut traces = fetch_traces(&self.config, filter, None, QUERY_TIMEOUTS)?;
+                if let Some(firm) = firm {
+                    let directory = Directory::fetch_with_logins(&self.config)?;
+                    directory.find_firm(firm)?;
+                    traces.retain(|trace| directory.find_session_firm(trace.session) == Some(firm));
+                    ensure!(
+                        !traces.is_empty(),
+                        "Firm {firm} has no order {id:?} in the searched history."
+                    );
+                }
+                json!(traces)
             }
         })
+    }
+
+    /// An `id` that is not empty selects by order id, `ClOrdID` or `OrderID`.
+    fn search_orders(&self, query: OrderQuery, id: &str) -> Result<OrderList> {
+        if id.is_empty() {
+            return fetch_open_orders(&self.config, query, QUERY_TIMEOUTS);
+        }
+        let max_count = lotus_admin::MAX_ORDER_COUNT;
+        let OrderList { mut orders, total_count } =
+            fetch_open_orders(&self.config, OrderQuery { max_count, ..query }, QUERY_TIMEOUTS)?;
+        ensure!(
+            total_count <= max_count,
+            "An id can be searched in at most {max_count} orders; give a symbol, firm or session too."
+        );
+        orders.retain(|OrderView { order_id, client_order_id, venue_order_id, .. }| {
+            client_order_id.iter().chain(venue_order_id).chain([order_id]).any(|name| name == id)
+        });
+        let total_count = orders.len();
+        orders.truncate(query.max_count);
+        Ok(OrderList { orders, total_count })
     }
 }

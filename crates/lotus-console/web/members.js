@@ -2,7 +2,7 @@
 
 import { executeAction, requestConfirmation } from "./actions.js";
 import { callApi, describeError } from "./api.js";
-import { createActionButton, createElement, createTable, getElement, getField } from "./dom.js";
+import { createElement, createTable, getElement, getField } from "./dom.js";
 import { formatCount, formatName, formatTime } from "./format.js";
 
 /**
@@ -27,7 +27,7 @@ import { formatCount, formatName, formatTime } from "./format.js";
  * @property {string | null} venue_order_id
  * @property {string} state
  * @property {boolean} is_carried
- * @property {{time: string, description: string, type: string, sequence?: number}[]} events
+ * @property {{time: string, description: string, type: string, sequence?: number, trade_sequence?: number}[]} events
  */
 
 const MAX_CONNECTION_COUNT = 500;
@@ -123,18 +123,24 @@ function createOrderTable({ orders, total_count }, search) {
   return [createCaption(rows.length, total_count, "open orders"), createTable(headings, rows)];
 }
 
-/** @param {Trace} trace */
-function createTraceTable({ symbol, session, venue_order_id, state, is_carried, events }) {
+/**
+ * @param {Trace} trace
+ * @param {Search} search
+ */
+function createTraceTable({ symbol, session, venue_order_id, state, is_carried, events }, search) {
   const parts = [`${formatName(state)}: ${symbol}`, `session ${session}`];
   if (venue_order_id) parts.push(`OrderID ${venue_order_id}`);
   if (is_carried) parts.push("entered before the searched history");
+  const breakTrade = async (/** @type {number | undefined} */ sequence) => {
+    const question = `Break trade ${symbol}#${sequence} of session ${session} for both sides? This cannot be undone.`;
+    if (!(await requestConfirmation(question))) return;
+    await executeAction({ type: "break_trade", symbol, sequence });
+    await runSearch(search);
+  };
+  const brokenSequences = new Set(events.map((event) => event.trade_sequence));
   const rows = events.map(({ time, description, type, sequence }) => [
-    type === "executed"
-      ? createActionButton(
-          "Break trade",
-          { type: "break_trade", symbol, sequence },
-          `Break trade ${symbol}#${sequence} for both sides? This cannot be undone.`,
-        )
+    type === "executed" && !brokenSequences.has(sequence)
+      ? createButton("Break trade", () => breakTrade(sequence))
       : "",
     createElement("span.time.muted", time),
     description,
@@ -151,7 +157,8 @@ async function runSearch(search) {
   results.replaceChildren(createElement("p.empty", "Searching…"));
   const content = await callApi("search", search).then(
     (answer) => {
-      if (search.kind === "traces") return answer.flatMap(createTraceTable);
+      if (search.kind === "traces")
+        return answer.flatMap((/** @type {Trace} */ trace) => createTraceTable(trace, search));
       return search.kind === "orders"
         ? createOrderTable(answer, search)
         : createConnectionTable(answer);

@@ -54,7 +54,8 @@ function createChildRow(node, child, id, depth) {
   const hiddenCount = pageKeys.has(id) ? 0 : child.descendant_restart_count;
   const restarts =
     formatCount(restart_count) + (hiddenCount ? ` + ${formatCount(hiddenCount)} below` : "");
-  const crash = createActionButton("Crash", { type: "crash_process", node, name });
+  const path = id.split("/").slice(1).map(Number);
+  const crash = createActionButton("Crash", { type: "crash_process", node, path, name });
   crash.setAttribute("aria-label", `Crash ${name}`);
   return [
     [

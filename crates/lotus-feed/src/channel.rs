@@ -7,10 +7,9 @@ use lotus_ledger::ItchSessions;
 use lotus_partition::{FeedItem, Numbering};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{System, Time, Waker};
-use lotus_types::{FeedEvent, Fork, PartitionId, Price, Quantity, Symbol};
+use lotus_types::{Fork, PartitionId};
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -76,19 +75,6 @@ impl Stream {
             .unwrap_or_else(|| MessageLog::new(next_number, capacity));
         self.live.replace(Some(LiveMessages { log, day_start_number, forks, sessions }));
     }
-}
-
-/// A trade, or all trades of an auction.
-#[derive(Clone, Copy, Debug)]
-pub struct RecentTrade {
-    /// The number of its feed message.
-    pub feed_number: u64,
-    /// Unix time in milliseconds.
-    pub time_ms: u64,
-    /// Its price.
-    pub price: Price,
-    /// Its quantity.
-    pub quantity: Quantity,
 }
 
 pub(crate) struct Channel {
@@ -192,35 +178,5 @@ impl Channel {
                 live.log.discard_messages(position);
             }
         }
-    }
-
-    /// Returns the last `max_count` trades in `symbol` among the messages in memory that have one
-    /// of `numbers`, newest first.
-    pub fn list_trades(
-        &self,
-        symbol: Symbol,
-        numbers: RangeInclusive<u64>,
-        max_count: usize,
-    ) -> Vec<RecentTrade> {
-        let stream = self.get_stream(Encoding::Native);
-        let Some(live) = stream.get_live() else { return Vec::new() };
-        let positions = live.log.get_positions().rev().filter(|number| numbers.contains(number));
-        let trades = positions.filter_map(|feed_number| {
-            let (message, _) = ServerMessage::decode(live.log.get_message(feed_number)?).ok()??;
-            let ServerMessage::Feed(message) = message else { return None };
-            let (FeedEvent::Executed { price, quantity, .. }
-            | FeedEvent::Uncrossed { price, quantity, .. }) = message.event
-            else {
-                return None;
-            };
-            let time_ms = message.timestamp.0 / 1_000_000;
-            (message.symbol == symbol).then_some(RecentTrade {
-                feed_number,
-                time_ms,
-                price,
-                quantity,
-            })
-        });
-        trades.take(max_count).collect()
     }
 }

@@ -15,15 +15,16 @@ mod link;
 mod message_log;
 mod mold;
 mod receiver;
+mod recent_trades;
 mod soup;
 mod subscriber;
 mod subscription;
 #[cfg(test)]
 mod tests;
 
-pub use channel::RecentTrade;
 pub use link::{FeedLink, FeedOptions, FeedPublisher};
 pub use mold::MoldOptions;
+pub use recent_trades::{RecentTrade, RecentTrades};
 
 use channel::Channel;
 use history::{HistoryProcess, HistoryService};
@@ -122,10 +123,18 @@ impl FeedServer {
         symbol: Symbol,
         numbers: RangeInclusive<u64>,
         max_count: usize,
-    ) -> Vec<RecentTrade> {
+    ) -> RecentTrades {
         self.receive_output();
         let channel = self.find_channel(symbol.get_partition(self.options.partition_count));
-        channel.map_or(Vec::new(), |channel| channel.list_trades(symbol, numbers, max_count))
+        let Some(channel) = channel else { return RecentTrades::default() };
+        let stream = channel.get_stream(cursor::Encoding::Native);
+        let Some(live) = stream.get_live() else { return RecentTrades::default() };
+        let positions = live.log.get_positions().rev().filter(|number| numbers.contains(number));
+        RecentTrades::collect(
+            positions.filter_map(|number| live.log.get_message(number)),
+            symbol,
+            max_count,
+        )
     }
 
     /// Starts a process from `create_process` for each connection to `address`.

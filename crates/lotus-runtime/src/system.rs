@@ -121,8 +121,7 @@ impl System {
     /// Fault injection: ends the newest process named `name` as a panic would. Returns whether it
     /// was running.
     pub fn crash_process(&self, name: &str) -> bool {
-        let process = self.find_process(name).filter(ProcessHandle::is_running);
-        process.map(|process| process.exit(ExitReason::Panic("fault injection".into()))).is_some()
+        self.find_process(name).is_some_and(|process| process.inject_crash())
     }
 
     /// Returns every process registered under `name`, oldest first.

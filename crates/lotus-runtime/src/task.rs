@@ -173,6 +173,11 @@ impl Drop for Header {
 pub struct ProcessHandle(pub(crate) Rc<dyn Task>);
 
 impl ProcessHandle {
+    /// Ends the process as a panic would. Returns whether it was running.
+    pub(crate) fn inject_crash(&self) -> bool {
+        self.is_running().then(|| self.exit(ExitReason::Panic("fault injection".into()))).is_some()
+    }
+
     /// Returns the name of the address.
     pub fn get_name(&self) -> &str {
         &self.0.get_header().name

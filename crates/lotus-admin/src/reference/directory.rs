@@ -40,6 +40,14 @@ impl Directory {
         }
     }
 
+    /// Returns the firm to which `session` belongs.
+    pub fn find_session_firm(&self, session: lotus_types::SessionId) -> Option<FirmId> {
+        match self.find_record(RecordKey::Login(session))? {
+            ReferenceRecord::Login(_, login) => Some(login.firm),
+            _ => None,
+        }
+    }
+
     /// Returns false if `record` is delisted or revoked, or is a login of a revoked firm.
     pub fn is_active(&self, record: &ReferenceRecord) -> bool {
         match record {

@@ -123,10 +123,22 @@ impl Supervisor {
         }
     }
 
+    fn find_descendant(&self, path: &[u64]) -> Option<Supervisor> {
+        path.iter().try_fold(self.clone(), |parent, &key| parent.get_child(key)?.supervisor)
+    }
+
+    /// Fault injection: ends the descendant at `path` as a panic would. Returns whether it has `name`
+    /// and was running.
+    pub fn crash_descendant(&self, path: &[u64], name: &str) -> bool {
+        let child = path
+            .split_last()
+            .and_then(|(&key, parents)| self.find_descendant(parents)?.get_child(key));
+        child.is_some_and(|child| child.process.get_name() == name && child.process.inject_crash())
+    }
+
     /// Returns `None` if the path of `query` does not lead to a supervisor.
     pub fn read_child_page(&self, query: &ChildQuery) -> Option<ChildPage> {
-        let descend = |parent: Supervisor, &key| parent.get_child(key)?.supervisor;
-        let supervisor = query.path.iter().try_fold(self.clone(), descend)?;
+        let supervisor = self.find_descendant(&query.path)?;
         let children = supervisor.0.children.borrow();
         let mut remaining = children.range((Bound::Excluded(query.after_key), Bound::Unbounded));
         let page = remaining.by_ref().take(PAGE_LENGTH);

@@ -1,5 +1,6 @@
 //! `lotus console`.
 
+use super::node::logging::{LogFormat, start_logging};
 use crate::http_server::HttpListener;
 use anyhow::Result;
 use lotus_admin::{Interrupt, load_cluster_config};
@@ -29,6 +30,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory, port }: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
+    let _log_guard = start_logging(tracing::Level::INFO, LogFormat::Text);
     let config = load_cluster_config(&directory)?;
     writeln!(io::stdout(), "Console: {}", start_console(config, port.unwrap_or(0), None)?)?;
     while interrupt.check().is_ok() {

@@ -1,9 +1,9 @@
 //! The web console. `lotus-console/browser-tests` has the scripts that drive Chromium.
 
-use crate::common::{LOTUS, create_command};
+use crate::common::LOTUS;
 use crate::venue::*;
-use lotus_admin::{AdminClient, CrashTarget, NodeFault};
-use lotus_testing::{Tool, get_repository_path, run_tool};
+use lotus_admin::{CrashTarget, NodeFault};
+use lotus_testing::{get_repository_path, run_tool};
 use lotus_types::{Side, Symbol};
 use std::process::Command;
 use std::time::Instant;
@@ -52,17 +52,11 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
 #[test]
 fn console_command_prints_a_link_that_outlives_a_node() {
     let venue = Venue::start();
-    let mut console = Tool::start(create_command("console --dir").arg(venue.directory.path()));
-    let line = console.read_line();
-    let link = line.strip_prefix("Console: http://").unwrap();
-    let (address, token) = link.split_once("/console/#token=").unwrap();
-    let client =
-        AdminClient::new(address.parse().unwrap(), token.parse().unwrap(), Default::default());
+    let console = crate::console_api::Console::start(&venue);
 
     venue.cluster.kill_nodes(&[0]).unwrap();
 
-    let overview: serde_json::Value =
-        client.with_timeout(TIMEOUT).post_json("/console/api/overview", &()).unwrap();
+    let overview = console.call_api("overview", ().into()).unwrap();
     assert!(overview["nodes"][0]["error"].as_str().unwrap().contains("refused"), "{overview}");
 }
 

@@ -5,6 +5,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod console;
+mod console_api;
 mod deployment;
 mod disconnect;
 mod feed;

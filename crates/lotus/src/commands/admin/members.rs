@@ -1,7 +1,6 @@
 //! The subcommands of `lotus admin` that show the members' connections and orders.
 
 use super::Target;
-use super::protection::check_action;
 use crate::output::{print_result, print_trace, run_with_progress};
 use anyhow::Result;
 use lotus_admin::{
@@ -9,7 +8,7 @@ use lotus_admin::{
     cancel_order, fetch_connections, fetch_open_orders, fetch_traces,
 };
 use lotus_partition::{OrderQuery, TraceFilter};
-use lotus_types::{FirmId, OperatorAction, Sequence, SessionId, Symbol};
+use lotus_types::{FirmId, Sequence, SessionId, Symbol};
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -97,9 +96,6 @@ pub fn run(command: Command) -> Result<()> {
             let list = run_with_progress("Reading the books", || {
                 fetch_open_orders(&config, query, target.timeout)
             })?;
-            if list.total_count == 0 {
-                check_action(&config, OperatorAction::MassCancel { firm, session, symbol })?;
-            }
             print_orders(&list)
         }
         Command::CancelOrder { symbol, order_id, session, target } => {

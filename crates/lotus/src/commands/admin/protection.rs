@@ -3,10 +3,9 @@
 use super::Target;
 use crate::arguments::SwitchOperation;
 use crate::output::print_result;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use lotus_access::{RecordKey, ReferenceRecord};
-use lotus_admin::{Directory, ReferenceFiles, execute_operator_action};
-use lotus_config::ClusterConfig;
+use lotus_admin::{Directory, check_action, check_names, execute_operator_action};
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
@@ -80,18 +79,6 @@ pub fn run(command: Command) -> Result<()> {
     print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
 
-/// Fails if `action` names a firm, session or symbol that does not exist.
-pub(super) fn check_action(config: &ClusterConfig, action: OperatorAction) -> Result<()> {
-    // The files usually suffice, and asking the cluster can wait for a paused node.
-    let has_session = matches!(action, OperatorAction::MassCancel { session: Some(_), .. });
-    let (load_files, fetch_directory): (fn(_) -> _, fn(_) -> _) = match has_session {
-        true => (ReferenceFiles::load, Directory::fetch_with_logins),
-        false => (ReferenceFiles::load_without_logins, Directory::fetch),
-    };
-    (load_files(config).and_then(|files| check_names(&files.create_directory(), action)))
-        .or_else(|_| check_names(&fetch_directory(config)?, action))
-}
-
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
     let (config, price_text) = (target.load_config()?, price.format_decimal());
     let action = OperatorAction::SetReferencePrice { symbol, price };
@@ -109,27 +96,4 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     }
     let text = format!("The reference price of {symbol} is {price_text}.");
     print_result(text, json!({ "symbol": symbol.to_string(), "reference_price": price_text }))
-}
-
-/// A mistyped id would otherwise look like a success.
-fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> {
-    let (firm, session, symbol) = match action {
-        OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
-        OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
-        OperatorAction::CancelOrder { symbol, session, .. } => (None, Some(session), Some(symbol)),
-        OperatorAction::SetReferencePrice { symbol, .. } => (None, None, Some(symbol)),
-    };
-    if let Some(session) = session {
-        ensure!(
-            directory.find_record(RecordKey::Login(session)).is_some(),
-            "session {session} does not exist; see `lotus admin logins`"
-        );
-    }
-    if let Some(symbol) = symbol {
-        ensure!(
-            directory.find_record(RecordKey::Instrument(symbol)).is_some(),
-            "the symbol {symbol} is not listed; see `lotus admin instruments`"
-        );
-    }
-    firm.map_or(Ok(()), |firm| directory.find_firm(firm).map(drop))
 }

@@ -1,7 +1,7 @@
 //! The demo's output: a line per interval, then the books and the totals.
 
 use super::trader::Latency;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hdrhistogram::Histogram;
 use lotus_client::{Level, OrderBook};
 use lotus_types::{FeedEvent, FeedMessage, Instrument, Side, Symbol};
@@ -73,9 +73,10 @@ impl Display {
 
     pub fn record_feed(&mut self, message: &FeedMessage) -> Result<()> {
         let symbol = message.symbol;
-        let book = self.books.get_mut(&symbol);
-        book.with_context(|| format!("the feed has the unlisted symbol {symbol}"))?
-            .apply(message)?;
+        // An operator can list further instruments, whose books the summary does not show.
+        if let Some(book) = self.books.get_mut(&symbol) {
+            book.apply(message)?;
+        }
         if let FeedEvent::Executed { price, quantity, .. } = message.event {
             self.interval.trade_count += 1;
             self.total.trade_count += 1;
@@ -128,5 +129,34 @@ impl Display {
             self.total.format_quantile(0.5),
             self.total.format_quantile(0.99),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{Price, Quantity, Sequence, Timestamp};
+
+    #[test]
+    fn shows_a_trade_of_an_instrument_that_was_listed_later() {
+        let mut display = Display::start(&[], 0).unwrap();
+        let event = FeedEvent::Executed {
+            reference: Sequence(1),
+            price: Price(10_000),
+            quantity: Quantity(5),
+        };
+        let (symbol, timestamp) = ("NEW".parse().unwrap(), Timestamp(0));
+
+        display
+            .record_feed(&FeedMessage {
+                number: 3,
+                timestamp,
+                symbol,
+                sequence: Sequence(3),
+                event,
+            })
+            .unwrap();
+
+        assert_eq!(display.last_trade, "NEW 5 at 1.00");
     }
 }

@@ -2,7 +2,7 @@
 
 mod admin;
 mod feed_thread;
-mod logging;
+pub(super) mod logging;
 mod options;
 mod restart;
 

@@ -1,5 +1,6 @@
 //! `POST /faults`.
 
+use super::inspection::FEED_KEY_OFFSET;
 use super::{Api, ApiError, RunningNode};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -23,17 +24,27 @@ async fn inject_fault(
         return Err((StatusCode::FORBIDDEN, message.to_owned()));
     }
     tracing::warn!(?fault, "injecting a fault");
-    if let NodeFault::CrashProcess { target: CrashTarget::Name(name) } = fault.clone()
+    if let NodeFault::CrashProcess { target } = fault.clone()
         && api
-            .execute_on_feed(move |feed| {
-                feed.driver.get_runtime().get_system().crash_process(&name)
-            })
+            .execute_on_feed(move |feed| crash_feed_process(feed.driver.get_runtime(), target))
             .await?
     {
         return Ok(StatusCode::NO_CONTENT);
     }
     api.execute(|running| running.inject_fault(fault)).await??;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Returns whether `target` was a running process of the feed thread.
+fn crash_feed_process(runtime: &lotus_runtime::Runtime, target: CrashTarget) -> bool {
+    match target {
+        CrashTarget::Name(name) => runtime.get_system().crash_process(&name),
+        CrashTarget::Child { mut path, name } if path.first() >= Some(&FEED_KEY_OFFSET) => {
+            path[0] -= FEED_KEY_OFFSET;
+            runtime.get_root_supervisor().crash_descendant(&path, &name)
+        }
+        _ => false,
+    }
 }
 
 impl RunningNode {
@@ -58,11 +69,19 @@ impl RunningNode {
                 self.set_sync_delay(Duration::ZERO);
             }
             NodeFault::CrashProcess { target } => {
-                let name = match target {
-                    CrashTarget::Instrument(text) => format!("instrument-{}", parse_symbol(&text)?),
-                    CrashTarget::Name(name) => name,
+                let name = match &target {
+                    CrashTarget::Instrument(text) => format!("instrument-{}", parse_symbol(text)?),
+                    CrashTarget::Name(name) | CrashTarget::Child { name, .. } => name.clone(),
                 };
-                if !self.node.crash_process(&name) {
+                let was_running = match &target {
+                    CrashTarget::Child { path, .. } => self
+                        .driver
+                        .get_runtime()
+                        .get_root_supervisor()
+                        .crash_descendant(path, &name),
+                    _ => self.node.crash_process(&name),
+                };
+                if !was_running {
                     let message = format!("no process named {name:?} is running on this node");
                     return Err((StatusCode::NOT_FOUND, message));
                 }

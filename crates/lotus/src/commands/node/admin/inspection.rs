@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 /// Added to the keys of the feed thread's root, whose children are listed among the scheduler's.
-const FEED_KEY_OFFSET: u64 = 1 << 40;
+pub(super) const FEED_KEY_OFFSET: u64 = 1 << 40;
 
 pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
     let start_id = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -131,7 +131,7 @@ async fn read_instrument(
     let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
     let depth = depth.ok_or_else(|| create_not_found("book"))?;
     let numbers = after_feed_number.saturating_add(1)..=depth.feed_number;
-    let trades = api
+    let lotus_feed::RecentTrades { trades, broken_sequences } = api
         .execute_on_feed(move |feed| {
             feed.server.list_trades(symbol, numbers, MAX_RECENT_TRADE_COUNT)
         })
@@ -148,12 +148,16 @@ async fn read_instrument(
         bids,
         offers,
         trades: trades.into_iter().map(format_trade).collect(),
+        broken_sequences,
     }))
 }
 
-fn format_trade(RecentTrade { feed_number, time_ms, price, quantity }: RecentTrade) -> TradeView {
+fn format_trade(
+    RecentTrade { feed_number, sequence, time_ms, price, quantity }: RecentTrade,
+) -> TradeView {
     TradeView {
         feed_number,
+        sequence,
         time_ms,
         price: price.format_decimal(),
         quantity: quantity.to_string(),

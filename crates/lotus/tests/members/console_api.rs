@@ -1,0 +1,187 @@
+//! The searches and actions of `lotus console`, without a browser.
+
+use crate::common::create_command;
+use crate::venue::*;
+use lotus_admin::{AdminClient, NodeFault};
+use lotus_testing::{Tool, retry_until_ok, wait_until};
+use lotus_types::Side;
+use serde_json::{Value, json};
+
+pub struct Console {
+    client: AdminClient,
+    _process: Tool,
+}
+
+impl Console {
+    pub fn start(venue: &Venue) -> Self {
+        let mut process = Tool::start(create_command("console --dir").arg(venue.directory.path()));
+        Self { client: create_client(&process.read_line()), _process: process }
+    }
+
+    pub fn call_api(&self, name: &str, body: Value) -> Result<Value, String> {
+        let result = self.client.post_json(&format!("/console/api/{name}"), &body);
+        result.map_err(|error| format!("{error:#}"))
+    }
+
+    fn run_search(&self, kind: &str, [firm, symbol, id]: [&str; 3]) -> Result<Value, String> {
+        let form = json!({ "kind": kind, "firm": firm, "session": "", "symbol": symbol, "id": id });
+        self.call_api("search", form)
+    }
+
+    #[track_caller]
+    fn wait_for_trades(&self, expected_quantities: &[&str]) -> Vec<Value> {
+        retry_until_ok(|| {
+            let view = self.call_api("instrument", "AAPL".into())?;
+            let trades = view["trades"].as_array().unwrap();
+            let is_expected = trades.iter().map(|trade| &trade["quantity"]).eq(expected_quantities);
+            if is_expected { Ok(trades.clone()) } else { Err(view.to_string()) }
+        })
+    }
+
+    fn list_children(&self, path: &[u64], name: &str) -> Vec<u64> {
+        let request = json!({ "node": 0, "query": { "path": path, "after_key": 0 } });
+        let page = retry_until_ok(|| self.call_api("children", request.clone()));
+        let children = page["children"].as_array().unwrap().iter();
+        children
+            .filter(|child| child["name"] == name)
+            .map(|child| child["key"].as_u64().unwrap())
+            .collect()
+    }
+}
+
+fn create_client(line: &str) -> AdminClient {
+    let link = line.trim().strip_prefix("Console: http://").unwrap();
+    let (address, token) = link.split_once("/console/#token=").unwrap();
+    AdminClient::new(address.parse().unwrap(), token.parse().unwrap(), Default::default())
+        .with_timeout(TIMEOUT / 2)
+}
+
+#[test]
+fn traces_only_the_orders_of_the_given_firm() {
+    let venue = Venue::start();
+    for session in [1, 3] {
+        venue.run_command(
+            &format!("order new buy AAPL 1 9 --order-id 1 --session {session} {RETRIES}"),
+            0,
+        );
+    }
+    let console = Console::start(&venue);
+
+    let traces = retry_until_ok(|| console.run_search("traces", ["3", "", "1"]));
+
+    assert_eq!((traces.as_array().unwrap().len(), &traces[0]["session"]), (1, &3.into()));
+    assert!(
+        console.run_search("traces", ["2", "", "1"]).unwrap_err().contains("Firm 2 has no order")
+    );
+}
+
+#[test]
+fn searches_open_orders_by_every_field_and_names_a_mistyped_one() {
+    let venue = Venue::start();
+    for order_id in [1, 2] {
+        venue.run_command(&format!("order new buy AAPL 1 9 --order-id {order_id} {RETRIES}"), 0);
+    }
+    let console = Console::start(&venue);
+
+    let list = console.run_search("orders", ["", "AAPL", "2"]).unwrap();
+
+    assert_eq!((&list["total_count"], &list["orders"][0]["order_id"]), (&1.into(), &"2".into()));
+    assert!(console.run_search("orders", ["", "aapl", ""]).unwrap_err().contains("is not listed"));
+    for kind in ["orders", "connections"] {
+        assert!(
+            console.run_search(kind, ["99", "", ""]).unwrap_err().contains("99 does not exist")
+        );
+    }
+}
+
+#[test]
+fn ends_a_search_of_a_partition_without_a_leader() {
+    let venue = Venue::start();
+    let console = Console::start(&venue);
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+
+    let error = retry_until_ok(|| console.run_search("orders", [""; 3]).err().ok_or("it answered"));
+
+    assert!(error.contains("has no replica that follows a leader"), "{error}");
+}
+
+#[test]
+fn says_that_an_unconfirmed_cancel_may_take_effect() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    venue.run_command(&format!("order new buy AAPL 1 9 --order-id 1 {RETRIES}"), 0);
+    for node in 0..3 {
+        let fault = NodeFault::SetSyncDelay { delay_us: 30_000_000 };
+        venue.cluster.get_admin_client(node).inject_fault(&fault).unwrap();
+    }
+
+    let (config, timeout) = (venue.cluster.get_config(), std::time::Duration::from_secs(1));
+    let action = lotus_types::OperatorAction::CancelOrder {
+        symbol: SYMBOL,
+        session: lotus_types::SessionId(0),
+        order_id: lotus_types::OrderId(1),
+    };
+    let error = lotus_admin::execute_operator_action(config, action, timeout).unwrap_err();
+
+    assert!(error.to_string().contains("may still take effect"), "{error:#}");
+}
+
+#[test]
+fn drops_broken_trades_from_the_list_also_within_an_uncross() {
+    let venue = Venue::start();
+    let [mut seller, mut buyer] = [0, 1].map(|session| venue.connect_client(session, 0));
+    submit_action(&mut seller, create_order(1, Side::Sell, 100, "9"));
+    submit_action(&mut buyer, create_order(1, Side::Buy, 3, "9"));
+    venue.run_command("admin phase opening-auction", 0);
+    for quantity in [4, 5] {
+        submit_action(&mut buyer, create_order(quantity, Side::Buy, quantity, "9"));
+    }
+    venue.run_command("admin phase continuous", 0);
+    let console = Console::start(&venue);
+    let trades = console.wait_for_trades(&["5", "4", "3"]);
+
+    for trade in &trades[1..] {
+        venue.run_command(&format!("admin break-trade AAPL {}", trade["sequence"]), 0);
+    }
+
+    console.wait_for_trades(&["5"]);
+    Console::start(&venue).wait_for_trades(&["5"]);
+}
+
+#[test]
+fn crashes_the_selected_one_of_two_processes_with_the_same_name() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.fault_injection = true;
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(30);
+    });
+    let _clients = [0, 1].map(|session| venue.connect_client(session, 0));
+    let console = Console::start(&venue);
+    let gateway = console.list_children(&[], "gateway")[0];
+    let sessions = console.list_children(&[gateway], "sessions")[0];
+    let keys = console.list_children(&[gateway, sessions], "session");
+    assert_eq!(keys.len(), 2);
+
+    let action = json!({ "type": "crash_process", "node": 0, "path": [gateway, sessions, keys[0]], "name": "session" });
+    retry_until_ok(|| console.call_api("action", action.clone()));
+
+    wait_until(|| console.list_children(&[gateway, sessions], "session") == keys[1..]);
+}
+
+#[test]
+fn logs_each_action() {
+    use std::io::BufRead;
+    use std::process::Stdio;
+    let venue = Venue::start();
+    let mut command = create_command("console --dir");
+    command.arg(venue.directory.path()).stdout(Stdio::piped());
+    let log_file = venue.directory.path().join("console.log");
+    command.stderr(std::fs::File::create(&log_file).unwrap());
+    let mut child = crate::common::ChildGuard(command.spawn().unwrap());
+    let line = std::io::BufReader::new(child.0.stdout.as_mut().unwrap()).lines().next();
+
+    let action = json!({ "type": "halt", "symbol": "AAPL" });
+    create_client(&line.unwrap().unwrap())
+        .post_json::<String>("/console/api/action", &action)
+        .unwrap();
+
+    wait_until(|| std::fs::read_to_string(&log_file).unwrap().contains("action=Halt"));
+}
