@@ -12,7 +12,7 @@ pub use connection::{
 };
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
-    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord, PreparedChange,
-    RecordKey, Reference, ReferenceChange, ReferenceError, ReferenceEvent, ReferenceRecord,
-    StoredRecords,
+    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,
+    PartitionChanges, PreparedChange, RecordKey, Reference, ReferenceChange, ReferenceError,
+    ReferenceEvent, ReferenceRecord, StoredRecords,
 };

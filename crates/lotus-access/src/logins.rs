@@ -6,7 +6,7 @@
 use crate::ReferenceEvent;
 use lotus_itch::soup::Password;
 use lotus_placement::Control;
-use lotus_types::{FirmId, Secret, SessionId, charge_reductions};
+use lotus_types::{FirmId, LoginVersion, Secret, SessionId, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +78,8 @@ pub struct LoginRecord {
 pub struct Grant {
     session: SessionId,
     record: Option<LoginRecord>,
+    /// Set only by [`Logins::create_grant`]. It also reveals a revocation that is already reversed.
+    pub version: LoginVersion,
 }
 
 /// The logins of one page, in order of session.
@@ -106,6 +108,8 @@ impl LoginPage {
 pub struct LoginTable {
     pages: Box<[Arc<LoginPage>]>,
     revoked_firms: BTreeSet<FirmId>,
+    /// Whether the node is cut off from its peers, which may accept a secret that it does not know.
+    pub is_isolated: bool,
 }
 
 impl LoginTable {
@@ -125,7 +129,7 @@ impl LoginTable {
 
     /// Returns the grant of a connection that has just authenticated.
     pub fn create_grant(&self, session: SessionId) -> Grant {
-        Grant { session, record: self.find_valid_record(session) }
+        Grant { session, record: self.find_valid_record(session), version: LoginVersion::default() }
     }
 
     /// Returns whether the credentials are neither revoked nor replaced.
@@ -155,49 +159,64 @@ pub struct Logins {
     pub(crate) version: Cell<u64>,
     /// Whether those include the last record of the initial import.
     pub(crate) is_imported: Cell<bool>,
-    /// The source of the records, from the node's start until it has caught up with them.
-    awaited_control: RefCell<Option<Control>>,
+    has_caught_up: Cell<bool>,
+    control: Control,
 }
 
 impl Logins {
     pub(crate) fn new(control: Control) -> Self {
         let pages = vec![Arc::default(); LOGIN_PAGE_COUNT.into()].into();
         Self {
-            table: RefCell::new(Arc::new(LoginTable { pages, revoked_firms: BTreeSet::new() })),
+            table: RefCell::new(Arc::new(LoginTable {
+                pages,
+                revoked_firms: BTreeSet::new(),
+                is_isolated: false,
+            })),
             revoked_sessions: RefCell::default(),
             event_versions: RefCell::default(),
             version: Cell::new(0),
             is_imported: Cell::new(false),
-            awaited_control: RefCell::new(Some(control)),
+            has_caught_up: Cell::new(false),
+            control,
         }
     }
 
     /// Returns whether the node has applied its peers' records since it started. Until then it may
     /// accept a replaced secret and refuse the new one, so it must decide no login.
     pub fn has_caught_up(&self) -> bool {
-        let mut control = self.awaited_control.borrow_mut();
-        control.take_if(|control| {
-            self.is_imported.get()
-                && control.get_status().has_synchronized_layout
-                && control.list_changes(self.version.get(), 1).is_empty()
+        self.has_caught_up.update(|has_caught_up| {
+            has_caught_up
+                || (self.is_imported.get()
+                    && self.control.get_status().has_synchronized_layout
+                    && self.control.list_changes(self.version.get(), 1).is_empty())
         });
-        control.is_none()
+        self.has_caught_up.get()
     }
 
     /// Returns the credentials, once the node [has caught up](Self::has_caught_up).
     pub fn get_current_table(&self) -> Option<Arc<LoginTable>> {
+        let is_isolated = self.control.is_isolated();
+        if self.table.borrow().is_isolated != is_isolated {
+            Arc::make_mut(&mut self.table.borrow_mut()).is_isolated = is_isolated;
+        }
         self.has_caught_up().then(|| self.table.borrow().clone())
     }
 
     /// See [`LoginTable::create_grant`].
     pub fn create_grant(&self, session: SessionId) -> Grant {
-        self.table.borrow().create_grant(session)
+        let grant = self.table.borrow().create_grant(session);
+        Grant { version: self.get_grant_version(&grant), ..grant }
+    }
+
+    fn get_grant_version(&self, &Grant { session, record, .. }: &Grant) -> LoginVersion {
+        record.map(|record| self.get_login_version(session, record.firm)).unwrap_or_default()
     }
 
     /// See [`LoginTable::is_current`].
     #[inline]
     pub fn is_current(&self, grant: &Grant) -> bool {
         self.table.borrow().is_current(grant)
+            && self.get_grant_version(grant).event_version == grant.version.event_version
     }
 
     /// A session that this node does not know is not revoked: it may have just been added.
@@ -230,6 +249,27 @@ impl Logins {
     pub(crate) fn get_secret_version(&self, session: SessionId) -> u64 {
         let replacement = self.get_event_version(ReferenceEvent::SecretReplaced(session));
         replacement.max(self.get_event_version(ReferenceEvent::LoginRevoked(session)))
+    }
+
+    /// Returns the versions of a login that this node authenticates now.
+    fn get_login_version(&self, session: SessionId, firm: FirmId) -> LoginVersion {
+        let firm_version = self.get_event_version(ReferenceEvent::FirmRevoked(firm));
+        let event_version = self.get_secret_version(session).max(firm_version);
+        LoginVersion { reference_version: self.version.get(), event_version }
+    }
+
+    /// Returns false if the gateway of `login` has, or may have, missed a replacement or revocation
+    /// that this node or a ledger at `ledger_version` knows.
+    pub fn is_login_current(
+        &self,
+        session: SessionId,
+        login: LoginVersion,
+        ledger_version: u64,
+    ) -> bool {
+        let local =
+            self.find_record(session).map(|record| self.get_login_version(session, record.firm));
+        local.is_none_or(|local| local.event_version <= login.event_version)
+            && self.version.get().max(login.reference_version) >= ledger_version
     }
 
     pub(crate) fn list_revoked_sessions(&self, page_index: u16) -> Vec<SessionId> {

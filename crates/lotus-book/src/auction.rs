@@ -184,6 +184,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 let event = FeedEvent::DayEnded { closing_price: self.head.state.last_price };
                 self.emit_event(EventKind::Public(event), events);
             }
+            BookControl::RemoveReferencePrice => {
+                (self.head.state.reference_price, self.head.state.anchor) = (None, None);
+            }
             BookControl::SetReferencePrice(price) => {
                 (self.head.state.reference_price, self.head.state.anchor) = (Some(price), None);
             }

@@ -43,9 +43,9 @@ impl DayModel {
             BookControl::ExtendAuction(_) => {
                 self.extension_counts.insert(symbol, extension_count + 1)
             }
-            BookControl::SetPhase(_) | BookControl::SetReferencePrice(_) => {
-                self.extension_counts.remove(&symbol)
-            }
+            BookControl::SetPhase(_)
+            | BookControl::SetReferencePrice(_)
+            | BookControl::RemoveReferencePrice => self.extension_counts.remove(&symbol),
             _ => None,
         };
         let is_outside_collar = |phase| {

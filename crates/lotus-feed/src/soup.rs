@@ -136,7 +136,10 @@ impl SoupConnection {
         let logins = self.server.get_logins().ok_or(RejectReason::SessionUnavailable)?;
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
         let firm = logins.authenticate_soup(session, &login.password);
-        self.firm = firm.ok_or(RejectReason::NotAuthorized)?;
+        self.firm = firm.ok_or(match logins.is_isolated {
+            true => RejectReason::SessionUnavailable,
+            false => RejectReason::NotAuthorized,
+        })?;
         self.grant = Some(logins.create_grant(session));
         self.socket.set_authenticated(session.0);
         self.send_addresses();

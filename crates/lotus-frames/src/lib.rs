@@ -19,7 +19,8 @@ use lotus_ledger::{
 };
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    Fork, LabeledReport, NodeId, PartitionId, RefuseReason, RejectReason, RequestId, SessionId,
+    Fork, LabeledReport, LoginVersion, NodeId, PartitionId, RefuseReason, RejectReason, RequestId,
+    SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -85,7 +86,8 @@ impl StreamPosition {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Upstream {
     /// Makes each login its session's only one in the partition. Requests may follow at once.
-    Attach(AttachBatch),
+    /// Each attach has the version of its authentication, which is not logged.
+    Attach(AttachBatch, Vec<LoginVersion>),
     /// Opens the stream. `received` is the last position that the gateway has seen.
     Fence {
         /// `None` asks for no missed reports.
@@ -99,7 +101,7 @@ pub enum Upstream {
         after_number: u64,
     },
     /// Reads or writes one of a session's registers.
-    Checkpoint(CheckpointRequest),
+    Checkpoint(CheckpointRequest, LoginVersion),
     /// Asks whether a report exists, and changes nothing.
     CheckClaim(ReportClaim),
     /// Returns a report whose session is not connected, so that its replay needs no scan of the log.

@@ -73,7 +73,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let stream = StreamId { partition: PartitionId(0), nonce: 7 };
     let upstream = [
         Upstream::Fence { received: Some(Default::default()) },
-        Upstream::Attach(create_attach().into()),
+        Upstream::Attach(create_attach().into(), vec![Default::default()]),
         Upstream::Replay { session, after_number: 4 },
     ];
     let mut upstream = encode_sequence(&FrameHeader::Upstream(stream), &upstream);

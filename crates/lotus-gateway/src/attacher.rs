@@ -9,7 +9,7 @@ use crate::route::Stream;
 use lotus_frames::Upstream;
 use lotus_ledger::{Attach, AttachBatch};
 use lotus_runtime::{Context, Outcome, Process, Time};
-use lotus_types::{PartitionId, SessionId, charge_reductions};
+use lotus_types::{LoginVersion, PartitionId, SessionId, charge_reductions};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -27,6 +27,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Registration {
     attach: Attach,
+    version: LoginVersion,
     /// The report numbers that the member has claimed, in order of partition.
     claims: Box<[(PartitionId, u64)]>,
 }
@@ -69,10 +70,11 @@ impl Attacher {
     pub fn insert_connection(
         &mut self,
         attach: Attach,
+        version: LoginVersion,
         claims: Box<[(PartitionId, u64)]>,
         context: &Context<Self>,
     ) -> u64 {
-        self.registrations.insert(self.next_serial, Registration { attach, claims });
+        self.registrations.insert(self.next_serial, Registration { attach, version, claims });
         self.next_serial += 1;
         context.wake();
         self.next_serial - 1
@@ -128,15 +130,16 @@ impl Attacher {
         stream: Stream,
         mut serials: Range<u64>,
     ) -> Option<(Range<u64>, usize)> {
-        let mut attaches = Vec::new();
+        let (mut attaches, mut versions) = (Vec::new(), Vec::new());
         for (serial, registration) in self.iterate_batch(serials.clone()) {
             serials.end = serial + 1;
             attaches.push(registration.create_attach(partition));
+            versions.push(registration.version);
         }
         let length = Some(attaches.len()).filter(|&length| length > 0)?;
         charge_reductions(length);
         let batch = AttachBatch { serials: serials.clone(), attaches };
-        self.gateway.send_upstream(partition, stream, &Upstream::Attach(batch));
+        self.gateway.send_upstream(partition, stream, &Upstream::Attach(batch, versions));
         Some((serials, length))
     }
 

@@ -117,7 +117,9 @@ impl Member {
             .filter(|&(_, number)| number > 0 && self.adapter.is_none())
             .collect();
         self.serial = (self.gateway.attacher)
-            .call(|attacher, context| attacher.insert_connection(attach, claims, context))
+            .call(|attacher, context| {
+                attacher.insert_connection(attach, self.grant.version, claims, context)
+            })
             .ok();
         for position in positions.iter().filter(|position| position.is_urgent) {
             self.get_attachment(position.partition).is_urgent = true;

@@ -8,7 +8,7 @@ use crate::Gateway;
 use lotus_frames::Upstream;
 use lotus_ledger::{CheckpointReply, CheckpointRequest, Login, RegisterKind, StoredCheckpoint};
 use lotus_runtime::Time;
-use lotus_types::{PartitionId, SessionId};
+use lotus_types::{LoginVersion, PartitionId, SessionId};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(super) enum Completion {
 pub(super) struct Register {
     session: SessionId,
     login: Login,
+    login_version: LoginVersion,
     kind: RegisterKind,
     copies: SmallVec<[(PartitionId, CopyState); COPY_COUNT as usize]>,
     quorum_size: usize,
@@ -58,6 +59,7 @@ impl Register {
         Self {
             session,
             login,
+            login_version: gateway.reference.logins.create_grant(session).version,
             kind,
             quorum_size: partitions.clone().count() / 2 + 1,
             copies: partitions.map(|index| (PartitionId(index), CopyState::Unsent)).collect(),
@@ -94,7 +96,11 @@ impl Register {
                     revision,
                     data: data.clone(),
                 };
-                gateway.send_upstream(*partition, stream, &Upstream::Checkpoint(request));
+                gateway.send_upstream(
+                    *partition,
+                    stream,
+                    &Upstream::Checkpoint(request, self.login_version),
+                );
             }
         }
         gateway.system.get_time() + POLL_INTERVAL

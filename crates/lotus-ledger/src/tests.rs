@@ -321,6 +321,7 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
     let (mut replay, symbol) = (create_empty_book(), "S0".parse().unwrap());
     let list_price =
         |price| Command::Protection(ProtectionCommand::SetInitialPrice(symbol, Price(price)));
+    let remove_price = || Command::Protection(ProtectionCommand::RemoveInitialPrice(symbol));
     let action = OperatorAction::SetReferencePrice { symbol, price: Price(6) };
     let operator_command =
         Command::Protection(ProtectionCommand::Operator { command_id: 1, action });
@@ -328,10 +329,14 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
     for (commands, expected) in [
         (vec![list_price(0), list_price(u64::MAX)], None),
         (vec![list_price(5)], Some(5)),
+        (vec![remove_price()], None),
+        (vec![list_price(5)], Some(5)),
         (vec![operator_command.clone(), list_price(5)], Some(6)),
+        (vec![remove_price()], Some(6)),
         (vec![list_price(7)], Some(7)),
         (trade, Some(8)),
         (vec![list_price(9), operator_command], Some(8)),
+        (vec![list_price(8), remove_price()], Some(8)),
     ] {
         apply_commands(&mut replay, commands);
 

@@ -1,14 +1,14 @@
 //! Passes the frames that arrive from other nodes to the gateway and the partitions.
 
 use crate::presence::Presence;
-use lotus_access::Logins;
+use lotus_access::Reference;
 use lotus_frames::FrameHeader;
 use lotus_gateway::Gateway;
-use lotus_ledger::Attach;
-use lotus_partition::Partitions;
+use lotus_ledger::{Attach, Ledger};
+use lotus_partition::{LoginCheck, Partitions};
 use lotus_runtime::Address;
 use lotus_transport::PeerHandler;
-use lotus_types::{DisconnectPolicy, NodeId, charge_reductions};
+use lotus_types::{DisconnectPolicy, LoginVersion, NodeId, SessionId, charge_reductions};
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
@@ -16,20 +16,39 @@ pub(crate) struct Dispatcher {
     pub partitions: Partitions,
     pub gateway: Option<Rc<Gateway>>,
     pub presence: Address<Presence>,
-    pub logins: Rc<Logins>,
+    pub reference: Rc<Reference>,
 }
 
-impl Dispatcher {
-    /// Returns false for the attach of a revoked session, from a gateway whose records are older.
-    fn admit_login(&self, &Attach { session, firm, login, policy, .. }: &Attach) -> bool {
+impl LoginCheck for Dispatcher {
+    fn is_login_current(&self, session: SessionId, version: LoginVersion, ledger: &Ledger) -> bool {
+        let ledger_version = ledger.protection.get_reference_version(self.reference.cluster_id);
+        self.reference.logins.is_login_current(session, version, ledger_version)
+    }
+
+    fn admit_login(
+        &self,
+        &Attach { session, firm, login, policy, .. }: &Attach,
+        version: LoginVersion,
+        ledger: &Ledger,
+    ) -> bool {
         charge_reductions(2);
+        let ledger_version = ledger.protection.get_reference_version(self.reference.cluster_id);
+        // A replacement or revocation that precedes the login would end it if applied after it.
+        if version.event_version > ledger_version
+            || self.reference.logins.is_revoked(session, firm)
+            || !self.is_login_current(session, version, ledger)
+        {
+            return false;
+        }
         if let DisconnectPolicy::CancelOrders(timeouts) = policy {
             let _ = (self.presence)
                 .call(|presence, _| presence.handle_attach(session, login, timeouts));
         }
-        !self.logins.is_revoked(session, firm)
+        true
     }
+}
 
+impl Dispatcher {
     fn dispatch_frame(&self, from: NodeId, frame: &[u8]) -> Option<postcard::Result<()>> {
         let (header, body) = match FrameHeader::split_frame(frame) {
             Ok(parts) => parts,
@@ -37,10 +56,8 @@ impl Dispatcher {
         };
         match header {
             FrameHeader::Upstream(stream) => {
-                (self.partitions.find_partition(stream.partition)?.applier).call(|applier, _| {
-                    applier
-                        .handle_frame(from, stream.nonce, body, &|attach| self.admit_login(attach))
-                })
+                (self.partitions.find_partition(stream.partition)?.applier)
+                    .call(|applier, _| applier.handle_frame(from, stream.nonce, body, self))
             }
             FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router)
                 .call(|router, _| router.handle_frame(from, stream, body)),

@@ -104,7 +104,7 @@ impl Node {
                 mold,
             },
             feed_waker,
-            (peers.clone(), control.clone(), logins.clone(), partitions.clone()),
+            (peers.clone(), control.clone(), logins, partitions.clone()),
         );
         let options = PartitionOptions {
             peers: peers.clone(),
@@ -141,7 +141,8 @@ impl Node {
                 partitions: partitions.clone(),
             },
         );
-        let dispatcher = Rc::new(Dispatcher { partitions, gateway, presence, logins });
+        let dispatcher =
+            Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
         let follower =
             Follower::start(root, reference.clone(), dispatcher.clone(), partition_count, importer);
         peers.register(Service::Application, dispatcher.clone());

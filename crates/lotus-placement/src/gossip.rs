@@ -1,8 +1,8 @@
 //! Brings a node's records up to date from whichever peer has newer ones.
 //!
-//! Only committed records exist, so every source is correct. A transfer is applied when its last
-//! page has arrived: a page omits the keys that a later version has overwritten, so a prefix of the
-//! pages is not a state that the cluster ever had.
+//! Only committed records exist, and discarded ones have lower versions, so every source is correct.
+//! A transfer is applied when its last page has arrived: a page omits the keys that a later version
+//! has overwritten, so a prefix of the pages is not a state that the cluster ever had.
 
 use super::message::Message;
 use super::records::{RecordList, Records};
@@ -27,6 +27,8 @@ pub(super) struct Gossip {
     peer_versions: BTreeMap<NodeId, u64>,
     announced_version: u64,
     transfer: Option<Transfer>,
+    /// The version after which the latest transfer has started.
+    pub start_version: u64,
 }
 
 pub(super) fn create_page(records: &Records, after_version: u64) -> Message {
@@ -64,8 +66,8 @@ impl Gossip {
         })
     }
 
-    /// Starts a transfer if none is under way and a peer is ahead of `version`.
-    pub fn start_transfer(&mut self, peers: &Peers, version: u64) {
+    /// Starts a transfer after `start_version`, if none is under way and a peer is ahead of `version`.
+    pub fn start_transfer(&mut self, peers: &Peers, version: u64, start_version: u64) {
         self.transfer.take_if(|transfer| {
             peers.get_time() >= transfer.deadline || peers.is_suspected(transfer.source)
         });
@@ -74,7 +76,8 @@ impl Gossip {
         if self.transfer.is_none()
             && let Some((&source, _)) = sources.max_by_key(|&(_, version)| version)
         {
-            self.fetch_page(peers, source, version, RecordList::new());
+            self.start_version = start_version;
+            self.fetch_page(peers, source, start_version, RecordList::new());
         }
     }
 

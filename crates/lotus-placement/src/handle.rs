@@ -1,5 +1,6 @@
 //! The application's handle to the control state, and the state that outlives the process.
 
+use super::forks::{FORKS_KEY, Forks, History};
 use super::hosting::{GroupHost, Hosting};
 use super::layout::LAYOUT_KEY;
 use super::message::decode_value;
@@ -81,6 +82,7 @@ pub(super) enum Startup {
 
 pub(super) struct ControlState {
     pub startup: Cell<Startup>,
+    pub history: Cell<History>,
     pub system: System,
     pub peers: Peers,
     pub options: ControlOptions,
@@ -115,6 +117,7 @@ impl Control {
         let address = system.create_address("control", process_options);
         let control = Self(Rc::new(ControlState {
             startup: Cell::new(Startup::Fetching),
+            history: Cell::new(History::Valid),
             system: system.clone(),
             peers: peers.clone(),
             options,
@@ -164,9 +167,21 @@ impl Control {
         self.0.group.replace(group.inspect(|group| group.subscribe(self.0.address.get_waker())));
     }
 
-    /// Returns the number of changes that this node has applied. It never decreases.
+    /// Returns the version of the last change that this node has applied. It never decreases.
     pub fn get_version(&self) -> u64 {
         self.0.records.borrow().get_version()
+    }
+
+    /// If a forced recovery has discarded `version`, returns the last surviving version before it.
+    pub fn find_version_before_fork(&self, version: u64) -> Option<u64> {
+        let forks = Forks::from_record(self.0.records.borrow().get_record(FORKS_KEY));
+        Some(forks.find_fork(version)?.previous_version)
+    }
+
+    /// Returns whether the node must start again, because it has replaced discarded records.
+    #[inline]
+    pub fn needs_restart(&self) -> bool {
+        self.0.history.get() == History::Replaced && self.0.storage.borrow().is_saved()
     }
 
     /// Returns whether the node is cut off from its peers, so that its records may be out of date.
@@ -226,9 +241,30 @@ impl Control {
         self.0.merge_job.borrow().is_some()
     }
 
+    /// Returns whether `list` continues the node's records, and notes if it discards them.
+    pub(super) fn check_history(&self, list: &RecordList) -> bool {
+        let (forks, version) = (Forks::from_list(list), self.get_version());
+        if self.0.history.get() != History::Valid {
+            return false;
+        }
+        let Some(fork) = forks.find_fork(version) else {
+            // The source of a transfer can have replaced its records between two pages.
+            return list.iter().all(|(_, record)| forks.find_fork(record.version).is_none());
+        };
+        tracing::error!(version, "a forced recovery has discarded this node's control records");
+        self.0.history.set(History::Discarded(fork.first_version));
+        // Under the surviving layout, the node would delete the replicas that had moved to it.
+        if forks.find_fork(self.get_layout().version).is_some() {
+            let cause = "a forced recovery has discarded this node's layout; move its data \
+                         directory away, and start it with an empty one";
+            self.0.system.stop_node(ExitReason::Error(cause.to_owned()));
+        }
+        false
+    }
+
     /// Like [`apply_records`](Self::apply_records), for any number. During a merge it does nothing.
     pub(super) fn merge_records(&self, mut list: RecordList) {
-        if self.is_merging() {
+        if self.is_merging() || !self.check_history(&list) {
             return;
         } else if list.len() <= MAX_DIRECT_RECORD_COUNT {
             return self.apply_records(list);

@@ -9,6 +9,7 @@
 
 mod change;
 mod compaction;
+mod forks;
 mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

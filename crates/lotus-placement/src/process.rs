@@ -1,6 +1,7 @@
 //! The process that follows the control state on every node.
 
 use super::Control;
+use super::forks::History;
 use super::gossip::{Gossip, create_page};
 use super::handle::Startup;
 use super::message::{Message, decode_value};
@@ -22,7 +23,7 @@ impl PeerHandler for Handler {
         let Some(message) = decode_value(frame) else {
             return tracing::error!(%from, "dropped a malformed control frame");
         };
-        let _ = self.0.call(|process, _| process.handle_frame(from, message));
+        let _ = self.0.call(|process, context| process.handle_frame(from, message, context));
         self.0.wake();
     }
 
@@ -46,19 +47,24 @@ impl ControlProcess {
         Message::Version(self.control.get_version()).send(&self.control.0.peers, node);
     }
 
+    fn has_newest_records(&self) -> bool {
+        let (peers, version) = (&self.control.0.peers, self.control.get_version());
+        self.gossip.iterate_possible_sources(peers, version).next().is_none()
+    }
+
     /// Ends [`Startup::Fetching`] once a connected node has the records of every reachable peer.
     fn advance_startup(&self) {
-        let (state, version) = (&self.control.0, self.control.get_version());
+        let state = &self.control.0;
         if state.startup.get() == Startup::Fetching
             && !state.peers.is_isolated()
-            && self.gossip.iterate_possible_sources(&state.peers, version).next().is_none()
+            && self.has_newest_records()
         {
             state.startup.set(Startup::StartingReplicas);
             state.placement_address.wake();
         }
     }
 
-    fn handle_frame(&mut self, from: NodeId, message: Message) {
+    fn handle_frame(&mut self, from: NodeId, message: Message, context: &Context<Self>) {
         let state = &self.control.0;
         match message {
             Message::Version(version) => {
@@ -74,7 +80,19 @@ impl ControlProcess {
             Message::Page { after_version, records, is_last } => {
                 let request = (from, after_version);
                 let records = self.gossip.handle_page(&state.peers, request, records, is_last);
-                self.control.merge_records(records.unwrap_or_default());
+                match (records, state.history.get()) {
+                    (Some(records), History::Discarded(first_version))
+                        if self.gossip.start_version == 0
+                            && records
+                                .last()
+                                .is_some_and(|(_, last)| last.version >= first_version) =>
+                    {
+                        state.history.set(History::Replaced);
+                        let mut storage = state.storage.borrow_mut();
+                        storage.replace_records(&state.system, context.get_waker(), records);
+                    }
+                    (records, _) => self.control.merge_records(records.unwrap_or_default()),
+                }
             }
             Message::Submit(request) => self.voter.add_request(from, request),
             // A lost report is replaced in the next round.
@@ -100,14 +118,25 @@ impl Process for ControlProcess {
         if control.is_merging() {
             return Ok(());
         }
-        if let Some(group) = &control.get_group() {
+        if let (Some(group), History::Valid) = (&control.get_group(), state.history.get()) {
             self.voter.apply_entries(control, group, context.get_waker());
+            if let Some(fork) = self.voter.find_due_fork(control, group)
+                && self.has_newest_records()
+            {
+                Voter::propose_fork(control, group, fork);
+            }
             self.voter.propose_request(control, group);
             if group.get_serving_term().is_some() {
                 self.gossip.announce_version(&state.peers, control.get_version());
             }
         }
-        self.gossip.start_transfer(&state.peers, control.get_version());
+        match (state.history.get(), control.get_version()) {
+            (History::Valid, version) => self.gossip.start_transfer(&state.peers, version, version),
+            (History::Discarded(first), _) => {
+                self.gossip.start_transfer(&state.peers, first - 1, 0)
+            }
+            (History::Replaced, _) => {}
+        }
         self.advance_startup();
         state.submitter.borrow_mut().advance_changes(&state.peers, &state.records.borrow());
         state.storage.borrow_mut().save_records(&state.system, context.get_waker());
@@ -117,7 +146,11 @@ impl Process for ControlProcess {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let (state, version) = (&self.control.0, self.control.get_version());
         self.gossip.announce_version(&state.peers, version);
-        if state.startup.get() == Startup::Fetching {
+        let due_fork = self
+            .control
+            .get_group()
+            .and_then(|group| self.voter.find_due_fork(&self.control, &group));
+        if state.startup.get() == Startup::Fetching || due_fork.is_some() {
             let sources = self.gossip.iterate_possible_sources(&state.peers, version);
             sources.for_each(|node| Message::VersionRequest.send(&state.peers, node));
         }

@@ -10,7 +10,8 @@ pub(super) const RESERVED_PREFIX: char = '\0';
 /// The value of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// The version that last wrote the key. Versions count committed changes, from 1.
+    /// The version that last wrote the key. Versions count committed changes from 1, and jump at a
+    /// forced recovery.
     pub version: u64,
     /// The bytes that were written.
     pub value: Bytes,

@@ -103,6 +103,17 @@ impl Storage {
         self.unsaved_records.push(records);
     }
 
+    /// Starts a write that replaces every record.
+    pub fn replace_records(&mut self, system: &System, waker: Waker, records: RecordList) {
+        let file = self.file.clone();
+        self.unsaved_records.clear();
+        self.job = Some(self.spawn_write(system, waker, Vec::new(), move |saved| {
+            (saved.records, saved.changes) = Default::default();
+            saved.insert_records(&records);
+            saved.write(&file)
+        }));
+    }
+
     pub fn is_saved(&self) -> bool {
         self.job.is_none() && self.unsaved_records.is_empty()
     }

@@ -7,6 +7,7 @@
 use super::Control;
 use super::change::evaluate_request;
 use super::compaction::{ArchiveContent, Compaction, read_archive};
+use super::forks::{FORKS_KEY, Fork, Forks, get_first_version};
 use super::message::{Request, decode_value, encode_value};
 use super::records::RecordList;
 use lotus_journal::Entry;
@@ -24,6 +25,8 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct Voter {
     applied_index: u64,
+    /// The highest version in the entries up to `applied_index`.
+    logged_version: u64,
     read_job: Option<Job<lotus_journal::Result<ArchiveContent>>>,
     compaction: Compaction,
     read_retry_time: Time,
@@ -87,9 +90,29 @@ impl Voter {
         charge_reductions(1 + entry.data.len() / 64);
         self.applied_index = entry.index;
         let records: RecordList = decode_value(&entry.data).unwrap_or_default();
-        if records.first().is_some_and(|(_, record)| record.version == control.get_version() + 1) {
+        let Some(version) = records.first().map(|(_, record)| record.version) else { return };
+        self.logged_version = self.logged_version.max(version);
+        let previous_version = Forks::from_list(&records).get_previous_version(version);
+        if (previous_version..version).contains(&control.get_version())
+            && control.check_history(&records)
+        {
             control.apply_records(records);
         }
+    }
+
+    /// Returns the fork that this leader must record before any change.
+    pub fn find_due_fork(&self, control: &Control, group: &Group) -> Option<Fork> {
+        let first_version = get_first_version(group.get_serving_term()?);
+        let previous_version = control.get_version();
+        let is_due = previous_version.max(self.logged_version) < first_version;
+        (is_due && self.can_propose(group) && !control.is_merging())
+            .then_some(Fork { previous_version, first_version })
+    }
+
+    /// After a failure, the fork is still due.
+    pub fn propose_fork(control: &Control, group: &Group, fork: Fork) {
+        let forks = Forks::from_record(control.get_record(FORKS_KEY).as_ref());
+        let _ = group.propose(&encode_value(&forks.create_entry(fork)));
     }
 
     /// Proposes the next request. One is in flight at a time, so each sees the effects of the last.
@@ -100,6 +123,7 @@ impl Voter {
         }
         while self.can_propose(group)
             && !control.is_merging()
+            && group.get_serving_term().map(get_first_version) <= Some(control.get_version())
             && let Some((sender, request)) = self.requests.pop_front()
         {
             let (records, layout) = (control.0.records.borrow(), control.get_layout());

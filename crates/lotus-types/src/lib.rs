@@ -53,7 +53,7 @@ pub use scalar::{
     AveragePrice, FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId,
     Sequence, SessionId, Timestamp,
 };
-pub use secret::{ParseSecretError, Secret};
+pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
 pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};
 pub use trade_break::{BreakCommand, BrokenSide};

@@ -124,6 +124,8 @@ pub enum BookControl {
     StartGeneration(u64),
     /// Centers the price controls on this price, until the next trade.
     SetReferencePrice(Price),
+    /// Leaves a book that has never traded without a reference price.
+    RemoveReferencePrice,
     /// Announces that the auction continues in this phase, because its price is outside the collar.
     ExtendAuction(TradingPhase),
     /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.

@@ -46,3 +46,12 @@ impl fmt::Debug for Secret {
         formatter.write_str("Secret(<hidden>)")
     }
 }
+
+/// What a gateway knew of the reference data when it checked a login's secret.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct LoginVersion {
+    /// The version that it had applied.
+    pub reference_version: u64,
+    /// The version that last replaced the secret, or revoked the login or its firm; otherwise 0.
+    pub event_version: u64,
+}

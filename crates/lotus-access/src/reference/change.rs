@@ -1,8 +1,7 @@
 //! Changes to the reference data, and the rules that they must keep.
 
 use super::{
-    BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceEvent,
-    ReferenceRecord,
+    BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
 };
 use crate::logins::{LoginPage, LoginRecord, SecretHashes, get_page_index};
 use lotus_ledger::encoding::append_encoded;
@@ -14,7 +13,7 @@ use std::mem::discriminant;
 /// A million logins give an average of 488.
 const MAX_PAGE_LOGIN_COUNT: usize = 800;
 /// The events that fit into one commit beside a full page.
-const MAX_PAGE_EVENT_COUNT: usize = 64;
+const MAX_PAGE_EVENT_COUNT: usize = 48;
 /// The bytes of one commit. The remainder is for its header and the command's receipt.
 const MAX_WRITES_LENGTH: usize = MAX_CHANGE_LENGTH - 256;
 /// The most bytes of a [`RecordWrite`] beside its key and value.
@@ -172,8 +171,7 @@ impl Reference {
             }
             self.validate_record(&record, current.as_ref(), &instrument_counts)
                 .map_err(ReferenceError)?;
-            let event = ReferenceEvent::from_records(current.as_ref(), &record);
-            writes.extend(event.map(|event| self.create_write(event.format_stored_key(), &event)));
+            writes.extend(self.prepare_event(current.as_ref(), &record).map_err(ReferenceError)?);
             Ok(record)
         };
         // A commit has one kind of record, so a login is validated after its firm is applied.

@@ -4,11 +4,14 @@
 //! can miss a state entirely. Each event therefore has a record of its own, whose version is that
 //! of its last occurrence.
 
-use super::ReferenceRecord;
+use super::{Reference, ReferenceRecord, decode_value};
+use lotus_placement::RecordWrite;
 use lotus_types::{FirmId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 
 pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
+/// The secrets that one event record remembers.
+const RETIRED_SECRET_COUNT: usize = 4;
 
 /// One such change. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,10 +28,7 @@ pub enum ReferenceEvent {
 
 impl ReferenceEvent {
     /// Returns the event of replacing `current` with `new`, if there is one.
-    pub(super) fn from_records(
-        current: Option<&ReferenceRecord>,
-        new: &ReferenceRecord,
-    ) -> Option<Self> {
+    fn from_records(current: Option<&ReferenceRecord>, new: &ReferenceRecord) -> Option<Self> {
         let is_changed = current? != new;
         match *new {
             ReferenceRecord::Login(session, login) => match login.hashes {
@@ -45,12 +45,58 @@ impl ReferenceEvent {
         }
     }
 
-    pub(super) fn format_stored_key(self) -> String {
+    fn format_stored_key(self) -> String {
         match self {
             Self::LoginRevoked(session) => format!("{EVENT_KEY_PREFIX}login/{session}"),
             Self::SecretReplaced(session) => format!("{EVENT_KEY_PREFIX}secret/{session}"),
             Self::FirmRevoked(firm) => format!("{EVENT_KEY_PREFIX}firm/{firm}"),
             Self::Delisted(symbol) => format!("{EVENT_KEY_PREFIX}instrument/{symbol}"),
         }
+    }
+}
+
+/// The value of an event's record.
+#[derive(Serialize, Deserialize)]
+pub(super) struct EventRecord {
+    pub event: ReferenceEvent,
+    /// The fingerprints of the secrets that its last occurrences have ended, newest first.
+    retired_secrets: Vec<[u8; 8]>,
+}
+
+fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
+    let ReferenceRecord::Login(_, login) = record else { return None };
+    login.hashes?.to_bytes().first_chunk().copied()
+}
+
+impl Reference {
+    fn list_retired_secrets(&self, event: ReferenceEvent) -> Vec<[u8; 8]> {
+        let record = self.control.get_record(&event.format_stored_key());
+        record.map_or_else(Vec::new, |record| decode_value::<EventRecord>(&record).retired_secrets)
+    }
+
+    /// Returns the write for the event of replacing `current` with `new`, if there is one. Fails if
+    /// a retired secret would replace the one in effect, as from an outdated logins file.
+    pub(super) fn prepare_event(
+        &self,
+        current: Option<&ReferenceRecord>,
+        new: &ReferenceRecord,
+    ) -> Result<Option<RecordWrite>, String> {
+        let Some(event) = ReferenceEvent::from_records(current, new) else { return Ok(None) };
+        let mut retired_secrets = Vec::from_iter(current.and_then(get_fingerprint));
+        retired_secrets.extend(self.list_retired_secrets(event));
+        if let (ReferenceEvent::SecretReplaced(session), Some(secret)) =
+            (event, get_fingerprint(new))
+            && let revoked_secrets =
+                self.list_retired_secrets(ReferenceEvent::LoginRevoked(session))
+            && current.and_then(get_fingerprint).is_some()
+            && (retired_secrets.contains(&secret) || revoked_secrets.contains(&secret))
+        {
+            return Err(format!(
+                "the new secret of session {session} was replaced or revoked earlier"
+            ));
+        }
+        retired_secrets.truncate(RETIRED_SECRET_COUNT);
+        let record = EventRecord { event, retired_secrets };
+        Ok(Some(self.create_write(event.format_stored_key(), &record)))
     }
 }

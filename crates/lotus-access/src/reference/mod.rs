@@ -46,6 +46,19 @@ pub struct AffectedLogins {
     pub has_all_firms: bool,
 }
 
+/// See [`Reference::read_partition_changes`].
+#[derive(Default)]
+pub struct PartitionChanges {
+    /// What has happened, even if `records` or later ones have reversed it.
+    pub events: Vec<ReferenceEvent>,
+    /// The records other than logins.
+    pub records: Vec<ReferenceRecord>,
+    /// The sessions in the changed pages that are revoked now.
+    pub revoked_sessions: Vec<SessionId>,
+    /// The version after which to continue.
+    pub version: u64,
+}
+
 /// A node's view of the reference data.
 pub struct Reference {
     /// The credentials of all sessions.
@@ -144,21 +157,17 @@ impl Reference {
         batch
     }
 
-    /// Returns what partitions need of the next records after `after_version`: the records other than
-    /// logins, the revoked sessions, and the version after which to continue.
-    pub fn read_partition_changes(
-        &self,
-        after_version: u64,
-    ) -> (Vec<ReferenceRecord>, Vec<SessionId>, u64) {
+    /// Returns what partitions need of the next records after `after_version`.
+    pub fn read_partition_changes(&self, after_version: u64) -> PartitionChanges {
         let batch = self.read_records(after_version, true);
-        let (mut records, mut revoked_sessions, mut version) =
-            (Vec::new(), Vec::new(), batch.version);
+        let mut changes = PartitionChanges { version: batch.version, ..Default::default() };
+        let PartitionChanges { events, records, revoked_sessions, version } = &mut changes;
         batch.into_values().for_each(|value| match value {
-            StoredValue::LoginPage(_, page) if page.version > version => {}
+            StoredValue::LoginPage(_, page) if page.version > *version => {}
             StoredValue::LoginPage(index, page) => {
                 revoked_sessions.extend(self.logins.list_revoked_sessions(index));
                 if revoked_sessions.len() >= REVOCATION_BATCH_LENGTH {
-                    version = page.version;
+                    *version = page.version;
                 }
             }
             // A later page may have replaced this record.
@@ -167,9 +176,11 @@ impl Reference {
                 revoked_sessions.extend(is_revoked.then_some(session));
             }
             StoredValue::Record(record) => records.push(record),
-            StoredValue::Event(..) => {}
+            StoredValue::Event(event, event_version) => {
+                events.extend((event_version <= *version).then_some(event));
+            }
         });
-        (records, revoked_sessions, version)
+        changes
     }
 
     /// Applies the next version, and returns false if there is none. Fails if this release cannot
@@ -180,7 +191,16 @@ impl Reference {
         for value in batch.into_values() {
             match value {
                 StoredValue::Record(record) => self.apply_record(record, affected)?,
-                StoredValue::Event(event, version) => self.logins.record_event(event, version),
+                StoredValue::Event(event, version) => {
+                    self.logins.record_event(event, version);
+                    match event {
+                        ReferenceEvent::LoginRevoked(session)
+                        | ReferenceEvent::SecretReplaced(session) => {
+                            affected.sessions.push_back(session)
+                        }
+                        ReferenceEvent::FirmRevoked(_) | ReferenceEvent::Delisted(_) => {}
+                    }
+                }
                 StoredValue::LoginPage(index, record) => {
                     affected
                         .sessions

@@ -1,6 +1,6 @@
 //! The records, and their encoding in the control group.
 
-use super::event::{EVENT_KEY_PREFIX, ReferenceEvent};
+use super::event::{EVENT_KEY_PREFIX, EventRecord, ReferenceEvent};
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
 use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
@@ -158,7 +158,7 @@ impl StoredRecords {
         records.map(|(key, record)| match key.strip_prefix(PAGE_KEY_PREFIX) {
             Some(index) => StoredValue::LoginPage(index.parse().expect("a page index"), record),
             None if key.starts_with(EVENT_KEY_PREFIX) => {
-                StoredValue::Event(decode_value(&record), record.version)
+                StoredValue::Event(decode_value::<EventRecord>(&record).event, record.version)
             }
             None => StoredValue::Record(decode_value::<ReferenceRecord>(&record).upgrade_format()),
         })

@@ -41,6 +41,7 @@ impl ReferenceBook {
                 let event = FeedEvent::DayEnded { closing_price: self.last_price };
                 self.emit_event(event, [None, None]);
             }
+            BookControl::RemoveReferencePrice => (self.operator_price, self.anchor) = (None, None),
             BookControl::SetReferencePrice(price) => {
                 (self.operator_price, self.anchor) = (Some(price), None);
             }

@@ -76,6 +76,10 @@ pub enum ProtectionCommand {
     SetInitialPrice(Symbol, Price),
     /// Breaks a trade of the current day.
     BreakTrade(Box<BreakCommand>),
+    /// Reverses `SetInitialPrice`, unless a trade or an operator has set another price.
+    RemoveInitialPrice(Symbol),
+    /// Voids the later requests of the sessions' connections, and keeps their orders.
+    FenceSessions(Box<[SessionId]>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -125,6 +129,13 @@ impl Ledger {
             }
             ProtectionCommand::SetInitialPrice(symbol, price) => {
                 self.set_initial_price(symbol, price, step)?;
+            }
+            ProtectionCommand::RemoveInitialPrice(symbol) => {
+                self.remove_initial_price(symbol, step)?
+            }
+            ProtectionCommand::FenceSessions(sessions) => {
+                charge_reductions(sessions.len());
+                sessions.iter().for_each(|&session| _ = self.sessions.fence_session(session));
             }
             ProtectionCommand::SetReferenceVersion(cluster_id, version) => {
                 self.protection.reference_version = (cluster_id, version);

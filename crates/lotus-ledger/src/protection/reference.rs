@@ -2,7 +2,9 @@
 
 use super::sweep::Requester;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, Step};
-use lotus_types::{FirmId, OperatorAction, ProtectionEvent, SessionId, Symbol, TradingPhase};
+use lotus_types::{
+    BookControl, FirmId, OperatorAction, ProtectionEvent, SessionId, Symbol, TradingPhase,
+};
 
 impl Ledger {
     /// Returns the text of the venue settings. The partition serves no gateway before it has one.
@@ -39,6 +41,22 @@ impl Ledger {
             }
         }
         self.apply_listing(listing, step)
+    }
+
+    pub(super) fn remove_initial_price(
+        &mut self,
+        symbol: Symbol,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if let Some(index) = self.find_instrument(symbol)
+            && let Some(price) = self.trading_day.instruments[index as usize].initial_price.take()
+            && step.read_book(index, |book| (book.get_last_price(), book.get_reference_price()))?
+                == (None, Some(price))
+        {
+            self.apply_control(index, BookControl::RemoveReferencePrice, step)?;
+            self.trading_day.instruments[index as usize].extension = None;
+        }
+        Ok(())
     }
 
     pub(super) fn delist_instrument(

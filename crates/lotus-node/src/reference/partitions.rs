@@ -4,7 +4,9 @@
 //! whose records are older therefore reverts nothing.
 
 use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
-use lotus_access::{ListingRecord, RecordKey, Reference, ReferenceRecord};
+use lotus_access::{
+    ListingRecord, PartitionChanges, RecordKey, Reference, ReferenceEvent, ReferenceRecord,
+};
 use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
@@ -21,8 +23,31 @@ struct Progress {
     term: u64,
     /// Where the search for deleted logins continues, or `None` once it is complete.
     scan_cursor: Option<usize>,
+    /// The version up to which the records were copied again, after the ledger's was discarded.
+    recopied_version: u64,
     /// The ledger's version at the last proposal, and when that proposal is repeated.
     proposal: Option<(u64, Time)>,
+}
+
+impl Progress {
+    /// Returns the next changes for a ledger at `version`, and its version after them if that is
+    /// another. A ledger that reflects discarded records first gets all surviving ones again.
+    fn read_changes(
+        &mut self,
+        reference: &Reference,
+        version: u64,
+    ) -> (PartitionChanges, Option<u64>) {
+        let Some(surviving_version) = reference.control.find_version_before_fork(version) else {
+            let changes @ PartitionChanges { version, .. } =
+                reference.read_partition_changes(version);
+            return (changes, Some(version));
+        };
+        let mut changes = reference.read_partition_changes(self.recopied_version);
+        changes.events.clear();
+        let is_complete = changes.version >= surviving_version;
+        self.recopied_version = if is_complete { 0 } else { changes.version };
+        (changes, is_complete.then_some(surviving_version))
+    }
 }
 
 pub(super) struct PartitionUpdater {
@@ -66,7 +91,8 @@ impl PartitionUpdater {
         version: u64,
         now: Time,
     ) -> Option<Vec<Command>> {
-        let create_progress = || Progress { term, scan_cursor: Some(0), proposal: None };
+        let create_progress =
+            || Progress { term, scan_cursor: Some(0), recopied_version: 0, proposal: None };
         let progress = self.progress.entry(partition).or_insert_with(create_progress);
         if progress.term != term {
             *progress = create_progress();
@@ -77,22 +103,69 @@ impl PartitionUpdater {
         } else if progress.proposal.is_some_and(|(base, time)| base == version && now < time) {
             return None;
         } else {
-            progress.proposal = Some((version, now + RETRY_INTERVAL));
-            self.copy_records(reference, partition, ledger, version, &mut commands);
+            let (changes, next_version) = progress.read_changes(reference, version);
+            progress.proposal = next_version.map(|_| (version, now + RETRY_INTERVAL));
+            self.copy_events(reference, (partition, ledger), &changes, &mut commands);
+            self.copy_records(reference, (partition, ledger), changes, &mut commands);
+            let set_version =
+                |version| ProtectionCommand::SetReferenceVersion(reference.cluster_id, version);
+            commands.extend(next_version.map(set_version).map(Command::Protection));
         }
         Some(commands)
     }
 
-    /// Adds the commands for the next records after `version`. Repeating them is harmless.
+    /// Adds the effects of the events. They precede those of the records, which may reverse them.
+    fn copy_events(
+        &self,
+        reference: &Reference,
+        (partition, ledger): (PartitionId, &Ledger),
+        changes: &PartitionChanges,
+        commands: &mut Vec<Command>,
+    ) {
+        let partition_count = self.partition_count;
+        let (mut revoked_sessions, mut fenced_sessions) = (Vec::new(), Vec::new());
+        let mut add_command = |command| commands.push(Command::Protection(command));
+        for &event in &changes.events {
+            match event {
+                ReferenceEvent::LoginRevoked(session) => revoked_sessions.push(session),
+                ReferenceEvent::SecretReplaced(session) => fenced_sessions.push(session),
+                ReferenceEvent::FirmRevoked(firm) => {
+                    create_revocations(firm, ledger).for_each(&mut add_command);
+                }
+                ReferenceEvent::Delisted(symbol)
+                    if symbol.get_partition(partition_count) == partition =>
+                {
+                    // The partition can have missed the first listing too.
+                    if ledger.find_instrument(symbol).is_none()
+                        && let Some(ReferenceRecord::Listing(ListingRecord { instrument, .. })) =
+                            reference.find_record(RecordKey::Instrument(symbol))
+                    {
+                        add_command(ProtectionCommand::UpdateListing(Listing {
+                            instrument,
+                            partition_count,
+                        }));
+                    }
+                    add_command(ProtectionCommand::Delist(symbol));
+                }
+                ReferenceEvent::Delisted(_) => {}
+            }
+        }
+        for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {
+            add_command(ProtectionCommand::Revoke(sessions.into()));
+        }
+        for sessions in fenced_sessions.chunks(SESSION_BATCH_LENGTH) {
+            add_command(ProtectionCommand::FenceSessions(sessions.into()));
+        }
+    }
+
+    /// Adds the commands for the records and revoked sessions. Repeating them is harmless.
     fn copy_records(
         &self,
         reference: &Reference,
-        partition: PartitionId,
-        ledger: &Ledger,
-        version: u64,
+        (partition, ledger): (PartitionId, &Ledger),
+        PartitionChanges { records, revoked_sessions, .. }: PartitionChanges,
         commands: &mut Vec<Command>,
     ) {
-        let (records, revoked_sessions, next_version) = reference.read_partition_changes(version);
         let partition_count = self.partition_count;
         let is_relevant = |record: &ReferenceRecord| match record.get_key() {
             RecordKey::Instrument(symbol) => symbol.get_partition(partition_count) == partition,
@@ -111,6 +184,8 @@ impl PartitionUpdater {
                     add_command(ProtectionCommand::UpdateListing(listing));
                     if let Some(price) = reference_price {
                         add_command(ProtectionCommand::SetInitialPrice(instrument.symbol, price));
+                    } else {
+                        add_command(ProtectionCommand::RemoveInitialPrice(instrument.symbol));
                     }
                 }
                 ReferenceRecord::Firm(firm, record) => {
@@ -131,7 +206,6 @@ impl PartitionUpdater {
         for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {
             add_command(ProtectionCommand::Revoke(sessions.into()));
         }
-        add_command(ProtectionCommand::SetReferenceVersion(reference.cluster_id, next_version));
     }
 }
 

@@ -8,26 +8,36 @@ use lotus_frames::{DeclineReason, Downstream, RequestEnvelope, Upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{
-    Attach, AttachBatch, AttachError, Command, RequestCommand, create_wildcard_index,
+    Attach, AttachBatch, AttachError, Command, Ledger, RequestCommand, create_wildcard_index,
 };
 use lotus_runtime::Time;
-use lotus_types::{Action, NodeId, ProtectionAction, RejectReason, charge_reductions};
+use lotus_types::{
+    Action, LoginVersion, NodeId, ProtectionAction, RejectReason, SessionId, charge_reductions,
+};
+
+/// Decides on the logins that a gateway, whose records may be older, has authenticated.
+pub trait LoginCheck {
+    /// Returns false if the login's credentials are, or may be, revoked or replaced.
+    fn is_login_current(&self, session: SessionId, version: LoginVersion, ledger: &Ledger) -> bool;
+
+    /// Returns whether `attach` may enter the log now.
+    fn admit_login(&self, attach: &Attach, version: LoginVersion, ledger: &Ledger) -> bool;
+}
 
 impl Applier {
-    /// Handles a frame of the stream that `gateway` names with `nonce`. `admit_login` returns false
-    /// for a login that is revoked.
+    /// Handles a frame of the stream that `gateway` names with `nonce`.
     #[inline(never)]
     pub fn handle_frame(
         &mut self,
         gateway: NodeId,
         nonce: u64,
         mut items: &[u8],
-        admit_login: &dyn Fn(&Attach) -> bool,
+        logins: &dyn LoginCheck,
     ) -> postcard::Result<()> {
         while !items.is_empty() {
             if !RequestEnvelope::is_first(items) {
                 charge_reductions(1);
-                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?, admit_login);
+                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?, logins);
             } else if let Some(gateway_epoch) = self.streams.admit_requests(gateway, nonce) {
                 let result = self.call_sequencer(|sequencer| {
                     self.submit_requests(sequencer, items, (gateway, nonce), gateway_epoch)
@@ -94,7 +104,7 @@ impl Applier {
         gateway: NodeId,
         nonce: u64,
         item: Upstream,
-        admit_login: impl Fn(&Attach) -> bool,
+        logins: &dyn LoginCheck,
     ) {
         match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
             (Upstream::Fence { received }, _) => {
@@ -102,7 +112,9 @@ impl Applier {
                 self.propose_fences();
             }
             (_, None) => self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed),
-            (Upstream::Attach(batch), Some(_)) => self.submit_attaches(gateway, batch, admit_login),
+            (Upstream::Attach(batch, versions), Some(_)) => {
+                self.submit_attaches(gateway, batch, &versions, logins)
+            }
             (Upstream::CheckClaim(claim), Some(_)) => {
                 let is_valid = self.get_state().is_some_and(|state| {
                     state.ledger.check_report_number(claim.session, claim.number).is_ok()
@@ -114,9 +126,14 @@ impl Applier {
                     self.propose_command(&command);
                 }
             }
-            (Upstream::Checkpoint(request), Some(_)) => {
-                let command = Command::Checkpoint(gateway, request);
-                self.propose_command(&command);
+            (Upstream::Checkpoint(request, version), Some(_)) => {
+                // A read takes the register from the session's previous connection.
+                let is_current = |ledger| logins.is_login_current(request.session, version, ledger);
+                if request.revision > 0
+                    || self.get_state().is_none_or(|state| is_current(&state.ledger))
+                {
+                    self.propose_command(&Command::Checkpoint(gateway, request));
+                }
             }
             (Upstream::Undelivered(session, report), Some(_)) => {
                 self.replays.keep_report(session, *report, &self.partition);
@@ -132,12 +149,17 @@ impl Applier {
         &mut self,
         gateway: NodeId,
         mut batch: AttachBatch,
-        admit_login: impl Fn(&Attach) -> bool,
+        versions: &[LoginVersion],
+        logins: &dyn LoginCheck,
     ) {
         charge_reductions(2 * batch.attaches.len());
+        let mut versions = versions.iter().copied();
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
+            let version = versions.next().unwrap_or_default();
             let error = match self.get_state() {
-                _ if !admit_login(attach) => AttachError::Revoked,
+                Some(state) if !logins.admit_login(attach, version, &state.ledger) => {
+                    AttachError::Revoked
+                }
                 // It would replay the other firm's reports and take over its orders.
                 Some(state) if state.ledger.has_other_firm(session, firm) => AttachError::OtherFirm,
                 _ => return true,

@@ -1,7 +1,7 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
 mod generation;
-mod intake;
+pub(crate) mod intake;
 
 use super::Partition;
 use super::market::MarketController;

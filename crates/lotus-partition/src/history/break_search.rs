@@ -184,6 +184,7 @@ impl OutputSink for TradeFollower {
     fn handle_control(&mut self, _: Timestamp, symbol: Symbol, control: BookControl) {
         match control {
             _ if symbol != self.symbol => {}
+            BookControl::RemoveReferencePrice => self.prices.clear(),
             BookControl::SetReferencePrice(price) => self.prices.push((None, price)),
             BookControl::BreakTrade(TradeBreak { trade_sequence, .. }) => {
                 self.prices.retain(|entry| entry.0 != Some(trade_sequence));

@@ -26,6 +26,21 @@ fn write_records(simulation: &mut Simulation, count: usize) -> Verdict {
     simulation.run_for(2 * SECOND)
 }
 
+/// Writes 100 records in each of `batch_count` changes.
+pub(super) fn write_many_records(simulation: &mut Simulation, batch_count: usize) -> Verdict {
+    for batch in 0..batch_count {
+        let create_write = |index| RecordWrite {
+            key: format!("test/{batch}/{index}"),
+            value: vec![1].into(),
+            expected_version: None,
+        };
+        let change = Change::WriteRecords((0..100).map(create_write).collect());
+        let _submission = simulation.submit_change(0, change);
+        simulation.run_for(50 * MILLISECOND)?;
+    }
+    Ok(())
+}
+
 fn get_directory_name() -> String {
     format!("group-{}/", CONTROL_GROUP.0)
 }
@@ -90,16 +105,7 @@ fn restores_the_records_from_installed_snapshots_when_every_state_file_is_damage
 fn merges_thousands_of_missed_records_within_the_activation_budget() {
     run_cluster((3, 1), set_small_limits, |simulation| {
         simulation.set_trading(false);
-        for batch in 0..20 {
-            let create_write = |index| RecordWrite {
-                key: format!("test/{batch}/{index}"),
-                value: vec![1].into(),
-                expected_version: None,
-            };
-            let change = Change::WriteRecords((0..100).map(create_write).collect());
-            let _submission = simulation.submit_change(0, change);
-            simulation.run_for(50 * MILLISECOND)?;
-        }
+        write_many_records(simulation, 20)?;
 
         restart_nodes(simulation, &[1], Some(Damage::Wipe));
         simulation.wait_until_healthy()?;

@@ -8,13 +8,14 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{NodePlan, Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_access::{ReferenceChange, SecretHashes};
 use lotus_options::VenueOptions;
 use lotus_protocol::{
     ClientMessage, LogoutReason, PROTOCOL_VERSION, PartitionPosition, ServerMessage,
 };
 use lotus_types::{
-    Action, CancelScope, JournalRecord, OrderId, PartitionId, ProtectionAction, ProtectionEvent,
-    Request, RequestId, SessionId, Side, Symbol,
+    Action, CancelScope, FirmId, JournalRecord, OrderId, PartitionId, ProtectionAction,
+    ProtectionEvent, Request, RequestId, SessionId, Side, Symbol,
 };
 use std::time::Duration;
 
@@ -60,13 +61,22 @@ impl Connection {
         serial: u64,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
+        Self::log_in_as(simulation, (gateway, SESSION), serial, partitions)
+    }
+
+    fn log_in_as(
+        simulation: &mut Simulation,
+        (gateway, session): (HostIndex, SessionId),
+        serial: u64,
+        partitions: Vec<PartitionPosition>,
+    ) -> Self {
         let (host, address) =
             (simulation.plan.get_member_host(0), get_address(gateway, Service::Order));
         let endpoint = simulation.network.connect(host, address, simulation.now);
         let connection = Self { endpoint, input: Vec::new() };
         let login = ClientMessage::Login {
             protocol_version: PROTOCOL_VERSION,
-            session: SESSION,
+            session,
             secret: SECRET,
             login_epoch: (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial,
             cancel_on_disconnect: false,
@@ -187,10 +197,14 @@ fn count_records(
 }
 
 fn count_attaches(simulation: &mut Simulation) -> Vec<usize> {
+    count_session_attaches(simulation, SESSION)
+}
+
+fn count_session_attaches(simulation: &mut Simulation, expected: SessionId) -> Vec<usize> {
     count_records(simulation, |record| {
         matches!(
             record,
-            JournalRecord::Protection(_, ProtectionEvent::Attached { session: SESSION, .. })
+            JournalRecord::Protection(_, ProtectionEvent::Attached { session, .. }) if *session == expected
         )
     })
 }
@@ -568,4 +582,125 @@ fn keeps_a_stale_login_out_of_the_partitions_that_a_later_one_has_not_used() {
 
         check_replay_ends(simulation, &messages)
     });
+}
+
+/// No simulated client uses these.
+const ADDED_SESSION: SessionId = SessionId(900);
+const ADDED_FIRM: FirmId = FirmId(9);
+
+fn add_session(simulation: &mut Simulation) -> Verdict {
+    let login =
+        ReferenceChange::AddLogin(ADDED_SESSION, ADDED_FIRM, SecretHashes::compute(&SECRET));
+    [ReferenceChange::AddFirm(ADDED_FIRM, "Added".into()), login].into_iter().try_for_each(
+        |change| {
+            assert!(simulation.change_reference(0, change));
+            simulation.run_for(10 * ROUND_TRIP)
+        },
+    )
+}
+
+fn log_in_added_session(simulation: &mut Simulation) -> Connection {
+    Connection::log_in_as(simulation, (GATEWAYS[0], ADDED_SESSION), 1, Vec::new())
+}
+
+#[test]
+fn accepts_no_order_with_a_secret_that_was_replaced_while_its_gateway_was_paused() {
+    for is_connected in [false, true] {
+        run_login_scenario(|simulation| {
+            add_session(simulation)?;
+            let connection = is_connected.then(|| log_in_added_session(simulation));
+            simulation.run_for(5 * ROUND_TRIP)?;
+            // This delays the merge of the records that the gateway misses.
+            let node = &mut simulation.nodes[GATEWAYS[0]];
+            node.occupy_job_queue(
+                lotus_runtime::JobQueue::Rebuild(u16::MAX),
+                simulation.now,
+                10 * SECOND,
+            );
+            let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+            simulation.start_fault(&pause);
+            super::control_log::write_many_records(simulation, 4)?;
+            let hashes = SecretHashes::compute(&lotus_types::Secret([3; 32]));
+            assert!(
+                simulation
+                    .change_reference(0, ReferenceChange::SetSecret(ADDED_SESSION, Some(hashes)))
+            );
+            simulation.run_for(SECOND)?;
+            let expected_attaches = count_session_attaches(simulation, ADDED_SESSION);
+
+            simulation.end_fault(&pause);
+            simulation.run_for(SECOND)?;
+            let mut connection = connection.unwrap_or_else(|| log_in_added_session(simulation));
+            connection.send_order(simulation, TARGET, 1);
+
+            assert_eq!(count_reports(&connection.receive_messages(simulation, SECOND)?), 0);
+            assert_eq!(count_session_attaches(simulation, ADDED_SESSION), expected_attaches);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn cancels_orders_for_a_revocation_or_delisting_that_was_reversed_while_the_partition_waited() {
+    use ReferenceChange::{DelistInstrument, ListInstrument, SetFirmRevoked, SetSecret};
+    for case in 0..3 {
+        let violations = run_script_with_options(
+            0,
+            |_| {},
+            |simulation| {
+                add_session(simulation)?;
+                let placement = &simulation.layout.placement;
+                let list_voters = |id| {
+                    Vec::from_iter(
+                        placement
+                            .get_voters(lotus_journal::GroupId(id))
+                            .iter()
+                            .map(|node| node.get_index()),
+                    )
+                };
+                let control_voters = list_voters(u16::MAX);
+                let is_apart =
+                    |id: &u16| list_voters(*id).iter().all(|node| !control_voters.contains(node));
+                let partition = (0..PARTITION_COUNT).find(is_apart).unwrap();
+                let pause = Fault::Pause { nodes: list_voters(partition) };
+                let (symbol, firm) =
+                    (simulation.plan.probe_symbols[usize::from(partition)], ADDED_FIRM);
+                let instrument = lotus_types::Instrument {
+                    symbol,
+                    tick_size: lotus_types::Price(1),
+                    lot_size: lotus_types::Quantity(1),
+                };
+                let cases = [
+                    [
+                        SetSecret(ADDED_SESSION, None),
+                        SetSecret(ADDED_SESSION, Some(SecretHashes::compute(&SECRET))),
+                    ],
+                    [SetFirmRevoked(firm, true), SetFirmRevoked(firm, false)],
+                    [DelistInstrument(symbol), ListInstrument(instrument)],
+                ];
+
+                let mut connection = log_in_added_session(simulation);
+                connection.send_order(simulation, partition, 1);
+                assert_eq!(
+                    count_reports(&connection.receive_messages(simulation, 5 * ROUND_TRIP)?),
+                    1
+                );
+
+                simulation.start_fault(&pause);
+                for change in cases[case].clone() {
+                    assert!(simulation.change_reference(GATEWAYS[0], change));
+                    simulation.run_for(SECOND)?;
+                }
+                simulation.end_fault(&pause);
+                simulation.run_for(3 * SECOND)?;
+
+                let counts = count_records(simulation, |record| {
+                    matches!(record, JournalRecord::Report(ADDED_SESSION, _))
+                });
+                assert_eq!(counts[usize::from(partition)], 2, "expected a cancel in case {case}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new());
+    }
 }

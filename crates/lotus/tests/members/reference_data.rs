@@ -336,3 +336,96 @@ fn refuses_a_reference_price_above_the_maximum_of_the_venue() {
     assert!(output.contains("reference_price"), "{output}");
     assert!(!venue.run_command("admin instruments", 0).contains("BRK.A"));
 }
+
+#[test]
+fn removes_the_price_band_with_the_reference_price() {
+    let venue = Venue::start();
+    let list = "admin list-instrument AAPL --tick-size 0.01 --lot-size 1 --reference-price 10";
+    venue.run_command(list, 0);
+    venue.assert_output("order new buy AAPL 1 100", 3, "band");
+    edit_file(&venue, "instruments.csv", |_| "symbol,tick_size,lot_size\nAAPL,0.01,1\n".to_owned());
+
+    venue.run_command("admin apply-files --confirm", 0);
+
+    venue.run_command("order new buy AAPL 1 100", 0);
+}
+
+#[test]
+fn refuses_to_bring_back_a_replaced_secret_from_an_outdated_file() {
+    let venue = Venue::start();
+    let directory = venue.directory.path();
+    let outdated_file = std::fs::read_to_string(directory.join("logins.csv")).unwrap();
+    venue.run_command(
+        &format!("admin replace-secret 1 --secret-file {}/new.secret", directory.display()),
+        0,
+    );
+    edit_file(&venue, "logins.csv", |_| outdated_file);
+
+    let output = venue.run_operator_command("admin apply-files --confirm", 1);
+
+    assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+}
+
+#[test]
+fn sends_an_unknown_secret_to_another_node_while_cut_off() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    venue.run_command("admin add-firm 9 Other", 0);
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+    let (session, secret) = (SessionId(0), Secret([0; 32]));
+    let login = ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret };
+    let address = venue.cluster.get_config().nodes[0].feed_address;
+
+    lotus_testing::wait_until(|| {
+        send_until_logout(address, &login.encode_frame()).0 == LogoutReason::Move
+    });
+
+    let response = crate::itch::log_in(&venue, &secret, [b' '; 10], 1);
+    assert_eq!(std::io::read_to_string(response).unwrap(), "\0\x02JS");
+}
+
+#[test]
+fn replaces_the_records_of_a_node_that_returns_after_a_forced_recovery_has_discarded_them() {
+    let venue = Venue::start();
+    let config = venue.cluster.get_config();
+    venue.wait_until_replicated();
+    venue.run_command("admin add-firm 9 Kept", 0);
+    venue.cluster.kill_nodes(&[2]).unwrap();
+    for id in 10..20 {
+        venue.run_command(&format!("admin add-firm {id} Discarded"), 0);
+    }
+    venue.cluster.stop().unwrap();
+    venue.cluster.wipe_node(1).unwrap();
+    venue.cluster.start_node(2).unwrap();
+    let fetch_control_status = |node: usize| {
+        let status =
+            lotus_admin::ClusterStatus::fetch(config, TIMEOUT).nodes.remove(node).parsed_status;
+        status.map(|status| status.control)
+    };
+    lotus_testing::wait_until(|| {
+        let mut command = crate::common::create_command(
+            "admin force-recovery --majority-lost --accept-data-loss",
+        );
+        command.arg("--dir").arg(venue.directory.path()).output().unwrap();
+        fetch_control_status(2).is_some_and(|status| status.leader.is_some())
+    });
+    venue.cluster.start_node(1).unwrap();
+    let revocation = ReferenceChange::SetFirmRevoked(FirmId(2), true);
+    let (_, revoked) =
+        lotus_admin::commit_reference_changes(config, &[revocation], TIMEOUT).unwrap();
+
+    venue.cluster.start_node(0).unwrap();
+
+    lotus_testing::wait_until(|| {
+        let versions =
+            [0, 1, 2].map(|node| fetch_control_status(node).map(|status| status.version));
+        versions == [versions[2]; 3]
+    });
+    for node in &config.nodes {
+        let client = AdminClient::for_cluster(config, node.admin_address).with_timeout(TIMEOUT);
+        let page: lotus_admin::RecordPage = client.get_json("/reference/records/0").unwrap();
+        assert!(page.records.contains(&revoked[0]), "node {}", node.id);
+        let text = format!("{:?}", page.records);
+        assert!(text.contains("Kept") && !text.contains("Discarded"), "{text}");
+    }
+}

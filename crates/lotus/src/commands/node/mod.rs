@@ -92,6 +92,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             None => {}
         }
+        running.is_restart_requested |= running.node.get_control().needs_restart();
         if let Ok(request) = requests.try_recv() {
             let start_time = running.get_system().get_time();
             // The feed must reflect whatever the response says, such as that a login exists.
