@@ -29,5 +29,5 @@ earlier one.
 
 ## Not covered
 
-Two replicas with fast clocks
-confirm each other, as do nodes on one machine.
+Two replicas with fast clocks confirmed each other, so the bound is now the median of all members
+(`bug-two_fast_clocks_end_day.md`). A majority of wrong clocks, as on one machine, still prevails.

@@ -117,6 +117,14 @@ def test_book_rejects_a_gap_and_an_unknown_order():
     assert book.last_sequence == 0
 
 
+def test_book_starts_an_instrument_that_is_listed_in_a_generation():
+    book, generation = OrderBook("A"), 1_800_000_000_000_000
+    header = {"number": 1, "timestamp": 0, "symbol": "A"}
+    book.apply_message(messages.FeedUnchanged(**header, sequence=generation + 1))
+    with pytest.raises(ProtocolError, match="does not follow"):
+        book.apply_message(messages.FeedUnchanged(**header, sequence=generation + 3))
+
+
 def create_report(number, request_id):
     reason = messages.RejectReason.HALTED
     return messages.Rejected(

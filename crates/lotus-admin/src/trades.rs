@@ -51,7 +51,9 @@ pub enum BreakResponse {
     Broken(Vec<BrokenSide>),
     /// The current day has no such trade.
     Missing,
-    /// No attempt was applied before the instrument's next event.
+    /// The break needs a part of the day that is neither retained nor in the leader's archive directory.
+    Expired,
+    /// Every attempt was out of date when it was applied.
     Busy,
 }
 
@@ -84,12 +86,16 @@ pub fn break_trade(
     });
     match response.context("the trade may have been broken; repeat the command")? {
         BreakResponse::Broken(sides) => summarize_break(config, request, &sides),
-        BreakResponse::Missing => bail!(
-            "the current trading day has no trade {symbol}#{trade_sequence} in the retained journal"
+        BreakResponse::Missing => {
+            bail!("the current trading day has no trade {symbol}#{trade_sequence}")
+        }
+        BreakResponse::Expired => bail!(
+            "{symbol}#{trade_sequence}, or the price before it, is in a part of the day that has \
+             expired and is not in the archive_directory of the leader of partition {partition}"
         ),
-        BreakResponse::Busy => bail!(
-            "the break is not confirmed, probably because {symbol} is too busy; halt it and repeat the command"
-        ),
+        BreakResponse::Busy => {
+            bail!("the break of {symbol}#{trade_sequence} is not confirmed; repeat the command")
+        }
     }
 }
 

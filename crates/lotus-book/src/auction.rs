@@ -152,7 +152,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         } else if low.supply > low.demand {
             low.price
         } else if let Some(reference_price) = self.head.state.reference_price {
-            reference_price.clamp(low.price, high.price)
+            let tick_size = self.head.state.instrument.tick_size.0;
+            let step = if self.store.pool.has_format_3_rules { tick_size.max(1) } else { 1 };
+            Price((reference_price.0 + (step - 1) / 2) / step * step).clamp(low.price, high.price)
         } else {
             let half = (high.price.0 - low.price.0) / 2;
             let excess = half.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);
@@ -190,10 +192,11 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             BookControl::SetReferencePrice(price) => {
                 (self.head.state.reference_price, self.head.state.anchor) = (Some(price), None);
             }
-            BookControl::BreakTrade(TradeBreak { trade_sequence, last_price, reference_price }) => {
+            BookControl::BreakTrade { change, keeps_anchor } => {
+                let TradeBreak { trade_sequence, last_price, reference_price } = change;
                 let state = &mut self.head.state;
                 (state.last_price, state.reference_price, state.anchor) =
-                    (last_price, reference_price, None);
+                    (last_price, reference_price, state.anchor.filter(|_| keeps_anchor));
                 self.emit_event(
                     EventKind::Public(FeedEvent::TradeBroken { trade_sequence }),
                     events,

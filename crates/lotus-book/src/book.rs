@@ -40,6 +40,8 @@ pub struct BookHead {
     index: BookIndex,
     pub(crate) paused_match: Option<Box<Match>>,
     pub(crate) cursor_search: Option<Box<CursorSearch>>,
+    /// See [`Book::get_scan_length`].
+    pub(crate) scan_length: u32,
 }
 
 /// Everything except the orders. The order of the fields is part of the book's encoding.
@@ -69,7 +71,13 @@ impl BookHead {
             anchor: None,
             reference_price: None,
         };
-        Self { state, index: pool.add_roots(), paused_match: None, cursor_search: None }
+        Self {
+            state,
+            index: pool.add_roots(),
+            paused_match: None,
+            cursor_search: None,
+            scan_length: 0,
+        }
     }
 
     /// Returns the position of the book in its pool.
@@ -128,6 +136,17 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.head.state.reference_price
     }
 
+    /// Returns the center of the volatility band, and the time of the first trade under it.
+    pub fn get_anchor(&self) -> Option<(Price, lotus_types::Timestamp)> {
+        self.head.state.anchor.map(|anchor| (anchor.price, anchor.since))
+    }
+
+    /// Returns the length of the queue that the last prepared action may have scanned. Unlike the
+    /// actual work, it depends on no cache, so it is equal on all replicas.
+    pub fn get_scan_length(&self) -> usize {
+        self.head.scan_length as usize
+    }
+
     /// Returns the rules in effect.
     pub fn get_rules(&self) -> &TradingRules {
         &self.head.state.rules
@@ -173,6 +192,11 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 }
 
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Makes every book of the pool follow the rules of format 3.
+    pub fn start_format_3(&mut self) {
+        self.store.pool.has_format_3_rules = true;
+    }
+
     /// Changes the tick and lot size for later requests. Resting orders stay as they are.
     pub fn set_instrument(&mut self, instrument: Instrument) {
         let symbol = self.head.state.instrument.symbol;

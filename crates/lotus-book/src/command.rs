@@ -1,7 +1,7 @@
 //! The messages through which a book's owner changes it. Each does a bounded amount of work, if
 //! its [`Preparation`] has run.
 
-use crate::fill_check::FillQuery;
+use crate::fill_check::{FillQuery, MarketPurchase};
 use crate::{Book, BookHead, Event, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder};
 use lotus_types::{
     Action, BookControl, CancelReason, Instrument, Origin, Side, TimeInForce, TradingPhase,
@@ -38,6 +38,8 @@ pub enum BookCommand<'a> {
 pub enum Preparation {
     /// For an action for which [`is_required`](Self::is_required) holds.
     Action(Origin, Action),
+    /// For the notional limit of a market purchase, after its `Action`.
+    Purchase(MarketPurchase),
     /// For an auction price.
     Auction,
     /// For the expiry from this cursor.
@@ -101,6 +103,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 origin,
                 Action::New { side, price: limit, quantity, time_in_force, options, .. },
             ) => {
+                self.head.scan_length = 0;
                 let needs_check = time_in_force == TimeInForce::FillOrKill
                     && self.get_phase() == TradingPhase::Continuous;
                 let query = FillQuery { origin, side, limit, quantity, options };
@@ -108,6 +111,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                     && (!needs_check || self.check_fill(query).is_some())
             }
             Preparation::Action(..) => true,
+            Preparation::Purchase(purchase) => self.prepare_purchase(purchase),
             Preparation::Auction => {
                 let best_bid = self.get_best_price(Side::Buy);
                 let is_crossed = best_bid.is_some() && self.store.is_crossing(Side::Buy, best_bid);

@@ -1,4 +1,5 @@
-//! Decides from level totals whether a fill-or-kill order would fill.
+//! Decides from level totals whether a fill-or-kill order would fill, and which prices a market
+//! purchase would reach.
 //!
 //! Under self-trade prevention the answer depends on the firm's own orders on the opposite side. The
 //! first check that needs them builds a [`FirmDepth`], which then follows their changes.
@@ -15,7 +16,7 @@ use lotus_types::{
     charge_reductions,
 };
 use std::collections::BTreeSet;
-use std::ops::DerefMut;
+use std::ops::{Deref, DerefMut};
 
 /// An order that this many makers fill needs no totals.
 const SHORT_QUEUE_LENGTH: usize = 8;
@@ -105,6 +106,22 @@ impl OrderPool {
         Some(depth)
     }
 
+    fn take_or_create_firm_depth(
+        &mut self,
+        book: BookIndex,
+        side: Side,
+        firm: FirmId,
+    ) -> Box<FirmDepth> {
+        self.take_firm_depth(book, side, firm).unwrap_or_else(|| {
+            Box::new(FirmDepth {
+                ladder: Ladder::new(Ladder::create_id(book, side, Some(firm))),
+                ranks: BTreeSet::new(),
+                missing_orders: Some(Default::default()),
+                queue_scan: None,
+            })
+        })
+    }
+
     fn store_firm_depth(&mut self, book: BookIndex, depth: Box<FirmDepth>) {
         if depth.missing_orders.is_some() || !depth.ranks.is_empty() {
             self.roots[book].firm_depth_count += 1;
@@ -123,7 +140,67 @@ pub(crate) struct FillQuery {
     pub options: OrderOptions,
 }
 
+/// A market purchase, and the highest price that its firm's limit allows.
+#[derive(Clone, Copy, Debug)]
+pub struct MarketPurchase {
+    /// The buyer.
+    pub firm: FirmId,
+    /// The quantity of the order.
+    pub quantity: Quantity,
+    /// The options of the order.
+    pub options: OrderOptions,
+    /// The highest price that the limit allows.
+    pub max_price: Price,
+}
+
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    /// Returns whether `purchase` reaches an offer above its `max_price`. Its
+    /// [`Preparation::Purchase`](crate::Preparation::Purchase) must be complete.
+    pub fn can_buy_above(&self, purchase: MarketPurchase) -> bool {
+        let id = Ladder::create_id(self.store.book, Side::Sell, Some(purchase.firm));
+        let depth =
+            self.store.pool.firm_depths.get(&id).filter(|_| self.needs_own_offers(purchase));
+        self.sum_allowed_offers(purchase.max_price, depth.map(|depth| &depth.ladder))
+            .is_some_and(|quantity| quantity < purchase.quantity.0.into())
+    }
+
+    /// Returns the quantity that is offered up to `max_price`, if market protection allows a higher
+    /// offer. Neither counts `excluded`.
+    fn sum_allowed_offers(&self, max_price: Price, excluded: Option<&Ladder>) -> Option<u128> {
+        let limit = self.get_protection_price(Side::Buy).unwrap_or(Price::MAX);
+        let quantity =
+            (limit > max_price).then(|| self.sum_without(Side::Buy, max_price, excluded));
+        quantity.filter(|&quantity| quantity < self.sum_without(Side::Buy, limit, excluded))
+    }
+
+    /// Returns whether the offers that `purchase` cancels can decide if it exceeds its `max_price`.
+    fn needs_own_offers(&self, purchase: MarketPurchase) -> bool {
+        self.store.pool.has_format_3_rules
+            && self.get_prevention(purchase.options) == SelfTradePrevention::CancelResting
+            && self.sum_allowed_offers(purchase.max_price, None).is_some()
+    }
+
+    /// Returns the quantity that an order on `side` reaches up to `limit`, apart from `excluded`.
+    fn sum_without(&self, side: Side, limit: Price, excluded: Option<&Ladder>) -> u128 {
+        let sum = |ladder| self.store.pool.levels.sum_crossing_quantity(ladder, Some(limit));
+        self.store.sum_crossing_quantity(side, Some(limit)) - excluded.map_or(0, sum)
+    }
+}
+
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Takes one step in preparing [`can_buy_above`](Self::can_buy_above). Returns true after the last.
+    pub(crate) fn prepare_purchase(&mut self, purchase: MarketPurchase) -> bool {
+        if !self.needs_own_offers(purchase) {
+            return true;
+        }
+        let (book, pool) = (self.store.book, &mut *self.store.pool);
+        let mut depth = pool.take_or_create_firm_depth(book, Side::Sell, purchase.firm);
+        let is_complete = depth.build(pool, book, Side::Sell, purchase.firm)
+            && pool.levels.refresh_sums(&depth.ladder);
+        pool.store_firm_depth(book, depth);
+        is_complete
+    }
+
     /// Returns whether matching would fill the whole order.
     #[inline(never)]
     pub(crate) fn can_fill(&mut self, query: FillQuery) -> bool {
@@ -159,15 +236,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         } else if prevention == SelfTradePrevention::Off {
             return Some(self.has_quantity(query, best_level.price, None));
         }
-        let mut depth =
-            self.store.pool.take_firm_depth(book, maker_side, firm).unwrap_or_else(|| {
-                Box::new(FirmDepth {
-                    ladder: Ladder::new(Ladder::create_id(book, maker_side, Some(firm))),
-                    ranks: BTreeSet::new(),
-                    missing_orders: Some(Default::default()),
-                    queue_scan: None,
-                })
-            });
+        let mut depth = self.store.pool.take_or_create_firm_depth(book, maker_side, firm);
         let result = if !depth.build(&mut self.store.pool, book, maker_side, firm) {
             None
         } else if prevention == SelfTradePrevention::CancelResting {
@@ -196,12 +265,6 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             false => limit.max(Price(anchor.price.0.saturating_sub(width))),
         };
         (!self.is_outside_volatility_band(Some(anchor), first_price)).then_some(worst_price)
-    }
-
-    /// Returns the quantity that an order on `side` reaches up to `limit`, apart from `excluded`.
-    fn sum_without(&self, side: Side, limit: Price, excluded: Option<&Ladder>) -> u128 {
-        let sum = |ladder| self.store.pool.levels.sum_crossing_quantity(ladder, Some(limit));
-        self.store.sum_crossing_quantity(side, Some(limit)) - excluded.map_or(0, sum)
     }
 
     fn has_quantity(
@@ -256,12 +319,12 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 && (scan.sequence == sequence
                     || scan.next_slot == NIL && scan.quantity < required_quantity)
         };
-        let scan = depth.queue_scan.filter(is_usable).unwrap_or_else(|| {
-            let (levels, price) = (&self.store.pool.levels, depth.ladder.get_price(key));
-            let level = levels.find_level(self.store.get_ladder(query.side.get_opposite()), price);
-            let next_slot = level.expect("the firm's order rests at this price").head;
-            QueueScan { reference, sequence, next_slot, quantity: 0 }
-        });
+        let (levels, price) = (&self.store.pool.levels, depth.ladder.get_price(key));
+        let level = levels.find_level(self.store.get_ladder(query.side.get_opposite()), price);
+        let level = level.expect("the firm's order rests at this price");
+        self.head.scan_length = level.order_count;
+        let new_scan = QueueScan { reference, sequence, next_slot: level.head, quantity: 0 };
+        let scan = depth.queue_scan.filter(is_usable).unwrap_or(new_scan);
         let scan = depth.queue_scan.insert(scan);
         for _ in 0..VISITS_PER_STEP {
             if scan.next_slot == NIL || scan.quantity >= required_quantity {

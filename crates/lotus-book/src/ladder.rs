@@ -31,6 +31,8 @@ pub struct Level {
     pub head: u32,
     /// Newest order.
     pub tail: u32,
+    /// The length of the queue.
+    pub order_count: u32,
     parent: u32,
     is_summed: bool,
 }
@@ -426,6 +428,7 @@ impl LevelPool {
             hash,
             head: NIL,
             tail: NIL,
+            order_count: 0,
             parent,
             is_summed: false,
         };

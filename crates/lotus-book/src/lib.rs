@@ -47,6 +47,7 @@ pub use book::{Book, BookHead, BookRef};
 pub use command::{BookCommand, BookReply, Preparation};
 pub use encoding::{DecodeError, SNAPSHOT_VERSION};
 pub use event::Event;
+pub use fill_check::MarketPurchase;
 pub use matching::MATCH_STEP_LENGTH;
 pub use order::RestingOrder;
 pub use owners::Owner;

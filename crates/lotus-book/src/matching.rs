@@ -9,7 +9,7 @@ use crate::{Book, BookHead, OrderPool};
 use lotus_types::{
     CancelReason, FeedEvent, OrderOptions, Price, SelfTradePrevention, Timestamp, TradingPhase,
 };
-use std::ops::DerefMut;
+use std::ops::{Deref, DerefMut};
 
 /// An incoming order while it trades.
 pub(crate) struct Match {
@@ -25,11 +25,13 @@ pub(crate) struct Match {
 /// The events after which a match pauses. It is part of the journal format.
 pub const MATCH_STEP_LENGTH: usize = 128;
 
-impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+impl<H: Deref<Target = BookHead>, P> Book<H, P> {
     pub(crate) fn get_prevention(&self, options: OrderOptions) -> SelfTradePrevention {
         options.self_trade_prevention.unwrap_or(self.head.state.rules.self_trade_prevention)
     }
+}
 
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
     /// Returns whether an order waits for [`continue_match`](Self::continue_match).
     pub(crate) fn has_paused_match(&self) -> bool {
         self.head.paused_match.is_some()

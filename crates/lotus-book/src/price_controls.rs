@@ -1,7 +1,7 @@
 //! The price band, the protection price of market orders, and the volatility band.
 
 use crate::{Book, BookHead, OrderPool};
-use lotus_types::{Price, Quantity, Side, Timestamp, TradingPhase};
+use lotus_types::{Price, Side, Timestamp, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 
@@ -79,17 +79,6 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let protection = best_price.map(|price| self.extend_price(price, side, basis_points));
         let limits = protection.into_iter().chain(self.get_band_limit(side));
         if side == Side::Buy { limits.min() } else { limits.max() }
-    }
-
-    /// Returns whether a market purchase of `quantity` reaches an offer above `price`.
-    pub fn can_buy_above(&self, price: Price, quantity: Quantity) -> bool {
-        let limit = self.get_protection_price(Side::Buy);
-        if limit.unwrap_or(Price::MAX) <= price {
-            return false;
-        }
-        let available_quantity = self.store.sum_crossing_quantity(Side::Buy, Some(price));
-        available_quantity < quantity.0.into()
-            && available_quantity < self.store.sum_crossing_quantity(Side::Buy, limit)
     }
 
     /// Returns the anchor for an incoming order on `side`, or `None` without a volatility band.

@@ -196,6 +196,7 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
             self_trade_prevention: order.options.self_trade_prevention,
         });
         queue.tail = slot;
+        queue.order_count += 1;
         *(if previous == NIL { &mut queue.head } else { &mut pool.orders[previous].next }) = slot;
         list.append_slot(&mut pool.orders, slot);
         pool.index.insert_slot(key.hash, slot);
@@ -220,6 +221,7 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         let roots = &mut pool.roots[self.book];
         roots.order_count -= 1;
         let queue = pool.levels.add_quantity(level, -i128::from(order.open_quantity.0));
+        queue.order_count -= 1;
         if previous == NIL && next == NIL {
             return pool.levels.remove_level(&mut roots.ladders[order.side as usize], level);
         }

@@ -19,6 +19,7 @@ pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     /// Log timestamp of the last request.
     last_timestamp: Timestamp,
+    has_format_3_rules: bool,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
     pub(crate) output: ExpectedOutput,
@@ -85,7 +86,13 @@ impl JournalModel {
             .or_insert_with(|| {
                 self.protection.symbols.push(instrument.symbol);
                 ReferenceBook::new(instrument)
-            });
+            })
+            .has_format_3_rules = self.has_format_3_rules;
+    }
+
+    pub(crate) fn start_format_3(&mut self) {
+        self.has_format_3_rules = true;
+        self.books.values_mut().for_each(|book| book.has_format_3_rules = true);
     }
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
@@ -160,7 +167,9 @@ impl JournalModel {
         if let Some(cause) = cause.or_else(|| self.protection.check_control(control, book)) {
             add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
         }
-        if let BookControl::StartGeneration(generation) = control {
+        if let BookControl::StartGeneration(generation) = control
+            && generation != self.output.generation
+        {
             (self.output.generation, self.output.last_feed_number) = (generation, generation);
         }
         for event in book.apply_control(control) {

@@ -157,7 +157,8 @@ impl JournalModel {
         let is_continuous = book.get_phase() == TradingPhase::Continuous;
         let price = match (side, price) {
             (Side::Buy, None) if is_current => {
-                book.find_highest_purchase_price(quantity).unwrap_or(offer)
+                let Action::New { options, .. } = request.action else { return None };
+                book.find_highest_purchase_price(applied.firm, quantity, options).unwrap_or(offer)
             }
             (Side::Sell, price) if is_current && !is_continuous => {
                 book.get_reference_price().unwrap_or(bid).max(price.unwrap_or(Price(0)))

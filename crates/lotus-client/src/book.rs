@@ -5,6 +5,10 @@ use lotus_types::{
 };
 use std::collections::BTreeMap;
 
+/// Below the number of every generation, and above every sequence number before the first one. An
+/// instrument that is listed in a generation starts after that generation's number.
+const MIN_GENERATION: u64 = 1 << 50;
+
 /// An order as the feed shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RestingOrder {
@@ -90,8 +94,9 @@ impl OrderBook {
 
     /// Applies the instrument's next message.
     pub fn apply(&mut self, message: &FeedMessage) -> Result<(), BookError> {
+        let is_first = self.last_sequence.0 == 0 && message.sequence.0 > MIN_GENERATION;
         let is_next = message.symbol == self.symbol
-            && message.sequence.0.checked_sub(1) == Some(self.last_sequence.0);
+            && (is_first || message.sequence.0.checked_sub(1) == Some(self.last_sequence.0));
         if !is_next || self.apply_event(message.sequence, message.event).is_none() {
             let (symbol, last_sequence) = (self.symbol, self.last_sequence);
             return Err(BookError { symbol, last_sequence, message: *message });

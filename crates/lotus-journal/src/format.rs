@@ -154,6 +154,12 @@ pub fn decode_file<'a>(bytes: &'a [u8], expected: FileLabel, path: &Path) -> Res
     body.filter(|body| compute_checksum(body) == checksum).ok_or_else(|| new_body_damage(path))
 }
 
+/// Returns the format version in the header at the start of `bytes`, if that matches `expected`.
+pub(crate) fn decode_file_version(bytes: &[u8], expected: FileLabel) -> Option<u16> {
+    decode_file_header(bytes, expected, Path::new("")).ok()?;
+    Some((&bytes[8..]).get_u16_le())
+}
+
 pub(crate) fn new_body_damage(path: &Path) -> Error {
     Error::new_damage(path, "the file body is truncated or has a wrong checksum")
 }

@@ -29,6 +29,7 @@ mod state_file;
 mod store;
 mod throttle;
 mod types;
+mod version;
 
 pub use archive::{Archive, ArchiveCopy, ArchiveEnd, Archives, Coverage, SnapshotPart};
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
@@ -47,3 +48,4 @@ pub use types::{
     ClusterId, Configuration, Durability, Entry, ForcedRange, GroupId, HardState, Identity,
     LogPosition, StoredGroup, Ticket, get_fork_count, get_next_fork_term,
 };
+pub use version::read_format_version;

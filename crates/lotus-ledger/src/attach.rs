@@ -13,8 +13,9 @@ use lotus_types::{
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// A session that has used an id from this one on starts again at 1 with its next login.
-const FIRST_EXHAUSTED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
+/// Since format 3 an id from this one on never counts as the session's highest, so cancels cannot
+/// run out of ids. A session that has used one in an earlier format starts again at 1.
+pub(crate) const FIRST_EXHAUSTED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
 const PREFETCH_LENGTH: usize = 8;
 
 /// Makes one client connection the only one through which a session trades in the partition.

@@ -10,7 +10,7 @@ use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
 };
 use lotus_book::{BookCommand, BookReply, Preparation};
-use lotus_types::{FirmId, RequestId};
+use lotus_types::{Action, FirmId, Origin, RequestId};
 
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
@@ -68,6 +68,32 @@ impl Ledger {
                 step.repeat_command(|step| self.apply_market_command(*command, step))
             }
         }
+    }
+
+    /// Like [`prepare_book`](Self::prepare_book), for an order. The last step charges its firm.
+    #[cold]
+    pub(super) fn prepare_action(
+        &mut self,
+        instrument: InstrumentIndex,
+        origin: Origin,
+        action: &Action,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let purchase = self.protection.risk.find_market_purchase(origin.firm, action);
+        let preparations =
+            [Some(Preparation::Action(origin, *action)), purchase.map(Preparation::Purchase)];
+        for preparation in preparations.iter().flatten() {
+            if !self.prepare_book(instrument, preparation, step)? {
+                return Ok(false);
+            }
+        }
+        if self.has_format_3_rules && !self.pending_skips.contains(&step.position) {
+            self.charge_scan(
+                origin.session,
+                step.read_book(instrument, |book| book.get_scan_length())?,
+            );
+        }
+        Ok(true)
     }
 
     /// Takes one step of `preparation`, and returns whether the current command can be applied.

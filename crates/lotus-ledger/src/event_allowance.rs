@@ -3,7 +3,7 @@
 //!
 //! A command is charged while it is applied, so a firm can run into debt. Its orders that are
 //! already in the log are then declined: like those of a stale epoch, they change nothing and have no
-//! report. The constants here therefore decide outcomes, and are part of format 2.
+//! report. The constants here therefore decide outcomes, and are part of the journal format.
 
 use crate::{Ledger, OutputSink, RequestCommand};
 use lotus_types::{
@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// The trades, cancels or listed orders of one command that the request rates already cover.
 pub(crate) const FREE_EVENT_COUNT: usize = 32;
+/// A fill-or-kill check visits this many orders in about the time of one event.
+const SCANNED_ORDERS_PER_EVENT: usize = 8;
 /// 50,000 events per second.
 const NANOSECONDS_PER_EVENT: u64 = 20_000;
 /// 100,000 events at once.
@@ -86,6 +88,12 @@ impl Ledger {
         let full_time = full_times.entry(self.sessions.get_firm(session)).or_default();
         *full_time = (*full_time).max(*time).saturating_add(count as u64 * NANOSECONDS_PER_EVENT);
         *debt_end = (*debt_end).max(full_time.saturating_sub(BURST_NANOSECONDS));
+    }
+
+    /// Charges the firm of `session` for a fill-or-kill check in a queue of `order_count` orders.
+    pub(crate) fn charge_scan(&mut self, session: SessionId, order_count: usize) {
+        let count = order_count / SCANNED_ORDERS_PER_EVENT;
+        self.charge_events(session, count.saturating_sub(FREE_EVENT_COUNT));
     }
 
     /// Charges for the step of a match that is in `events`: refreshes to the icebergs' owners, and

@@ -183,6 +183,7 @@ impl Ledger {
             last_report_numbers,
             last_copy_numbers,
         });
+        self.breaks.recordings.clear();
         step.sink.handle_generation(number);
         for instrument in 0..self.instruments.len() as InstrumentIndex {
             self.apply_control(instrument, BookControl::StartGeneration(number), step)?;

@@ -56,8 +56,8 @@ use continuation::Continuation;
 use event_allowance::{EventAccounts, FREE_EVENT_COUNT};
 use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
-    Action, AppliedRequest, FeedMessage, FirmId, Instrument, OrderId, Origin, RejectReason,
-    ReportKind, Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
+    Action, AppliedRequest, BookControl, FeedMessage, FirmId, Instrument, OrderId, Origin,
+    RejectReason, ReportKind, Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
     charge_reductions,
 };
 use rustc_hash::FxHashMap;
@@ -111,6 +111,7 @@ pub struct Ledger {
     /// Rules, phases and closed days.
     pub trading_day: TradingDay,
     event_accounts: EventAccounts,
+    breaks: protection::BreakState,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
@@ -136,6 +137,7 @@ impl Ledger {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
+        self.sessions.labels.has_format_3_rules = self.has_format_3_rules;
     }
 
     /// Returns whether [`Command::StartFormat2`] has been applied. Until then, every command must
@@ -213,7 +215,12 @@ impl Ledger {
                 self.has_format_2_rules = true;
                 self.sessions.labels.has_format_2_rules = true;
             }
-            Command::StartFormat3 => self.has_format_3_rules = true,
+            Command::StartFormat3 => {
+                self.has_format_3_rules = true;
+                self.sessions.labels.has_format_3_rules = true;
+                step.books.get_pool().has_format_3_rules = true;
+                step.sink.handle_format_3_start();
+            }
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
@@ -259,9 +266,22 @@ impl Ledger {
             self.send_command(index, BookCommand::SetInstrument(&instrument), step)?;
         }
         step.sink.handle_listing(instrument);
-        self.announce_listing(index, index == next_index, step)?;
-        if index == next_index {
-            self.start_instrument_day(index, step)?;
+        if index != next_index {
+            return self.announce_listing(index, None, step);
+        }
+        let generation = self.generations.get_current_number();
+        if self.has_format_3_rules && generation != 0 {
+            // The lost history may have listed and traded it.
+            self.apply_control(index, BookControl::StartGeneration(generation), step)?;
+        }
+        let phase = match self.has_format_3_rules && !instrument.symbol.is_reserved() {
+            true => self.trading_day.get_market_phase(),
+            false => TradingPhase::Continuous,
+        };
+        self.announce_listing(index, Some(phase), step)?;
+        self.start_instrument_day(index, step)?;
+        if phase != TradingPhase::Continuous {
+            self.set_instrument_phase(index, phase, step)?;
         }
         Ok(())
     }
@@ -300,7 +320,7 @@ impl Ledger {
         let origin = Origin { session, firm, timestamp: step.timestamp };
         let mut action = &command.action;
         if Preparation::is_required(action)
-            && !self.prepare_book(instrument, &Preparation::Action(origin, *action), step)?
+            && !self.prepare_action(instrument, origin, action, step)?
         {
             let command = command.clone();
             self.set_continuation(Continuation::UnpreparedRequest(command, firm, open_order_count));
@@ -405,13 +425,26 @@ impl Ledger {
         reply.ok_or(ApplyError::BookFailed(step.position))
     }
 
+    #[inline(always)]
     fn publish_events(
         &mut self,
         symbol: Symbol,
         request_id: RequestId,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        let timestamp = step.timestamp;
+        match self.breaks.recordings.is_empty() {
+            true => self.send_events(symbol, request_id, step.timestamp, step.sink),
+            false => self.publish_recorded_events(symbol, request_id, step.timestamp, step.sink),
+        }
+    }
+
+    fn send_events(
+        &mut self,
+        symbol: Symbol,
+        request_id: RequestId,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
         charge_reductions(REDUCTIONS_PER_EVENT * self.events.len());
         for event in &self.events {
             event.for_each_report(
@@ -427,7 +460,7 @@ impl Ledger {
                             quantity,
                         );
                     }
-                    self.sessions.send_report(session, timestamp, symbol, kind, step.sink);
+                    self.sessions.send_report(session, timestamp, symbol, kind, sink);
                 },
             );
             self.feed_number += 1;
@@ -438,7 +471,7 @@ impl Ledger {
                 sequence: event.sequence,
                 event: event.get_feed_event(),
             };
-            step.sink.handle_feed_message(&message);
+            sink.handle_feed_message(&message);
             self.itch.handle_event(event, timestamp, symbol, &self.instrument_indexes);
         }
     }

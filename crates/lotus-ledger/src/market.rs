@@ -337,6 +337,14 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         let symbol = self.get_symbol(instrument, step.position)?;
         charge_reductions(2);
+        if self.has_format_3_rules
+            && matches!(
+                control,
+                BookControl::SetReferencePrice(_) | BookControl::RemoveReferencePrice
+            )
+        {
+            self.breaks.price_change_count += 1;
+        }
         self.send_command(instrument, BookCommand::Control(&control), step)?;
         step.sink.handle_control(step.timestamp, symbol, control);
         self.publish_events(symbol, RequestId(0), step);

@@ -3,7 +3,8 @@
 use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim, RequestCommand};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, Instrument, LabeledReport,
-    NodeId, ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp, TradingPhase,
+    NodeId, OrderChange, ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp,
+    TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -16,6 +17,8 @@ pub trait OutputSink {
     }
     /// Every stream continues at `generation + 1`.
     fn handle_generation(&mut self, _generation: u64) {}
+    /// Later commands follow the rules of format 3.
+    fn handle_format_3_start(&mut self) {}
     /// An instrument was listed or changed.
     fn handle_listing(&mut self, _instrument: Instrument) {}
     /// A member request was applied or rejected.
@@ -83,6 +86,12 @@ impl RoutedReport {
     pub fn to_drop_copy(&self, number: u64) -> DropCopy {
         let names = self.labels.as_ref().and_then(|labels| labels.get_names().into_boxed());
         DropCopy { number, session: self.session, report: self.report, names }
+    }
+
+    /// Returns the state of the order that the report replaces, trades or cancels.
+    pub fn to_order_change(&self) -> Option<OrderChange> {
+        let label = self.labels.as_ref().and_then(|labels| labels.order);
+        OrderChange::from_report(self.session, self.report.kind, label)
     }
 
     /// Returns the report and its labels, without the routing.

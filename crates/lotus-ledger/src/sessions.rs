@@ -1,6 +1,6 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
-use super::attach::{IdleSession, InitialPosition};
+use super::attach::{FIRST_EXHAUSTED_REQUEST_ID, IdleSession, InitialPosition};
 use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
@@ -36,7 +36,7 @@ pub struct SessionRecord {
     pub(crate) failover_timeout_seconds: u16,
     /// Whether `login` is auxiliary. The two fields above are then an earlier login's.
     pub(crate) is_auxiliary: bool,
-    /// Whether an order was accepted since the last cancel on disconnect.
+    /// Whether an order was accepted, or taken over by a login, since the last cancel on disconnect.
     pub(crate) has_new_orders: bool,
     /// Whether requests with the token of `login` take effect, which a revocation ends.
     pub(crate) accepts_token: bool,
@@ -261,6 +261,8 @@ impl SessionTable {
         record.set_policy(policy);
         if !record.is_auxiliary {
             self.exempt_orders.remove_session(session);
+            // The last cancel on disconnect may have left day orders that were exempt.
+            record.has_new_orders |= self.labels.has_format_3_rules && record.open_order_count > 0;
         }
         *record =
             SessionRecord { firm, gateway, login, epoch: record.epoch.wrapping_add(1), ..*record };
@@ -302,7 +304,9 @@ impl SessionTable {
             return None;
         }
         if command.request_id > record.highest_request_id {
-            record.highest_request_id = command.request_id;
+            if command.request_id < FIRST_EXHAUSTED_REQUEST_ID || !self.labels.has_format_3_rules {
+                record.highest_request_id = command.request_id;
+            }
         } else if (self.initial_positions.get(command.session))
             .is_some_and(|position| command.request_id <= position.request_id)
         {

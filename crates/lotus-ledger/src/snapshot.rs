@@ -71,6 +71,7 @@ impl Replay {
         let (version, mut ledger, mut remaining) = Self::split_snapshot(bytes)?;
         ledger.rebuild_indexes();
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
+        books.pool.has_format_3_rules = ledger.has_format_3_rules;
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) =

@@ -2,6 +2,7 @@
 
 mod bounded_work;
 mod event_allowance;
+mod format_3;
 mod look_ahead;
 mod sweep_positions;
 mod venue;

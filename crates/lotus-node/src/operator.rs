@@ -6,7 +6,7 @@ use crate::node::Node;
 use lotus_ledger::{Command, FirmRisk, ProtectionCommand};
 use lotus_partition::History;
 use lotus_runtime::{JobQueue, Waker};
-use lotus_types::{BreakCommand, FirmId, OperatorAction, PartitionId};
+use lotus_types::{BreakAttempt, FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -39,8 +39,8 @@ impl Node {
     }
 
     /// Proposes `command`. Returns false unless this node leads partition `id`.
-    pub fn propose_trade_break(&self, id: PartitionId, command: Box<BreakCommand>) -> bool {
-        let mut command = Some(Command::Protection(ProtectionCommand::BreakTrade(command)));
+    pub fn propose_trade_break(&self, id: PartitionId, command: Box<BreakAttempt>) -> bool {
+        let mut command = Some(Command::Protection(ProtectionCommand::AttemptBreak(command)));
         if let Some(partition) = self.find_partition(id) {
             partition.propose_commands(|_, _| command.take());
         }

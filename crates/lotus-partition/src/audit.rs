@@ -317,6 +317,10 @@ fn replay_replica(
 struct RecordSink<F>(F);
 
 impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
+    fn handle_format_3_start(&mut self) {
+        self.0(JournalRecord::Format3Started);
+    }
+
     fn handle_listing(&mut self, instrument: Instrument) {
         self.0(JournalRecord::Listed(instrument));
     }

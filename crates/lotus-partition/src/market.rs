@@ -14,7 +14,6 @@ use lotus_ledger::{
 };
 use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
-use lotus_transport::GroupId;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition, charge_reductions};
 use std::rc::Rc;
 use std::time::Duration;
@@ -67,7 +66,7 @@ fn get_log_time(ledger: &Ledger, partition: &Partition) -> Timestamp {
 impl Partition {
     /// Returns the time that stamps entries and drives the schedule. Neither can be taken back.
     pub(super) fn get_wall_time(&self) -> Timestamp {
-        Timestamp(self.peers.get_bounded_wall_time(GroupId(self.id.0)))
+        Timestamp(self.peers.get_bounded_wall_time())
     }
 
     /// Returns `None` unless this replica serves.

@@ -22,18 +22,33 @@ pub(crate) struct TestLog {
 
 impl TestLog {
     pub fn new() -> Self {
+        Self::with_rules([Command::StartFormat2, Command::StartFormat3])
+    }
+
+    fn create_empty() -> Self {
         let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
         let (disk, options) = (Arc::new(MemoryFileSystem::new()), StoreOptions::for_simulation());
         let store = open_store(disk, "/data".as_ref(), identity, options).unwrap();
-        let mut log = Self { archive: store.get_archive(GroupId(0)), request_count: 0 };
+        Self { archive: store.get_archive(GroupId(0)), request_count: 0 }
+    }
+
+    /// Returns the log of a replica that has only installed the snapshot at `index`.
+    pub fn copy_from_snapshot(&self, index: u64) -> Self {
+        let log = Self::create_empty();
+        log.archive.write_snapshot(index, &self.archive.read_snapshot(index).unwrap()).unwrap();
+        log.archive.append(&self.archive.read(index, 1).unwrap()).unwrap();
+        log
+    }
+
+    /// Starts with `format_commands`.
+    pub fn with_rules(format_commands: impl IntoIterator<Item = Command>) -> Self {
+        let mut log = Self::create_empty();
         let (symbol, gateway) = ("A".parse().unwrap(), NodeId(0));
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
-        log.append_commands([
-            Command::StartFormat2,
-            Command::StartFormat3,
+        log.append_commands(format_commands.into_iter().chain([
             Command::List(Listing { instrument, partition_count: 1 }),
             Command::Fence { gateway, nonce: 1 },
-        ]);
+        ]));
         log.append_commands((1..=4).map(|id| {
             let (session, login) = (SessionId(id), Login { epoch: 1, token: 1 });
             Command::Attach(

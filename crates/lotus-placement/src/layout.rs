@@ -76,12 +76,15 @@ impl Layout {
 
     /// Returns the newest layout that any of `stores` has saved, if it ever changed. Blocks.
     pub fn read_newest<'a>(stores: impl IntoIterator<Item = &'a StoreContents>) -> Option<Self> {
-        let read_layout = |store: &StoreContents| {
-            let (_, records) = Storage::load(store.get_state_file());
-            let (_, record) = records.into_iter().find(|(key, _)| key == LAYOUT_KEY)?;
-            decode_value::<Self>(&record.value)
-        };
+        let read_layout = |store: &StoreContents| Self::read_saved(store.get_state_file());
         stores.into_iter().filter_map(read_layout).max_by_key(|layout| layout.version)
+    }
+
+    /// Returns the layout that `file` has saved, if it ever changed. Blocks.
+    pub fn read_saved(file: lotus_journal::StateFile) -> Option<Self> {
+        let (_, records) = Storage::load(file);
+        let (_, record) = records.into_iter().find(|(key, _)| key == LAYOUT_KEY)?;
+        decode_value(&record.value)
     }
 
     /// Iterates over the nodes with a retiring replica of `group`.

@@ -177,6 +177,10 @@ pub struct ReportLabels {
     pub target: TargetState,
     /// Whether a command of format 1 caused the report, which then keeps its id of that release.
     pub is_format_1: bool,
+    /// Only for a break: whether the report of the trade had `is_format_1`.
+    pub is_format_1_trade: bool,
+    /// Only for a replace without a label: the order's previous name.
+    pub replaced_name: Option<ClientOrderId>,
 }
 
 /// The member's names in a FIX report. Each is empty if the report has none.

@@ -131,7 +131,12 @@ pub enum BookControl {
     /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.
     CancelOffer(SessionId, OrderId),
     /// Announces that a trade is broken, and restores the prices.
-    BreakTrade(TradeBreak),
+    BreakTrade {
+        /// The trade, and the prices without it.
+        change: TradeBreak,
+        /// Whether the volatility band keeps its center.
+        keeps_anchor: bool,
+    },
 }
 
 /// What breaking a trade does to its book. It is part of the journal format.

@@ -1,7 +1,11 @@
-//! The command that breaks a trade. It is part of the journal format.
+//! The commands that break a trade. They are part of the journal format.
 
-use crate::{BrokenExecution, OrderLabel, Sequence, SessionId, Symbol, TradeBreak};
+use crate::{
+    AveragePrice, BrokenExecution, OrderId, OrderLabel, Quantity, ReportKind, Sequence, SessionId,
+    Symbol, Timestamp, TradeBreak,
+};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 
 /// Breaks one trade, if its instrument has had no event since the replay. The break is such an
 /// event, so a repetition has no effect.
@@ -17,6 +21,19 @@ pub struct BreakCommand {
     pub sides: Vec<BrokenSide>,
 }
 
+/// A [`BreakCommand`] that the ledger can bring up to date with the events after the replay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BreakAttempt {
+    /// The break as of the end of the replay.
+    pub command: BreakCommand,
+    /// The partition's changes of reference prices in the replay. Another one voids the attempt.
+    pub price_change_count: u64,
+    /// A volatility anchor that starts at one of these times at the trade's price came from the trade.
+    pub anchor_times: Option<RangeInclusive<Timestamp>>,
+    /// Whether a command of format 1 made the trade.
+    pub is_format_1_trade: bool,
+}
+
 /// What one party to a broken trade is told.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BrokenSide {
@@ -26,4 +43,99 @@ pub struct BrokenSide {
     pub execution: BrokenExecution,
     /// The last label of its order.
     pub label: Option<OrderLabel>,
+}
+
+impl BrokenSide {
+    /// Returns whether its order is still in the book.
+    pub fn is_open(&self) -> bool {
+        self.execution.remaining_quantity.0 > 0 && !self.execution.is_canceled
+    }
+
+    /// Applies `change`, if it concerns this side's order.
+    pub fn apply_change(&mut self, change: &OrderChange) {
+        let OrderChange {
+            session,
+            previous_order_id,
+            order_id,
+            remaining_quantity,
+            is_canceled,
+            executed_quantity,
+            average_price,
+            label,
+        } = *change;
+        if self.is_open() && (self.session, self.execution.order_id) == (session, previous_order_id)
+        {
+            self.execution = BrokenExecution {
+                order_id,
+                remaining_quantity,
+                is_canceled,
+                executed_quantity,
+                average_price,
+                ..self.execution
+            };
+            self.label = label;
+        }
+    }
+}
+
+/// The state of an order after a replace, a trade or a cancel.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OrderChange {
+    session: SessionId,
+    previous_order_id: OrderId,
+    order_id: OrderId,
+    remaining_quantity: Quantity,
+    is_canceled: bool,
+    executed_quantity: Quantity,
+    average_price: AveragePrice,
+    label: Option<OrderLabel>,
+}
+
+impl OrderChange {
+    /// Returns the change that a report of `session` states, if any.
+    pub fn from_report(
+        session: SessionId,
+        kind: ReportKind,
+        label: Option<OrderLabel>,
+    ) -> Option<Self> {
+        use ReportKind::{Canceled, Executed, Replaced};
+        let (Replaced {
+            order_id,
+            open_quantity: remaining_quantity,
+            executed_quantity,
+            average_price,
+            ..
+        }
+        | Executed {
+            order_id,
+            open_quantity: remaining_quantity,
+            executed_quantity,
+            average_price,
+            ..
+        }
+        | Canceled {
+            order_id,
+            canceled_quantity: remaining_quantity,
+            executed_quantity,
+            average_price,
+            ..
+        }) = kind
+        else {
+            return None;
+        };
+        Some(Self {
+            session,
+            previous_order_id: order_id,
+            order_id: if let Replaced { new_order_id, .. } = kind {
+                new_order_id
+            } else {
+                order_id
+            },
+            remaining_quantity,
+            is_canceled: matches!(kind, Canceled { .. }),
+            executed_quantity,
+            average_price,
+            label,
+        })
+    }
 }

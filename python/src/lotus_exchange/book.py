@@ -43,6 +43,10 @@ def _get_level_key(order: RestingOrder) -> int:
     return -order.price if order.side is Side.BUY else order.price
 
 
+# An instrument that is listed in a generation starts after its number, which is above this one.
+_MIN_GENERATION = 1 << 50
+
+
 class OrderBook:
     """The book after the event `last_sequence`. It can be crossed unless `phase` is continuous."""
 
@@ -81,7 +85,9 @@ class OrderBook:
 
     def apply_message(self, message: FeedMessage) -> None:
         """Applies the instrument's next message. A `ProtocolError` leaves the book unchanged."""
-        if (message.symbol, message.sequence) != (self.symbol, self.last_sequence + 1):
+        is_first = self.last_sequence == 0 and message.sequence > _MIN_GENERATION
+        is_next = is_first or message.sequence == self.last_sequence + 1
+        if message.symbol != self.symbol or not is_next:
             raise ProtocolError(f"{message} does not follow {self.symbol} {self.last_sequence}")
         match message:
             case FeedAdded(sequence=sequence, side=side, price=price, quantity=quantity):

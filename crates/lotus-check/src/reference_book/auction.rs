@@ -45,9 +45,12 @@ impl ReferenceBook {
             BookControl::SetReferencePrice(price) => {
                 (self.operator_price, self.anchor) = (Some(price), None);
             }
-            BookControl::BreakTrade(change) => {
-                (self.last_price, self.operator_price, self.anchor) =
-                    (change.last_price, change.reference_price, None);
+            BookControl::BreakTrade { change, keeps_anchor } => {
+                (self.last_price, self.operator_price, self.anchor) = (
+                    change.last_price,
+                    change.reference_price,
+                    self.anchor.filter(|_| keeps_anchor),
+                );
                 self.emit_event(
                     FeedEvent::TradeBroken { trade_sequence: change.trade_sequence },
                     [None, None],
@@ -166,7 +169,12 @@ impl ReferenceBook {
         } else if candidates.iter().all(|candidate| candidate.get_buy_surplus() < 0) {
             low
         } else {
-            self.get_reference_price().unwrap_or(midpoint).clamp(low, high)
+            let round_price = |price: Price| match price.0 % tick_size {
+                _ if !self.has_format_3_rules => price,
+                excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
+                excess => Price(price.0 - excess),
+            };
+            self.get_reference_price().map_or(midpoint, round_price).clamp(low, high)
         };
         Some(self.evaluate_price(price))
     }

@@ -33,10 +33,18 @@ impl ReferenceBook {
     }
 
     /// Returns the price of the last offer that a market purchase of `quantity` reaches.
-    pub(crate) fn find_highest_purchase_price(&self, quantity: Quantity) -> Option<Price> {
+    pub(crate) fn find_highest_purchase_price(
+        &self,
+        firm: lotus_types::FirmId,
+        quantity: Quantity,
+        options: lotus_types::OrderOptions,
+    ) -> Option<Price> {
+        let prevention = options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention);
+        let skips_own_offers =
+            self.has_format_3_rules && prevention == SelfTradePrevention::CancelResting;
         let limit = self.iterate_market_limits(Side::Buy).min().unwrap_or(Price::MAX);
         let (mut remaining_quantity, mut price) = (quantity.0, None);
-        for offer in self.offers.values() {
+        for offer in self.offers.values().filter(|offer| !skips_own_offers || offer.firm != firm) {
             if remaining_quantity == 0 || offer.price > limit {
                 break;
             }

@@ -79,3 +79,13 @@ fn rejects_a_message_that_does_not_follow_and_stays_unchanged() {
         assert_eq!(book, expected);
     }
 }
+
+#[test]
+fn starts_an_instrument_that_is_listed_in_a_generation() {
+    let (mut book, generation) = (OrderBook::new(get_symbol(0)), 1_800_000_000_000_000);
+
+    let actual = [2, generation + 1, generation + 3]
+        .map(|sequence| book.apply(&create_message(sequence, FeedEvent::Unchanged)).is_ok());
+
+    assert_eq!(actual, [false, true, false]);
+}

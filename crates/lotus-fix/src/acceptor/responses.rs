@@ -88,6 +88,7 @@ impl Response<'_> {
             ReportKind::Replaced { sequence, order_id, .. } => {
                 let name =
                     self.labels.request.as_ref().map(|label| &label.original_client_order_id);
+                let name = name.or(self.labels.replaced_name.as_ref());
                 put_name(writer, tag::ORIG_CL_ORD_ID, name.map(|name| name.as_str()), order_id);
                 ("5", Some(sequence))
             }
@@ -114,7 +115,11 @@ impl Response<'_> {
             ReportKind::TradeBroken(execution) => {
                 if let ResponseId::Report(id, session) = self.id {
                     let id = ReportId { number: execution.execution_number, ..id };
-                    writer.put_value(tag::EXEC_REF_ID, ResponseId::Report(id, session));
+                    let execution_id = match self.labels.is_format_1_trade {
+                        true => ResponseId::Format1Report(id),
+                        false => ResponseId::Report(id, session),
+                    };
+                    writer.put_value(tag::EXEC_REF_ID, execution_id);
                 }
                 writer
                     .put_value(tag::LAST_PX, execution.price)

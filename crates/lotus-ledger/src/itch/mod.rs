@@ -59,7 +59,7 @@ impl ItchState {
         books
             .iterate_books()
             .enumerate()
-            .for_each(|(index, book)| self.emit_listing(index, book, timestamp));
+            .for_each(|(index, book)| self.emit_listing(index, book, book.get_phase(), timestamp));
         for (index, book) in books.iterate_books().enumerate() {
             self.emit_orders(index, book.get_instrument().symbol, book.iterate_orders(), timestamp);
         }
@@ -118,12 +118,24 @@ impl ItchState {
     }
 
     /// Starts the day of the instrument with the next `index`.
-    fn add_instrument(&mut self, index: usize, book: BookRef, timestamp: Timestamp) {
+    fn add_instrument(
+        &mut self,
+        index: usize,
+        book: BookRef,
+        phase: TradingPhase,
+        timestamp: Timestamp,
+    ) {
         self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
-        self.emit_listing(index, book, timestamp);
+        self.emit_listing(index, book, phase, timestamp);
     }
 
-    fn emit_listing(&mut self, index: usize, book: BookRef, timestamp: Timestamp) {
+    fn emit_listing(
+        &mut self,
+        index: usize,
+        book: BookRef,
+        phase: TradingPhase,
+        timestamp: Timestamp,
+    ) {
         let instrument @ Instrument { symbol, .. } = book.get_instrument();
         if symbol.is_reserved() {
             return;
@@ -131,7 +143,7 @@ impl ItchState {
         self.emit_translation(index, timestamp, |translator| {
             translator.translate_listing(instrument)
         });
-        let event = FeedEvent::PhaseChanged { phase: book.get_phase() };
+        let event = FeedEvent::PhaseChanged { phase };
         self.emit_translation(index, timestamp, |translator| {
             translator.translate_event(symbol, Sequence(0), event)
         });
@@ -179,18 +191,18 @@ impl ItchState {
 }
 
 impl Ledger {
-    /// Announces a new instrument, or the changed reference data of a listed one.
+    /// Announces a new instrument in `initial_phase`, or else the changed reference data of a listed one.
     pub(super) fn announce_listing(
         &mut self,
         index: InstrumentIndex,
-        is_new: bool,
+        initial_phase: Option<TradingPhase>,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let timestamp = step.timestamp;
         self.itch.handle_market_phase(timestamp, self.trading_day.get_market_phase());
-        step.read_book(index, |book| match is_new {
-            true => self.itch.add_instrument(index as usize, book, timestamp),
-            false => self.itch.emit_listing(index as usize, book, timestamp),
+        step.read_book(index, |book| match initial_phase {
+            Some(phase) => self.itch.add_instrument(index as usize, book, phase, timestamp),
+            None => self.itch.emit_listing(index as usize, book, book.get_phase(), timestamp),
         })
     }
 }

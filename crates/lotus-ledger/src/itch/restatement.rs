@@ -72,7 +72,7 @@ impl Restatement {
         let (index, references) = (self.instrument_index, &mut self.references);
         self.stage = match self.stage {
             Stage::List => {
-                itch.add_instrument(index, book, timestamp);
+                itch.add_instrument(index, book, book.get_phase(), timestamp);
                 references.reserve(book.get_order_count());
                 self.instrument_index += 1;
                 Stage::List

@@ -28,6 +28,9 @@ pub(crate) struct LabelTable {
     /// Has each session that has sent a label in format 2.
     pub(crate) recent_orders: RecentOrderTable,
     pub(crate) has_format_2_rules: bool,
+    /// A copy of the ledger's field.
+    #[serde(skip)]
+    pub(crate) has_format_3_rules: bool,
 }
 
 pub(crate) struct PendingRequest {
@@ -88,10 +91,18 @@ impl LabelTable {
             .as_ref()
             .or(self.request.as_ref().filter(|request| is_status && request.key.0 == session));
         let request = request.map(|request| request.label);
+        let replaced_name = match (report.kind, request) {
+            (ReportKind::Replaced { order_id, .. }, None) if self.has_format_3_rules => self
+                .orders
+                .get(&(session, order_id, report.symbol))
+                .map(|order| order.client_order_id),
+            _ => None,
+        };
         let order = self.update_order(session, report, request.as_ref());
         let mut labels = ReportLabels {
             request,
             order,
+            replaced_name,
             is_format_1: !self.has_format_2_rules,
             ..Default::default()
         };
@@ -110,10 +121,34 @@ impl LabelTable {
                 let order_ids = std::iter::once(order_id).chain(request.previous_order_ids);
                 (labels.order, labels.target) = self.find_target(session, report.symbol, order_ids);
             }
-            _ => self.recent_orders.handle_report(session, report, order.as_ref()),
+            _ => {
+                let alias = request.and_then(|request| self.find_alias(session, report, &request));
+                let capacity = recent_orders::get_capacity(self.has_format_3_rules);
+                self.recent_orders.handle_report(
+                    session,
+                    report,
+                    (order.as_ref(), alias),
+                    capacity,
+                );
+            }
         }
         routed.labels =
             (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels));
+    }
+
+    /// Returns the id of a cancel or replace that ends its order. That is the order's last name,
+    /// unless a live order has it.
+    fn find_alias(
+        &self,
+        session: SessionId,
+        report: &Report,
+        request: &RequestLabel,
+    ) -> Option<OrderId> {
+        let ends_order = self.has_format_3_rules
+            && matches!(report.kind, ReportKind::Canceled { .. })
+            && matches!(request.kind, RequestKind::Cancel | RequestKind::Replace(_));
+        let alias = ends_order.then(|| OrderId::from_client_order_id(&request.client_order_id));
+        alias.filter(|&alias| !self.orders.contains_key(&(session, alias, report.symbol)))
     }
 
     /// Returns the live label or else the state of the first of `order_ids` that has named an order.
@@ -146,6 +181,7 @@ impl LabelTable {
     ) -> Option<OrderLabel> {
         let get_key = |order_id| (session, order_id, report.symbol);
         let (mut terms, mut account) = (None, Account::new());
+        let mut name = request.map(|request| request.client_order_id);
         let (order_id, entry_sequence, price, has_executed) = match report.kind {
             ReportKind::Accepted { order_id, sequence, price, time_in_force, options, .. } => {
                 terms = Some((time_in_force, options));
@@ -162,6 +198,9 @@ impl LabelTable {
                 let previous = self.orders.remove(&get_key(order_id));
                 if let Some(previous) = previous {
                     (terms, account) = (previous.terms, previous.account);
+                    if self.has_format_3_rules && name.is_none() {
+                        name = new_order_id.0.to_string().parse().ok();
+                    }
                 }
                 let entry_sequence = previous.map_or(sequence, |order| order.entry_sequence);
                 (new_order_id, entry_sequence, Some(price), executed_quantity.0 > 0)
@@ -175,12 +214,23 @@ impl LabelTable {
                 return self.orders.remove(&get_key(order_id));
             }
             ReportKind::MassCanceled { .. } | ReportKind::TradeBroken(_) => return None,
+            // The live order with the id of a rejected new order is another one.
+            ReportKind::Rejected { .. }
+                if self.has_format_3_rules
+                    && request
+                        .is_some_and(|request| matches!(request.kind, RequestKind::New(_))) =>
+            {
+                return None;
+            }
             ReportKind::Rejected { order_id, .. } | ReportKind::OrderStatus { order_id, .. } => {
                 return self.orders.get(&get_key(order_id)).copied();
             }
         };
-        let client_order_id = request?.client_order_id;
-        let account = Some(request?.account).filter(|named| !named.is_empty()).unwrap_or(account);
+        let client_order_id = name?;
+        let account = request
+            .map(|request| request.account)
+            .filter(|named| !named.is_empty())
+            .unwrap_or(account);
         let order =
             OrderLabel { client_order_id, entry_sequence, price, has_executed, account, terms };
         self.orders.insert(get_key(order_id), order);

@@ -12,6 +12,11 @@ const CAPACITY: usize = 128;
 /// The entries of all of a partition's sessions. It is part of the log's rules too.
 const PARTITION_CAPACITY: usize = 1 << 18;
 
+/// Returns the entries that a session may have. In format 3 a canceled order takes two.
+pub(super) fn get_capacity(has_format_3_rules: bool) -> usize {
+    if has_format_3_rules { 2 * CAPACITY } else { CAPACITY }
+}
+
 /// What became of an order id.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Resolution {
@@ -20,7 +25,7 @@ pub(super) enum Resolution {
     Final(TargetState),
 }
 
-const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "7 KiB per session");
+const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "14 KiB per session");
 
 /// Overflow drops the oldest entry of each session in turn, so idle sessions make room for busy
 /// ones, and a busy one cannot displace more than its share.
@@ -45,15 +50,22 @@ impl RecentOrderTable {
         self.sessions.get(&session)
     }
 
+    /// `alias` is another id of the order, if `report` ends it.
     pub(super) fn handle_report(
         &mut self,
         session: SessionId,
         report: &Report,
-        label: Option<&OrderLabel>,
+        (label, alias): (Option<&OrderLabel>, Option<OrderId>),
+        capacity: usize,
     ) {
         let Some(orders) = self.sessions.get_mut(&session) else { return };
         let old_count = orders.entries.len();
-        orders.handle_report(report, label);
+        orders.handle_report(report, label, alias);
+        if let Some(excess_count @ 1..) = orders.entries.len().checked_sub(capacity) {
+            orders.entries.drain(..excess_count);
+            orders.entries.shrink_to(capacity + 2);
+            orders.is_complete = false;
+        }
         self.entry_count += orders.entries.len() - old_count;
         if old_count == 0 && !orders.entries.is_empty() {
             self.eviction_queue.push_back(session);
@@ -83,18 +95,15 @@ pub(super) struct RecentOrders {
 }
 
 impl RecentOrders {
-    fn add_entry(&mut self, key: (OrderId, Symbol), resolution: Resolution) {
-        if self.entries.len() >= CAPACITY {
-            self.entries.pop_front();
-            self.is_complete = false;
-        }
-        self.entries.push_back((key, resolution));
-    }
-
     /// Records the id, if any, that `report` ends or creates without a `label`.
-    fn handle_report(&mut self, report: &Report, label: Option<&OrderLabel>) {
+    fn handle_report(
+        &mut self,
+        report: &Report,
+        label: Option<&OrderLabel>,
+        alias: Option<OrderId>,
+    ) {
         if let ReportKind::Replaced { order_id, new_order_id, .. } = report.kind {
-            self.add_entry((order_id, report.symbol), Resolution::Renamed(new_order_id));
+            self.entries.push_back(((order_id, report.symbol), Resolution::Renamed(new_order_id)));
         }
         let entry = match (report.kind, label) {
             (
@@ -105,7 +114,19 @@ impl RecentOrders {
             (kind, label) => label.and_then(|label| find_final_state(kind, label)),
         };
         if let Some((order_id, state)) = entry {
-            self.add_entry((order_id, report.symbol), Resolution::Final(state));
+            self.entries.push_back(((order_id, report.symbol), Resolution::Final(state)));
+        }
+        // Only a decimal name can also be the id of an order without a label, which may be live.
+        let is_unlabeled_order = |alias: OrderId| {
+            i64::try_from(alias.0).is_ok()
+                && matches!(
+                    self.resolve_id(alias, report.symbol),
+                    Some(Resolution::Final(TargetState::Unknown))
+                )
+        };
+        if let Some(alias) = alias.filter(|&alias| !is_unlabeled_order(alias)) {
+            let state = entry.map_or(TargetState::Unknown, |(_, state)| state);
+            self.entries.push_back(((alias, report.symbol), Resolution::Final(state)));
         }
     }
 
@@ -181,7 +202,7 @@ mod tests {
                 };
                 let report = Report { number, timestamp: Timestamp(0), symbol, kind };
                 table.insert_session(session, &report);
-                table.handle_report(session, &report, None);
+                table.handle_report(session, &report, (None, None), CAPACITY);
             }
         }
 

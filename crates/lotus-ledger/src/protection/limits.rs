@@ -1,6 +1,6 @@
 //! Kill switches and risk limits: what decides whether a firm's order reaches the book.
 
-use lotus_book::{BookRef, RestingOrder};
+use lotus_book::{BookRef, MarketPurchase, RestingOrder};
 use lotus_types::{
     Action, FirmId, Origin, Price, Quantity, RejectReason, RiskLimits, Side, TradingPhase,
 };
@@ -95,14 +95,11 @@ impl RiskTable {
         if limits.max_order_quantity != 0 && quantity.0 > limits.max_order_quantity {
             return Err(RejectReason::QuantityLimit);
         }
-        if limits.max_order_notional != 0
-            && exceeds_notional(
-                book,
-                side,
-                price,
-                quantity,
-                scale_notional(limits.max_order_notional),
-            )
+        let max_notional = scale_notional(limits.max_order_notional);
+        if max_notional != 0 && exceeds_notional(book, side, price, quantity, max_notional)
+            || (self.find_market_purchase(firm, action)).is_some_and(|purchase| {
+                !book.get_rules().is_format_1 && book.can_buy_above(purchase)
+            })
         {
             return Err(RejectReason::NotionalLimit);
         }
@@ -116,10 +113,44 @@ impl RiskTable {
         self.firms.get(&firm).and_then(|risk| risk.limits).unwrap_or(self.default_limits)
     }
 
-    /// Returns whether selling the rest of `offer` at `price` exceeds `max_order_notional`.
-    pub(crate) fn exceeds_notional_at(&self, offer: &RestingOrder, price: Price) -> bool {
-        let limit = scale_notional(self.get_limits(offer.firm).max_order_notional);
-        limit != 0 && offer.traded_value + compute_notional(price, offer.open_quantity) > limit
+    /// Returns the highest price of `quantity` that keeps an order of `firm` that has traded
+    /// `traded_value` within `max_order_notional`, if that is limited.
+    fn find_max_price(
+        &self,
+        firm: FirmId,
+        quantity: Quantity,
+        traded_value: u128,
+    ) -> Option<Price> {
+        let limit = Some(self.get_limits(firm).max_order_notional).filter(|&limit| limit != 0)?;
+        let price =
+            scale_notional(limit).saturating_sub(traded_value).checked_div(quantity.0.into())?;
+        Some(Price(price.try_into().ok()?))
+    }
+
+    /// Returns the highest auction price that does not cancel `offer`, if there is one.
+    pub(crate) fn find_max_auction_price(&self, offer: &RestingOrder) -> Option<Price> {
+        Some(
+            self.find_max_price(offer.firm, offer.open_quantity, offer.traded_value)?
+                .max(offer.price),
+        )
+    }
+
+    /// Returns `action` if it is a market purchase that `max_order_notional` limits.
+    #[inline]
+    pub(crate) fn find_market_purchase(
+        &self,
+        firm: FirmId,
+        action: &Action,
+    ) -> Option<MarketPurchase> {
+        let Action::New { side: Side::Buy, price: None, quantity, options, .. } = *action else {
+            return None;
+        };
+        Some(MarketPurchase {
+            firm,
+            quantity,
+            options,
+            max_price: self.find_max_price(firm, quantity, 0)?,
+        })
     }
 
     pub(crate) fn record_trade(&mut self, firm: FirmId, price: Price, quantity: Quantity) {
@@ -173,11 +204,5 @@ fn exceeds_notional(
         }
         Side::Sell => limit.max(book.get_reference_price().or(book.get_best_price(Side::Buy))),
     };
-    if compute_notional(price.unwrap_or_default(), quantity) > max_notional {
-        return true;
-    }
-    limit.is_none() && side == Side::Buy && !is_format_1 && {
-        let max_price = max_notional.checked_div(quantity.0.into()).unwrap_or(u128::MAX);
-        book.can_buy_above(Price(max_price.try_into().unwrap_or(u64::MAX)), quantity)
-    }
+    compute_notional(price.unwrap_or_default(), quantity) > max_notional
 }

@@ -9,15 +9,16 @@ mod trade_break;
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;
 pub(super) use sweep::Sweep;
+pub(super) use trade_break::BreakState;
 
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, RequestCommand, Step,
 };
 use limits::RiskTable;
 use lotus_types::{
-    AppliedRequest, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction, PartitionId,
-    Price, ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits, Sequence, SessionId,
-    Symbol, charge_reductions,
+    AppliedRequest, BreakAttempt, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction,
+    PartitionId, Price, ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits,
+    Sequence, SessionId, Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -74,12 +75,14 @@ pub enum ProtectionCommand {
     SetSettings(Box<str>),
     /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
     SetInitialPrice(Symbol, Price),
-    /// Breaks a trade of the current day.
+    /// Breaks a trade of the current day. Only format 2 logs it.
     BreakTrade(Box<BreakCommand>),
     /// Reverses `SetInitialPrice`, unless a trade or an operator has set another price.
     RemoveInitialPrice(Symbol),
     /// Voids the later requests of the sessions' connections, and keeps their orders.
     FenceSessions(Box<[SessionId]>),
+    /// Breaks a trade of the current day, or else lets a later attempt do so.
+    AttemptBreak(Box<BreakAttempt>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -165,6 +168,7 @@ impl Ledger {
             ProtectionCommand::List(listing) => self.apply_listing(listing, step)?,
             ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
             ProtectionCommand::BreakTrade(command) => self.break_trade(*command, step)?,
+            ProtectionCommand::AttemptBreak(attempt) => self.attempt_break(*attempt, step)?,
             ProtectionCommand::Delist(symbol) => self.delist_instrument(symbol, step)?,
             ProtectionCommand::RevokeFirm(firm, indexes) => {
                 if indexes.start == 0 {

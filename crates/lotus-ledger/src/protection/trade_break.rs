@@ -1,46 +1,228 @@
 //! Breaks a trade. The ledger keeps no trades, so the command carries what a replay has found.
+//!
+//! If the instrument has had events since that replay, the ledger starts to record what a break
+//! depends on. The next attempt's replay ends within that recording, which completes it.
 
-use crate::{ApplyError, Books, Ledger, OutputSink, RoutedReport, Step};
+use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
-    BookControl, BreakCommand, BrokenSide, OrderLabel, ProtectionEvent, ReportKind, ReportLabels,
+    BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, ProtectionEvent,
+    ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, Timestamp,
 };
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
-/// Gives a report the label of an order that may have left the ledger.
+// These limits decide outcomes, so they are part of the journal format.
+const MAX_RECORDING_COUNT: usize = 4;
+const MAX_CHANGE_COUNT: usize = 1024;
+const RECORDING_DURATION_MS: u32 = 10_000;
+
+/// Bounded state for the breaks that are in progress.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct BreakState {
+    /// Counts the changes of reference prices, which have no events.
+    pub price_change_count: u64,
+    /// Oldest first.
+    pub recordings: Vec<Recording>,
+}
+
+/// The effects of one instrument's events after `start_sequence` on the break of one trade.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recording {
+    symbol: Symbol,
+    trade_sequence: Sequence,
+    start_sequence: Sequence,
+    end_time: Timestamp,
+    last_trade_sequence: Sequence,
+    /// The parties whose orders were open.
+    sessions: Vec<SessionId>,
+    /// Of all orders of `sessions`, because a replace may have renamed one before the start.
+    changes: VecDeque<(Sequence, OrderChange)>,
+}
+
+impl Recording {
+    fn add_report(&mut self, routed: &RoutedReport) {
+        let (ReportKind::Replaced { sequence, .. }
+        | ReportKind::Executed { sequence, .. }
+        | ReportKind::Canceled { sequence, .. }) = routed.report.kind
+        else {
+            return;
+        };
+        if matches!(routed.report.kind, ReportKind::Executed { .. }) {
+            self.last_trade_sequence = sequence;
+        }
+        if self.sessions.contains(&routed.session) {
+            if self.changes.len() == MAX_CHANGE_COUNT
+                && let Some((oldest_sequence, _)) = self.changes.pop_front()
+            {
+                self.start_sequence = oldest_sequence;
+            }
+            self.changes.extend(routed.to_order_change().map(|change| (sequence, change)));
+        }
+    }
+}
+
+/// Adds the reports of book events to the recordings of their instrument.
+struct RecordingSink<'a, S> {
+    recordings: &'a mut [Recording],
+    sink: &'a mut S,
+}
+
+impl<S: OutputSink> OutputSink for RecordingSink<'_, S> {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        (self.recordings.iter_mut().filter(|recording| recording.symbol == routed.report.symbol))
+            .for_each(|recording| recording.add_report(routed));
+        self.sink.handle_report(routed);
+    }
+
+    fn handle_feed_message(&mut self, message: &lotus_types::FeedMessage) {
+        self.sink.handle_feed_message(message);
+    }
+}
+
+/// Gives a report the labels of an order that may have left the ledger.
 struct LabelingSink<'a, S> {
-    label: Option<OrderLabel>,
+    labels: ReportLabels,
     sink: &'a mut S,
 }
 
 impl<S: OutputSink> OutputSink for LabelingSink<'_, S> {
     fn handle_report(&mut self, routed: &RoutedReport) {
-        let labels =
-            self.label.map(|_| Box::new(ReportLabels { order: self.label, ..Default::default() }));
+        let labels = (self.labels != ReportLabels::default()).then(|| Box::new(self.labels));
         self.sink.handle_report(&RoutedReport { labels, ..*routed });
     }
 }
 
 impl Ledger {
+    /// Publishes `events` while there are recordings.
+    #[cold]
+    pub(crate) fn publish_recorded_events(
+        &mut self,
+        symbol: Symbol,
+        request_id: RequestId,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
+        let mut recordings = std::mem::take(&mut self.breaks.recordings);
+        // Only a later replay knows the prices after another break, or that the day has ended.
+        let voids_replays = self.events.iter().any(|event| {
+            matches!(
+                event.get_feed_event(),
+                FeedEvent::TradeBroken { .. } | FeedEvent::DayEnded { .. }
+            )
+        });
+        recordings.retain(|recording| {
+            timestamp < recording.end_time && !(voids_replays && recording.symbol == symbol)
+        });
+        let mut sink = RecordingSink { recordings: &mut recordings, sink };
+        self.send_events(symbol, request_id, timestamp, &mut sink);
+        self.breaks.recordings = recordings;
+    }
+
+    /// Applies the command of format 2.
     pub(super) fn break_trade(
         &mut self,
-        BreakCommand { symbol, last_sequence, change, sides }: BreakCommand,
+        command: BreakCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let Some(instrument) = self.find_instrument(symbol) else { return Ok(()) };
+        let Some(instrument) = self.find_instrument(command.symbol) else { return Ok(()) };
         if self.skip_if_declared(instrument, step)?
-            || step.read_book(instrument, |book| book.get_last_sequence())? != last_sequence
+            || step.read_book(instrument, |book| book.get_last_sequence())? != command.last_sequence
         {
             return Ok(());
         }
-        self.apply_control(instrument, BookControl::BreakTrade(change), step)?;
+        let control = BookControl::BreakTrade { change: command.change, keeps_anchor: false };
+        self.apply_control(instrument, control, step)?;
+        self.report_break(command, false, step);
+        Ok(())
+    }
+
+    pub(super) fn attempt_break(
+        &mut self,
+        attempt: BreakAttempt,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let BreakAttempt { mut command, price_change_count, anchor_times, is_format_1_trade } =
+            attempt;
+        let Some(instrument) = self.find_instrument(command.symbol) else { return Ok(()) };
+        if self.skip_if_declared(instrument, step)?
+            || price_change_count != self.breaks.price_change_count
+            || !self.update_break(instrument, &mut command, step)?
+        {
+            return Ok(());
+        }
+        let anchor = step.read_book(instrument, |book| book.get_anchor())?;
+        let is_broken_anchor = anchor.zip(anchor_times).is_some_and(|((price, since), times)| {
+            times.contains(&since) && command.sides.iter().all(|side| side.execution.price == price)
+        });
+        let (change, keeps_anchor) = (command.change, !is_broken_anchor);
+        self.apply_control(instrument, BookControl::BreakTrade { change, keeps_anchor }, step)?;
+        self.report_break(command, is_format_1_trade, step);
+        Ok(())
+    }
+
+    /// Returns the count that a [`BreakAttempt`] from this state must carry.
+    pub fn get_price_change_count(&self) -> u64 {
+        self.breaks.price_change_count
+    }
+
+    /// Applies the events after its replay to `command`. If they are not all recorded, it returns
+    /// false and makes sure that the later ones are.
+    fn update_break(
+        &mut self,
+        instrument: InstrumentIndex,
+        BreakCommand { symbol, last_sequence, change, sides }: &mut BreakCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let start_sequence = step.read_book(instrument, |book| book.get_last_sequence())?;
+        if start_sequence == *last_sequence {
+            return Ok(true);
+        }
+        let (recordings, key) = (&mut self.breaks.recordings, (*symbol, change.trade_sequence));
+        let recording = recordings.iter().find(|found| (found.symbol, found.trade_sequence) == key);
+        let Some(recording) = recording else {
+            recordings.drain(..recordings.len().saturating_sub(MAX_RECORDING_COUNT - 1));
+            recordings.push(Recording {
+                symbol: *symbol,
+                trade_sequence: change.trade_sequence,
+                start_sequence,
+                end_time: crate::market::add_milliseconds(step.timestamp, RECORDING_DURATION_MS),
+                last_trade_sequence: Sequence(0),
+                sessions: sides
+                    .iter()
+                    .filter(|side| side.is_open())
+                    .map(|side| side.session)
+                    .collect(),
+                changes: VecDeque::new(),
+            });
+            return Ok(false);
+        };
+        lotus_types::charge_reductions(recording.changes.len() / 8);
+        for (_, order) in recording.changes.iter().filter(|entry| entry.0 > *last_sequence) {
+            sides.iter_mut().for_each(|side| side.apply_change(order));
+        }
+        if recording.last_trade_sequence > *last_sequence {
+            (change.last_price, change.reference_price) = step.read_book(instrument, |book| {
+                (book.get_last_price(), book.get_reference_price())
+            })?;
+        }
+        Ok(recording.start_sequence <= *last_sequence)
+    }
+
+    fn report_break(
+        &mut self,
+        BreakCommand { symbol, sides, .. }: BreakCommand,
+        is_format_1_trade: bool,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
         for BrokenSide { session, execution, label } in sides {
             step.sink.handle_protection(
                 step.timestamp,
                 ProtectionEvent::BrokenSide(symbol, session, execution),
             );
             let kind = ReportKind::TradeBroken(execution);
-            let mut sink = LabelingSink { label, sink: step.sink };
+            let labels = ReportLabels { order: label, is_format_1_trade, ..Default::default() };
+            let mut sink = LabelingSink { labels, sink: step.sink };
             self.sessions.send_report(session, step.timestamp, symbol, kind, &mut sink);
         }
-        Ok(())
     }
 }

@@ -1,49 +1,54 @@
 //! Derives the command that breaks a trade from a replay of its day. It blocks, so it runs in jobs.
 
+mod follower;
+#[cfg(test)]
+mod tests;
+
 use super::order_queries::STEP_LOG_BYTES;
-use super::{History, HistoryError, apply_log_slices};
-use lotus_ledger::{OutputSink, Replay, RoutedReport};
-use lotus_types::{
-    BookControl, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, Price, ReportKind,
-    Sequence, Symbol, Timestamp, TradeBreak,
-};
+use super::{History, HistoryError, LogView, apply_log_slices, load_snapshot};
+use follower::TradeFollower;
+use lotus_journal::Archive;
+use lotus_ledger::{Ledger, Replay};
+use lotus_types::{BreakAttempt, BrokenSide, Sequence, Symbol};
 
 /// The state of a trade at the end of a [`History`].
 pub enum TradeState {
-    /// The retained history of the current day and generation has no such trade.
+    /// The current day and generation have no such trade.
     Missing,
-    /// The command breaks it, unless the instrument has had another event.
-    Standing(Box<BreakCommand>),
+    /// The trade, or the price before it, is in a part of the day that is neither retained nor archived.
+    Expired,
+    /// The command breaks it, or else lets a later attempt do so.
+    Standing(Box<BreakAttempt>),
     /// It has been broken.
     Broken,
 }
+
+type PartReader = Box<dyn FnOnce(u32) -> Vec<Archive> + Send>;
 
 /// Follows one trade, its two orders and the prices of its instrument.
 pub struct BreakSearch {
     replay: Option<Replay>,
     follower: TradeFollower,
-}
-
-struct TradeFollower {
-    symbol: Symbol,
-    trade_sequence: Sequence,
-    sides: Vec<BrokenSide>,
-    is_broken: bool,
-    /// The prices of the trades that stand, and without a sequence those of the operator.
-    prices: Vec<(Option<Sequence>, Price)>,
+    /// Why the replay starts after the day does, if it does.
+    late_start: Option<HistoryError>,
+    read_parts: Option<PartReader>,
+    /// The archived parts that precede the retained history, once the search needs them.
+    parts: Vec<Archive>,
 }
 
 impl BreakSearch {
     /// Prepares the search without reading anything.
     pub fn new(symbol: Symbol, trade_sequence: Sequence) -> Self {
-        let follower = TradeFollower {
-            symbol,
-            trade_sequence,
-            sides: Vec::new(),
-            is_broken: false,
-            prices: Vec::new(),
-        };
-        Self { replay: None, follower }
+        let follower = TradeFollower::new(symbol, trade_sequence);
+        Self { replay: None, follower, late_start: None, read_parts: None, parts: Vec::new() }
+    }
+
+    /// Sets the function that opens the partition's archived copies of the parts of a day.
+    pub fn set_part_reader(
+        &mut self,
+        read_parts: impl FnOnce(u32) -> Vec<Archive> + Send + 'static,
+    ) {
+        self.read_parts = Some(Box::new(read_parts));
     }
 
     /// Returns the parties, once the trade is found.
@@ -52,151 +57,73 @@ impl BreakSearch {
     }
 
     /// Replays the next part of `history`, which may have grown since the last step. Returns `None`
-    /// before its end.
+    /// before its end. An error ends the search.
     pub fn run_step(&mut self, history: &History) -> Result<Option<TradeState>, HistoryError> {
-        let (symbol, follower) = (self.follower.symbol, &mut self.follower);
         let Some(replay) = &mut self.replay else {
             let day_number = history.advance_state(None)?.ledger.trading_day.get_day_number();
-            let replay = self.replay.insert(history.start_replay_of_day(day_number)?);
-            if let Some(index) = replay.ledger.find_instrument(symbol) {
-                let book = replay.books.get_book(index);
-                follower
-                    .prices
-                    .extend(book.get_last_price().map(|price| (Some(Sequence(0)), price)));
-                follower.prices.extend(book.get_reference_price().map(|price| (None, price)));
-            }
+            let replay = history.start_replay(|ledger| precedes_trades(ledger, day_number))?;
+            let cause = history.explain_late_start(&replay);
+            self.start_following(replay, day_number, cause);
             return Ok(None);
         };
         replay.ledger.set_amendments(&history.amendments)?;
+        let log = LogView { other_archives: self.parts.clone(), ..history.log.clone() };
         let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
-        apply_log_slices(replay, &history.log, follower, |ledger, _| {
+        apply_log_slices(replay, &log, &mut self.follower, |ledger, _| {
             ledger.applied_bytes < end_bytes
         })?;
-        Ok((replay.ledger.applied_index >= history.get_last_index())
-            .then(|| follower.compute_state(replay)))
-    }
-}
-
-impl TradeFollower {
-    fn compute_state(&self, replay: &Replay) -> TradeState {
-        let Self { symbol, trade_sequence, .. } = *self;
-        let index = replay.ledger.find_instrument(symbol);
-        let Some(index) = index.filter(|_| !self.sides.is_empty() && !symbol.is_reserved()) else {
-            return TradeState::Missing;
-        };
-        if self.is_broken {
-            return TradeState::Broken;
+        if replay.ledger.applied_index < history.get_last_index() {
+            return Ok(None);
+        } else if let Some(state) = self.follower.compute_state(replay) {
+            return Ok(Some(state));
         }
-        let mut prices = self.prices.iter().rev().filter(|entry| entry.0 != Some(trade_sequence));
-        let reference_price = prices.clone().next().map(|entry| entry.1);
-        let last_price = prices.find_map(|&(sequence, price)| sequence.and(Some(price)));
-        TradeState::Standing(Box::new(BreakCommand {
-            symbol,
-            last_sequence: replay.books.get_book(index).get_last_sequence(),
-            change: TradeBreak { trade_sequence, last_price, reference_price },
-            sides: self.sides.clone(),
-        }))
-    }
-}
-
-/// Applies `routed` to `side`, if it changes that side's order.
-fn follow_order(side: &mut BrokenSide, routed: &RoutedReport) {
-    use ReportKind::{Canceled, Executed, Replaced};
-    let (order_ids, remaining_quantity, executed_quantity, average_price) = match routed.report.kind
-    {
-        Replaced {
-            order_id,
-            new_order_id,
-            open_quantity,
-            executed_quantity,
-            average_price,
-            ..
-        } => ([order_id, new_order_id], open_quantity, executed_quantity, average_price),
-        Executed {
-            order_id, open_quantity: remaining, executed_quantity, average_price, ..
-        }
-        | Canceled {
-            order_id,
-            canceled_quantity: remaining,
-            executed_quantity,
-            average_price,
-            ..
-        } => ([order_id; 2], remaining, executed_quantity, average_price),
-        _ => return,
-    };
-    let previous = side.execution;
-    let is_open = previous.remaining_quantity.0 > 0 && !previous.is_canceled;
-    if is_open && (side.session, previous.order_id) == (routed.session, order_ids[0]) {
-        let (order_id, is_canceled) = (order_ids[1], matches!(routed.report.kind, Canceled { .. }));
-        side.execution = BrokenExecution {
-            order_id,
-            remaining_quantity,
-            is_canceled,
-            executed_quantity,
-            average_price,
-            ..previous
-        };
-        side.label = routed.labels.as_ref().and_then(|labels| labels.order);
-    }
-}
-
-impl OutputSink for TradeFollower {
-    fn handle_report(&mut self, routed: &RoutedReport) {
-        if routed.report.symbol != self.symbol {
-            return;
-        }
-        self.sides.iter_mut().for_each(|side| follow_order(side, routed));
-        let ReportKind::Executed {
-            sequence,
-            order_id,
-            side,
-            price,
-            quantity,
-            open_quantity,
-            executed_quantity,
-            average_price,
-            ..
-        } = routed.report.kind
-        else {
-            return;
-        };
-        if self.prices.last() != Some(&(Some(sequence), price)) {
-            self.prices.push((Some(sequence), price));
-        }
-        if sequence == self.trade_sequence {
-            let execution = BrokenExecution {
-                trade_sequence: sequence,
-                execution_number: routed.report.number,
-                order_id,
-                side,
-                price,
-                quantity,
-                remaining_quantity: open_quantity,
-                is_canceled: false,
-                executed_quantity,
-                average_price,
-            };
-            let label = routed.labels.as_ref().and_then(|labels| labels.order);
-            self.sides.push(BrokenSide { session: routed.session, execution, label });
-        }
-    }
-
-    fn handle_control(&mut self, _: Timestamp, symbol: Symbol, control: BookControl) {
-        match control {
-            _ if symbol != self.symbol => {}
-            BookControl::RemoveReferencePrice => self.prices.clear(),
-            BookControl::SetReferencePrice(price) => self.prices.push((None, price)),
-            BookControl::BreakTrade(TradeBreak { trade_sequence, .. }) => {
-                self.prices.retain(|entry| entry.0 != Some(trade_sequence));
-                self.is_broken |= trade_sequence == self.trade_sequence;
+        let day_number = replay.ledger.trading_day.get_day_number();
+        match self.late_start.take() {
+            Some(cause @ HistoryError::Expired(_)) => {
+                let replay = self.load_archived_state(history, day_number);
+                let Some(replay) = replay else { return Ok(Some(TradeState::Expired)) };
+                self.start_following(replay, day_number, cause);
+                Ok(None)
             }
-            // Both precede a new ITCH session, in which the trade has no match number.
-            BookControl::EndDay | BookControl::StartGeneration(_) => self.sides.clear(),
-            _ => {}
+            Some(cause) => Err(cause),
+            None => Ok(Some(TradeState::Expired)),
         }
     }
 
-    fn handle_day_end(&mut self, _: &DayBoundary) {
-        self.sides.clear();
+    fn start_following(&mut self, replay: Replay, day_number: u32, late_start: HistoryError) {
+        self.late_start = (!precedes_trades(&replay.ledger, day_number)).then_some(late_start);
+        self.follower.start_replay(&replay, self.late_start.is_some());
+        self.replay = Some(replay);
     }
+
+    /// Selects the archived parts that lead to the retained history, and returns their first state.
+    fn load_archived_state(&mut self, history: &History, day_number: u32) -> Option<Replay> {
+        let copies = self.read_parts.take()?(day_number);
+        let read_entry = |archive: &Archive, index| {
+            let entry =
+                archive.read(index, 1).ok()?.into_iter().find(|entry| entry.index == index)?;
+            Some((entry.term, entry.data))
+        };
+        let mut earliest = &history.log.archive;
+        // A part ends with the first entry of the next. A copy from a lost history has another.
+        while let index @ 2.. = earliest.get_coverage().first_index
+            && let entry @ Some(_) = read_entry(earliest, index)
+            && let Some(copy) = copies.iter().find(|copy| {
+                copy.get_coverage().first_index < index && read_entry(copy, index) == entry
+            })
+        {
+            self.parts.push(copy.clone());
+            earliest = copy;
+        }
+        match self.parts.last()?.get_coverage().first_index {
+            ..=1 => Some(Replay::new(history.hash_seed)),
+            index => load_snapshot(earliest, index, history.hash_seed),
+        }
+    }
+}
+
+/// Returns whether `ledger` precedes every trade of the day `day_number`.
+fn precedes_trades(Ledger { trading_day, sessions, .. }: &Ledger, day_number: u32) -> bool {
+    let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
+    trading_day.get_day_number() < day_number || sessions.get_report_count() == day_start
 }

@@ -72,7 +72,9 @@ fn attempt_break(simulation: &mut Simulation, sequence: Sequence) -> Result<(), 
         loop {
             match search.run_step(&history).unwrap() {
                 None => {}
-                Some(TradeState::Missing) => panic!("trade {sequence} is missing"),
+                Some(TradeState::Missing | TradeState::Expired) => {
+                    panic!("trade {sequence} is missing")
+                }
                 Some(TradeState::Broken) => return true,
                 Some(TradeState::Standing(command)) => {
                     // An operator's repetition can be logged before the first command is applied.

@@ -421,7 +421,7 @@ fn applies_a_kill_switch_during_a_replay_and_reports_it_afterwards() {
 }
 
 #[test]
-fn cancels_after_the_last_request_id_and_starts_again_at_the_next_login() {
+fn cancels_after_the_last_request_id_and_keeps_the_highest_id_for_the_next_login() {
     run_login_scenario(|simulation| {
         create_history(simulation, 2)?;
         let create_cancel = |id| Action::Cancel { order_id: OrderId(id), side: Side::Sell };
@@ -437,10 +437,10 @@ fn cancels_after_the_last_request_id_and_starts_again_at_the_next_login() {
         }
 
         let mut second = Connection::log_in(simulation, GATEWAYS[1], 3);
-        second.send_action(simulation, TARGET, 1, create_cancel(2));
+        second.send_action(simulation, TARGET, 3, create_cancel(2));
 
         let messages = describe_messages(&second.receive_messages(simulation, 2 * ROUND_TRIP)?);
-        check_messages(&messages[4..], &["ReplayComplete 4 0", "Report 1"])
+        check_messages(&messages[4..], &["ReplayComplete 4 2", "Report 3"])
     });
 }
 

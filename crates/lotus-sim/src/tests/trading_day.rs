@@ -117,6 +117,11 @@ fn opens_many_instruments_in_small_batches_with_one_command_each() {
     });
 }
 
+fn schedule_one_night(plan: &mut Plan) {
+    let times = (8..).map(|second| second * SECOND);
+    plan.market.calendar = Some(create_calendar(times.zip(OVERNIGHT)));
+}
+
 /// One night from second 3 to second 8, and one from second 9 to second 14.
 fn schedule_two_nights(plan: &mut Plan) {
     let times = (3..).map(|second| second * SECOND);
@@ -167,10 +172,6 @@ fn ends_the_day_once_and_abandons_the_close_after_an_outage_of_two_nights() {
 
 #[test]
 fn keeps_the_day_and_the_log_time_when_the_leaders_clock_is_a_day_ahead() {
-    let schedule_one_night = |plan: &mut Plan| {
-        let times = (8..).map(|second| second * SECOND);
-        plan.market.calendar = Some(create_calendar(times.zip(OVERNIGHT)));
-    };
     assert_correct(0, schedule_one_night, |simulation, Roles { leader, .. }| {
         send_action(simulation, create_order(1, Side::Buy, 10))?;
         simulation.start_fault(&Fault::StepClock { node: leader, offset: 86_400 * SECOND as i64 });
@@ -187,11 +188,22 @@ fn keeps_the_day_and_the_log_time_when_the_leaders_clock_is_a_day_ahead() {
 }
 
 #[test]
+fn keeps_the_day_when_two_replicas_among_six_nodes_have_fast_clocks() {
+    super::administration::run_cluster((6, 2), schedule_one_night, |simulation| {
+        let placement = simulation.refresh_layout().placement.clone();
+        for voter in &placement.get_voters(lotus_transport::GroupId(PARTITION.0))[..2] {
+            let (node, offset) = (voter.get_index(), 86_400 * SECOND as i64);
+            simulation.start_fault(&Fault::StepClock { node, offset });
+        }
+        run_until(simulation, 7 * SECOND)?;
+
+        assert_eq!(simulation.get_market_status(PARTITION).unwrap().day_number, 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn closes_on_time_when_the_leaders_clock_is_a_day_behind() {
-    let schedule_one_night = |plan: &mut Plan| {
-        let times = (8..).map(|second| second * SECOND);
-        plan.market.calendar = Some(create_calendar(times.zip(OVERNIGHT)));
-    };
     assert_correct(0, schedule_one_night, |simulation, Roles { leader, .. }| {
         send_action(simulation, create_order(1, Side::Buy, 10))?;
         simulation.start_fault(&Fault::StepClock { node: leader, offset: -86_400 * SECOND as i64 });

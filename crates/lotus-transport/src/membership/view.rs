@@ -22,6 +22,7 @@ pub(crate) struct View {
     pub(super) deadline_warning: Option<DeadlineWarning>,
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
+    pub(super) start_time: Time,
     /// Indexed by group id.
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
@@ -40,6 +41,7 @@ impl View {
             deadline_warning: None,
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,
+            start_time: now,
             leaders: Vec::new(),
             is_isolated: false,
             is_stopping: false,

@@ -1,26 +1,34 @@
-//! A wall time that one wrong clock cannot move (`journal/wall-clock-guard.md`).
+//! A wall time that a minority of wrong clocks cannot move (`journal/wall-clock-guard.md`).
 
-use crate::{GroupId, Peers};
+use crate::Peers;
+use smallvec::SmallVec;
+use std::time::Duration;
 
-/// How far the local wall clock may be ahead of, or behind, every other voter's, in nanoseconds.
+/// How far the local wall clock may be ahead of, or behind, the median, in nanoseconds.
 const MAX_CLOCK_OFFSET_NS: u64 = 1_000_000_000;
+/// How long after its start a node may have links to only some of the running nodes.
+const CONNECTION_PERIOD: Duration = Duration::from_secs(3);
 
 impl Peers {
-    /// Returns the local wall time, but within one second of the range of the wall clocks of the
-    /// other voters of `group`. A silent voter's clock continues from its last heartbeat.
-    pub fn get_bounded_wall_time(&self, group: GroupId) -> u64 {
+    /// Returns the local wall time, but within one second of the median of the members' wall
+    /// clocks. A silent node's clock continues from its last heartbeat.
+    pub fn get_bounded_wall_time(&self) -> u64 {
         let (placement, now) = (self.get_placement(), self.get_time());
-        // The local node sends itself no heartbeats, so it has no estimate.
-        let estimate = |&node| self.get_peer(node).borrow().clock.estimate_wall_time(now);
-        let mut times = placement.get_voters(group).iter().filter_map(estimate);
-        let (earliest_time, latest_time) = match (times.next(), times.next()) {
-            (Some(first), Some(second)) => (first.min(second), first.max(second)),
-            // A single other clock may be the wrong one, and time cannot be taken back.
-            (only_time, _) => (0, only_time.unwrap_or(u64::MAX)),
-        };
-        self.state.system.get_wall_time().clamp(
-            earliest_time.saturating_sub(MAX_CLOCK_OFFSET_NS),
-            latest_time.saturating_add(MAX_CLOCK_OFFSET_NS),
+        let local_time = self.state.system.get_wall_time();
+        let (mut times, mut member_count) = (SmallVec::<[u64; 32]>::from_elem(local_time, 1), 1);
+        for node in self.iterate_remote_nodes().filter(|&node| placement.is_member(node)) {
+            times.extend(self.get_peer(node).borrow().clock.estimate_wall_time(now));
+            member_count += 1;
+        }
+        // Time cannot be taken back, so the earlier of two medians counts, and so do the unknown
+        // clocks, as early ones, while their nodes may be about to connect.
+        let is_connecting = now < self.state.view.borrow().start_time + CONNECTION_PERIOD;
+        let clock_count = if is_connecting { member_count } else { times.len() };
+        let index = times.len().saturating_sub(clock_count / 2 + 1);
+        let median = *times.select_nth_unstable(index).1;
+        local_time.clamp(
+            median.saturating_sub(MAX_CLOCK_OFFSET_NS),
+            median.saturating_add(MAX_CLOCK_OFFSET_NS),
         )
     }
 }

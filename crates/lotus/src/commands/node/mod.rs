@@ -5,6 +5,7 @@ mod feed_thread;
 pub(super) mod logging;
 mod options;
 mod restart;
+mod upgrade;
 
 use anyhow::{Context, Result, bail, ensure};
 use feed_thread::FeedThread;
@@ -74,6 +75,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
     config.settings.busy_poll |= arguments.cpu.is_some();
     let log_guard = logging::start_logging(arguments.log_level, arguments.log_format);
+    if !upgrade::wait_for_majority(&config, node_id, &interrupt)? {
+        return Ok(());
+    }
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
     let mut running = start_node(&config, node_id, driver_options)?;
@@ -134,6 +138,7 @@ fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Resul
 
 /// Performs the steps of a start that need neither the node's ports nor its directory lock.
 fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
+    upgrade::check_rolling_upgrade(config, node_id)?;
     options::create_driver_options(config, node_id)?;
     options::create_node_options(config, node_id)?;
     let directory = &config.nodes[usize::from(node_id)].data_directory;

@@ -63,9 +63,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             ..VenueOptions::default()
         },
         retention: RetentionOptions {
-            archive_directory: settings.archive_directory.as_ref().map(|directory| {
-                config.path.with_file_name(directory).join(ClusterId(config.cluster_id).to_string())
-            }),
+            archive_directory: get_archive_directory(config),
             retained_day_count: settings.retained_days,
         },
         rules_parser: RulesParser::new(parse_rules),
@@ -86,6 +84,12 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             lotus_admin::load_initial_records(&loader_config).map_err(|error| format!("{error:#}"))
         }),
     })
+}
+
+/// Returns the directory of this cluster's archived days, if the node writes any.
+pub fn get_archive_directory(config: &ClusterConfig) -> Option<std::path::PathBuf> {
+    let directory = config.path.with_file_name(config.settings.archive_directory.as_ref()?);
+    Some(directory.join(ClusterId(config.cluster_id).to_string()))
 }
 
 fn get_member_addresses(node: &lotus_config::NodeConfig) -> MemberAddresses {

@@ -33,7 +33,7 @@ fn list_levels(book: &str) -> [String; 2] {
 }
 
 /// Gives each node in the cluster file a block of free ports.
-fn assign_free_ports(path: &Path) {
+pub fn assign_free_ports(path: &Path) {
     let blocks = [(); 3].map(|()| reserve_addresses().unwrap());
     let mut addresses = blocks.iter().flat_map(|(addresses, _)| addresses);
     let assign_address = |line: &str| match line.split_once("_address = ") {
@@ -96,13 +96,22 @@ fn check_format_2_rules(venue: &Venue) {
     assert_eq!(exec_id.split('-').nth(2), Some("1"), "{report}");
 }
 
+pub fn extract_fixture(path: &Path) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    run_tool(
+        Command::new("tar")
+            .args(["--no-same-owner", "-xzf"])
+            .arg(path)
+            .arg("-C")
+            .arg(directory.path()),
+    );
+    directory
+}
+
 fn check_fixture(path: &Path) {
     const BOOK: [&str; 2] = ["69@100.00 45@99.50", "85@101.00 11@103.00 20@104.00"];
-    let temporary_directory = tempfile::tempdir().unwrap();
+    let temporary_directory = extract_fixture(path);
     let directory = &temporary_directory.path().to_owned();
-    run_tool(
-        Command::new("tar").args(["--no-same-owner", "-xzf"]).arg(path).arg("-C").arg(directory),
-    );
 
     let archive = fs::read_dir(directory.join("archive")).unwrap().next().unwrap().unwrap();
     assert_eq!(list_trades(&archive.path().join("day-000001")), [FIRST_DAY_TRADE]);

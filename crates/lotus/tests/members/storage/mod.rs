@@ -6,6 +6,7 @@ mod fixture;
 mod fixture_writer;
 mod repair;
 mod system_calls;
+mod upgrade;
 mod versions;
 
 use crate::common::{capture_output, create_command, run_lotus};

@@ -7,11 +7,14 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, TraceView};
+use lotus_journal::{Archive, GroupId, OsFileSystem, read_identity, read_store};
+use lotus_partition::journal_copy::CopyName;
 use lotus_partition::{
     BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch, TradePage, TradeQuery,
     TradeState,
 };
 use lotus_types::PartitionId;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -101,6 +104,29 @@ async fn query_traces(
     Err((StatusCode::UNPROCESSABLE_ENTITY, message))
 }
 
+/// Opens every readable copy, by any node, of a part of the day `day_number` of `partition`.
+fn open_archived_parts(
+    directory: &std::path::Path,
+    partition: PartitionId,
+    day_number: u32,
+) -> Vec<Archive> {
+    let list_entries = |path: &std::path::Path| {
+        let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+        Vec::from_iter(
+            entries.filter_map(|entry| Some((entry.file_name().into_string().ok()?, entry.path()))),
+        )
+    };
+    let open_copy = |(name, path): (String, std::path::PathBuf)| {
+        CopyName::parse(&name).filter(|name| name.partition == partition)?;
+        let identity = read_identity(Arc::new(OsFileSystem), &path).ok()??;
+        let store = read_store(Arc::new(OsFileSystem), &path, identity).ok()?;
+        Some(store.get_archive(GroupId(partition.0)))
+    };
+    let prefix = format!("day-{day_number:06}-part-");
+    let parts = list_entries(directory).into_iter().filter(|(name, _)| name.starts_with(&prefix));
+    parts.flat_map(|(_, path)| list_entries(&path)).filter_map(open_copy).collect()
+}
+
 async fn break_trade(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
@@ -110,6 +136,11 @@ async fn break_trade(
     let _permit = TRACE_PERMITS.acquire().await;
     let (mut search, mut attempt_count) =
         (BreakSearch::new(request.symbol, request.trade_sequence), 0);
+    if let Some(directory) = api.archive_directory.clone() {
+        search.set_part_reader(move |day_number| {
+            open_archived_parts(&directory, partition, day_number)
+        });
+    }
     loop {
         let state;
         let history = api.capture_history(partition).await?;
@@ -117,6 +148,7 @@ async fn break_trade(
         let command = match state {
             None => continue,
             Some(TradeState::Missing) => return Ok(Json(BreakResponse::Missing)),
+            Some(TradeState::Expired) => return Ok(Json(BreakResponse::Expired)),
             Some(TradeState::Broken) => {
                 return Ok(Json(BreakResponse::Broken(search.get_sides().to_vec())));
             }

@@ -49,6 +49,7 @@ struct Api {
     secret: Secret,
     metrics_secret: Secret,
     allows_faults: bool,
+    archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
     requests: mpsc::Sender<SchedulerRequest>,
 }
@@ -116,6 +117,7 @@ pub(super) fn start_server(
         secret: config.admin_secret,
         metrics_secret: config.derive_metrics_secret(),
         allows_faults,
+        archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
         requests,
     };

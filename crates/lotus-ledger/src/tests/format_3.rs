@@ -1,0 +1,322 @@
+//! Each rule that format 3 changes, with the outcome that logs of format 2 keep.
+
+use super::venue::{create_new, create_request};
+use super::*;
+use SelfTradePrevention::{CancelIncoming, CancelResting};
+use Side::{Buy, Sell};
+
+/// Sessions 1 and 2, each of a firm of its own, and the instrument `S0`.
+struct Venue {
+    replay: Replay,
+    request_count: u64,
+    login_count: u64,
+    output: RoutedOutput,
+}
+
+#[derive(Default)]
+struct RoutedOutput {
+    reports: Vec<RoutedReport>,
+    feed: Vec<FeedMessage>,
+}
+
+impl OutputSink for RoutedOutput {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.reports.push(routed.clone());
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        self.feed.push(*message);
+    }
+}
+
+/// Returns the results of `script` under the rules of format 2 and of format 3.
+fn run_in_both_formats<T>(script: impl Fn(&mut Venue) -> T) -> [T; 2] {
+    [None, Some(Command::StartFormat3)].map(|start| {
+        let output = RoutedOutput::default();
+        let mut venue = Venue { replay: Replay::new(1), request_count: 0, login_count: 0, output };
+        let fence = Command::Fence { gateway: NodeId(0), nonce: 1 };
+        venue.apply_commands([
+            Command::StartFormat2,
+            create_rules(false),
+            create_listing(0, 1),
+            fence,
+        ]);
+        venue.apply_commands(start);
+        (1..=2).for_each(|session| venue.log_in(session, DisconnectPolicy::KeepOrders));
+        venue.replay = Replay::decode_snapshot(&venue.replay.encode_snapshot(), 2).unwrap();
+        script(&mut venue)
+    })
+}
+
+impl Venue {
+    fn apply_commands(&mut self, commands: impl IntoIterator<Item = Command>) {
+        let (index, data) = create_entry(&self.replay, commands);
+        let Replay { ledger, books, .. } = &mut self.replay;
+        ledger.apply_entry(index, &data, books, &mut self.output).unwrap();
+    }
+
+    fn log_in(&mut self, id: u32, policy: DisconnectPolicy) {
+        self.login_count += 1;
+        let (session, login) = (SessionId(id), Login { epoch: self.login_count, token: 1 });
+        let attach = Attach { session, firm: FirmId(id), login, policy, last_report_number: 0 };
+        self.apply_commands([Command::Attach(NodeId(0), attach.into())]);
+    }
+
+    /// Returns the labels of the last report.
+    fn send_request(
+        &mut self,
+        session: u32,
+        action: Action,
+        label: Option<RequestLabel>,
+    ) -> ReportLabels {
+        self.request_count += 1;
+        let Command::Request(mut request) = create_request(session, 0, action) else {
+            unreachable!()
+        };
+        (request.request_id, request.label) = (RequestId(self.request_count), label.map(Box::new));
+        self.apply_commands([Command::Request(request)]);
+        self.output.reports.last().unwrap().labels.as_deref().copied().unwrap_or_default()
+    }
+
+    fn enter_order(&mut self, session: u32, terms: (Side, u64, u64)) {
+        self.send_request(session, create_day_order(self.request_count + 1, terms), None);
+    }
+
+    fn set_notional_limit(&mut self, max_order_notional: u64) {
+        let limits = RiskLimits { max_order_notional, ..RiskLimits::default() };
+        self.apply_commands([Command::Protection(ProtectionCommand::SetDefaultLimits(limits))]);
+    }
+
+    fn get_record(&self) -> SessionRecord {
+        *self.replay.ledger.sessions.get(SESSION).unwrap()
+    }
+
+    fn get_last_price(&self) -> Option<u64> {
+        self.replay.books.get_book(0).get_last_price().map(|price| price.0)
+    }
+}
+
+fn create_day_order(order_id: u64, terms: (Side, u64, u64)) -> Action {
+    create_new(order_id, terms, TimeInForce::Day, OrderOptions::NONE)
+}
+
+fn create_replace(order_id: u64, new_order_id: u64, quantity: u64) -> Action {
+    let (order_id, new_order_id) = (OrderId(order_id), OrderId(new_order_id));
+    Action::Replace {
+        order_id,
+        new_order_id,
+        side: Buy,
+        price: Price(5),
+        quantity: Quantity(quantity),
+    }
+}
+
+fn create_options(prevention: SelfTradePrevention) -> OrderOptions {
+    OrderOptions { self_trade_prevention: Some(prevention), ..OrderOptions::NONE }
+}
+
+fn create_label(kind: RequestKind, name: &str, account: &str) -> Option<RequestLabel> {
+    Some(RequestLabel {
+        kind,
+        message_number: 1,
+        side: Some(Buy),
+        client_order_id: name.parse().unwrap(),
+        original_client_order_id: Default::default(),
+        account: account.parse().unwrap(),
+    })
+}
+
+/// Enters a bid of 10 with the `ClOrdID` 101.
+fn enter_labeled_order(venue: &mut Venue, account: &str) -> ReportLabels {
+    let label = create_label(RequestKind::New(Quantity(10)), "101", account);
+    venue.send_request(1, create_day_order(101, (Buy, 5, 10)), label)
+}
+
+#[test]
+fn keeps_the_label_of_an_order_through_a_native_replace() {
+    let actual = run_in_both_formats(|venue| {
+        let entered = enter_labeled_order(venue, "FIRST").order.unwrap();
+        let labels = venue.send_request(1, create_replace(101, 102, 8), None);
+        let expected = OrderLabel { client_order_id: "102".parse().unwrap(), ..entered };
+        (labels.order, labels.replaced_name) == (Some(expected), Some(entered.client_order_id))
+    });
+    assert_eq!(actual, [false, true]);
+}
+
+#[test]
+fn gives_the_rejection_of_a_duplicate_order_its_own_account() {
+    let actual = run_in_both_formats(|venue| {
+        enter_labeled_order(venue, "FIRST");
+        enter_labeled_order(venue, "SECOND").get_names().account.to_string()
+    });
+    assert_eq!(actual, ["FIRST", "SECOND"]);
+}
+
+#[test]
+fn finds_a_finished_order_by_the_name_of_the_request_that_ended_it() {
+    for (kind, action) in [
+        (RequestKind::Cancel, Action::Cancel { order_id: OrderId(101), side: Buy }),
+        (RequestKind::Replace(RestatedTerms::default()), create_replace(101, 102, 5)),
+    ] {
+        let actual = run_in_both_formats(|venue| {
+            enter_labeled_order(venue, "");
+            venue.enter_order(2, (Sell, 5, 6));
+            venue.send_request(1, action, create_label(kind, "102", ""));
+            let status =
+                Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(102) });
+            match venue.send_request(1, status, create_label(RequestKind::Status, "102", "")).target
+            {
+                TargetState::Finished(order) => Some(order.executed_quantity.0),
+                _ => None,
+            }
+        });
+        assert_eq!(actual, [None, Some(6)], "{kind:?}");
+    }
+}
+
+#[test]
+fn values_a_market_purchase_without_the_offers_that_it_cancels() {
+    for (prevention, own_price, other_price, expected) in [
+        (CancelResting, 10_000, 10_500, [Some(10_500), None]),
+        (CancelResting, 10_500, 10_000, [Some(10_000); 2]),
+        (SelfTradePrevention::Off, 10_000, 10_500, [Some(10_000); 2]),
+    ] {
+        let actual = run_in_both_formats(|venue| {
+            venue.enter_order(1, (Sell, own_price, 100));
+            venue.enter_order(2, (Sell, other_price, 100));
+            venue.set_notional_limit(100);
+            let purchase = Action::New {
+                order_id: OrderId(9),
+                side: Buy,
+                price: None,
+                quantity: Quantity(100),
+                time_in_force: TimeInForce::ImmediateOrCancel,
+                options: create_options(prevention),
+            };
+            venue.send_request(1, purchase, None);
+            venue.get_last_price()
+        });
+        assert_eq!(actual, expected, "{prevention:?} with an own offer at {own_price}");
+    }
+}
+
+#[test]
+fn uncrosses_at_the_tick_that_is_nearest_to_the_reference_price() {
+    for (reference_price, expected) in [(103, 105), (107, 105), (108, 110)] {
+        let actual = run_in_both_formats(|venue| {
+            venue.enter_order(1, (Buy, reference_price, 1));
+            venue.enter_order(2, (Sell, reference_price, 1));
+            let Command::List(mut listing) = create_listing(0, 1) else { unreachable!() };
+            listing.instrument.tick_size = Price(5);
+            venue.apply_commands([Command::List(listing)]);
+            venue.apply_commands(create_phase_change(TradingPhase::OpeningAuction));
+            venue.enter_order(1, (Buy, 115, 1));
+            venue.enter_order(2, (Sell, 100, 1));
+            venue.apply_commands(create_phase_change(TradingPhase::Continuous));
+            venue.get_last_price().unwrap()
+        });
+        assert_eq!(actual, [reference_price, expected]);
+    }
+}
+
+#[test]
+fn values_each_offer_once_although_each_cancel_raises_the_auction_price() {
+    const LIMIT: u64 = 200_000_000_000;
+    const BASE_PRICE: u64 = 4_500_000;
+    let [old, new] = run_in_both_formats(|venue| {
+        venue.apply_commands(create_phase_change(TradingPhase::OpeningAuction));
+        (0..4000).for_each(|_| venue.enter_order(1, (Sell, BASE_PRICE, 1)));
+        for price in (1..=100).rev().map(|index| BASE_PRICE + 100 * index) {
+            venue.enter_order(1, (Sell, BASE_PRICE, LIMIT / price + 1));
+            venue.enter_order(2, (Buy, price, LIMIT / price));
+        }
+        venue.enter_order(2, (Buy, BASE_PRICE + 10_100, 4104));
+        venue.set_notional_limit(LIMIT / Price::SCALE);
+        let start = get_reduction_count();
+        venue.apply_commands(create_phase_change(TradingPhase::Continuous));
+        let is_cancel =
+            |routed: &&RoutedReport| matches!(routed.report.kind, ReportKind::Canceled { .. });
+        let cancel_count = venue.output.reports.iter().filter(is_cancel).count();
+        ((cancel_count, venue.get_last_price()), get_reduction_count() - start)
+    });
+    assert_eq!([old.0, new.0], [(100, Some(BASE_PRICE + 10_100)); 2]);
+    assert!(new.1 * 5 < old.1, "format 3 takes {} reductions, and format 2 {}", new.1, old.1);
+}
+
+#[test]
+fn protects_an_order_that_survived_a_disconnect_after_the_next_ordinary_login() {
+    let actual = run_in_both_formats(|venue| {
+        let policy = DisconnectPolicy::CancelOrders(Default::default());
+        for policy in [policy, DisconnectPolicy::Auxiliary] {
+            venue.log_in(1, policy);
+            venue.enter_order(1, (Buy, 5, 1));
+        }
+        let connections = Box::new([(SESSION, venue.get_record().epoch)]);
+        venue.apply_commands([Command::Protection(ProtectionCommand::Disconnect(connections))]);
+        venue.log_in(1, policy);
+        (venue.get_record().open_order_count, venue.get_record().is_protected())
+    });
+    assert_eq!(actual, [(1, false), (1, true)]);
+}
+
+#[test]
+fn ignores_a_resent_order_after_a_cancel_with_the_highest_request_id() {
+    let actual = run_in_both_formats(|venue| {
+        venue.enter_order(1, (Buy, 5, 1));
+        venue.request_count = u64::MAX - 1;
+        venue.send_request(1, Action::Cancel { order_id: OrderId(1), side: Buy }, None);
+        venue.log_in(1, DisconnectPolicy::KeepOrders);
+        venue.request_count = 0;
+        [(); 2].map(|()| {
+            venue.enter_order(1, (Buy, 5, 1));
+            venue.get_record().open_order_count
+        })
+    });
+    assert_eq!(actual, [[1, 2], [0, 1]]);
+}
+
+#[test]
+fn numbers_a_new_listing_from_the_current_generation() {
+    let actual = run_in_both_formats(|venue| {
+        let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
+        let halt = Command::Market(MarketCommand::Halt(1));
+        venue.apply_commands([Command::StartGeneration(start), create_listing(1, 1), halt]);
+        let symbol = "S1".parse().unwrap();
+        venue.output.feed.iter().find(|message| message.symbol == symbol).unwrap().sequence.0
+    });
+    assert_eq!(actual, [1, 5001]);
+}
+
+#[test]
+fn announces_a_listing_in_a_closed_market_only_as_halted() {
+    let actual = run_in_both_formats(|venue| {
+        venue.apply_commands(create_phase_change(TradingPhase::Closed));
+        let itch = &mut venue.replay.ledger.itch;
+        itch.start_recording(CHANNEL, itch.get_next_position()..u64::MAX);
+        let [open, _] = create_phase_change(TradingPhase::Continuous);
+        let advance = Command::Market(MarketCommand::Advance(1));
+        venue.apply_commands([create_listing(1, 1), advance.clone(), open, advance]);
+        let messages = venue.replay.ledger.itch.get_messages().iter();
+        String::from_iter(messages.filter_map(|message| match message.body {
+            Body::TradingAction { state, .. } => Some(state),
+            _ => None,
+        }))
+    });
+    assert_eq!(actual, ["THT", "HHT"]);
+}
+
+#[test]
+fn charges_a_fill_or_kill_order_for_the_queue_that_it_may_scan_whatever_is_cached() {
+    let actual = run_in_both_formats(|venue| {
+        (0..7999).for_each(|_| venue.enter_order(2, (Sell, 5, 1)));
+        venue.enter_order(1, (Sell, 5, 2));
+        // The second order finds the result of the first scan, and the third is rejected.
+        [9000, 9000, 8000].map(|order_id| {
+            let options = create_options(CancelIncoming);
+            let order = create_new(order_id, (Buy, 5, 8000), TimeInForce::FillOrKill, options);
+            venue.send_request(1, order, None);
+            venue.replay.ledger.count_charged_events(FirmId(1))
+        })
+    });
+    assert_eq!(actual, [[0; 3], [968, 2 * 968, 3 * 968]]);
+}

@@ -1,0 +1,186 @@
+//! Collects what the break of one trade needs from the output of a replay.
+
+use super::TradeState;
+use lotus_ledger::{OutputSink, Replay, RoutedReport};
+use lotus_types::{
+    BookControl, BreakAttempt, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, Price,
+    ReportKind, Sequence, Symbol, Timestamp, TradeBreak,
+};
+
+/// A reference price, from a trade or else from the operator.
+#[derive(Clone, Copy, PartialEq)]
+struct PriceEntry {
+    trade_sequence: Option<Sequence>,
+    price: Price,
+    timestamp: Timestamp,
+}
+
+pub(super) struct TradeFollower {
+    symbol: Symbol,
+    trade_sequence: Sequence,
+    pub sides: Vec<BrokenSide>,
+    is_broken: bool,
+    is_format_1_trade: bool,
+    /// The events of the current day up to this one precede the replay.
+    omitted_sequence: Sequence,
+    /// The last price and the reference price before `prices`, unless a break has made them unknown.
+    initial_prices: Option<(Option<Price>, Option<Price>)>,
+    /// Without those of broken trades.
+    prices: Vec<PriceEntry>,
+}
+
+impl TradeFollower {
+    pub fn new(symbol: Symbol, trade_sequence: Sequence) -> Self {
+        Self {
+            symbol,
+            trade_sequence,
+            sides: Vec::new(),
+            is_broken: false,
+            is_format_1_trade: false,
+            omitted_sequence: Sequence(0),
+            initial_prices: Some((None, None)),
+            prices: Vec::new(),
+        }
+    }
+
+    /// Starts again at `replay`, which is within the current day if `is_late`.
+    pub fn start_replay(&mut self, replay: &Replay, is_late: bool) {
+        *self = Self::new(self.symbol, self.trade_sequence);
+        if let Some(index) = replay.ledger.find_instrument(self.symbol) {
+            let book = replay.books.get_book(index);
+            self.initial_prices = Some((book.get_last_price(), book.get_reference_price()));
+            if is_late {
+                self.omitted_sequence = book.get_last_sequence();
+            }
+        }
+    }
+
+    /// Returns `None` if the state depends on the part of the day that precedes the replay.
+    pub fn compute_state(&self, replay: &Replay) -> Option<TradeState> {
+        let Self { symbol, trade_sequence, is_format_1_trade, .. } = *self;
+        let index = replay.ledger.find_instrument(symbol).filter(|_| !symbol.is_reserved());
+        let Some(index) = index.filter(|_| !self.sides.is_empty()) else {
+            let is_omitted = (Sequence(1)..=self.omitted_sequence).contains(&trade_sequence);
+            return (index.is_none() || !is_omitted).then_some(TradeState::Missing);
+        };
+        let is_trade = |entry: &PriceEntry| entry.trade_sequence == Some(trade_sequence);
+        let position = self.prices.iter().rposition(is_trade).filter(|_| !self.is_broken);
+        let Some(position) = position else { return Some(TradeState::Broken) };
+        let (earlier, later) = (&self.prices[..position], &self.prices[position + 1..]);
+        let mut others = earlier.iter().chain(later).rev();
+        let reference_price = match others.clone().next() {
+            Some(entry) => Some(entry.price),
+            None => self.initial_prices?.1,
+        };
+        let last_price = match others.find(|entry| entry.trade_sequence.is_some()) {
+            Some(entry) => Some(entry.price),
+            None => self.initial_prices?.0,
+        };
+        let PriceEntry { price, timestamp, .. } = self.prices[position];
+        let previous_price =
+            earlier.last().map(|entry| entry.price).or_else(|| self.initial_prices?.1);
+        let next_time = later.first().map_or(Timestamp(u64::MAX), |entry| entry.timestamp);
+        Some(TradeState::Standing(Box::new(BreakAttempt {
+            command: BreakCommand {
+                symbol,
+                last_sequence: replay.books.get_book(index).get_last_sequence(),
+                change: TradeBreak { trade_sequence, last_price, reference_price },
+                sides: self.sides.clone(),
+            },
+            price_change_count: replay.ledger.get_price_change_count(),
+            anchor_times: (previous_price != Some(price)).then_some(timestamp..=next_time),
+            is_format_1_trade,
+        })))
+    }
+
+    /// Precedes a new ITCH session, in which no earlier trade has a match number.
+    fn forget_trades(&mut self) {
+        (self.sides, self.omitted_sequence) = (Vec::new(), Sequence(0));
+    }
+
+    fn has_standing_trade(&self) -> bool {
+        self.prices.iter().any(|entry| entry.trade_sequence.is_some())
+    }
+}
+
+impl OutputSink for TradeFollower {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        if routed.report.symbol != self.symbol {
+            return;
+        }
+        if let Some(change) = routed.to_order_change() {
+            self.sides.iter_mut().for_each(|side| side.apply_change(&change));
+        }
+        // The initial price may be that of the broken trade, and the break has not named the one before.
+        if let ReportKind::TradeBroken(execution) = routed.report.kind
+            && execution.trade_sequence <= self.omitted_sequence
+            && self.has_standing_trade()
+        {
+            self.initial_prices.take_if(|prices| prices.0 == Some(execution.price));
+        }
+        let ReportKind::Executed {
+            sequence,
+            order_id,
+            side,
+            price,
+            quantity,
+            open_quantity,
+            executed_quantity,
+            average_price,
+            ..
+        } = routed.report.kind
+        else {
+            return;
+        };
+        let entry = PriceEntry {
+            trade_sequence: Some(sequence),
+            price,
+            timestamp: routed.report.timestamp,
+        };
+        if self.prices.last() != Some(&entry) {
+            self.prices.push(entry);
+        }
+        if sequence == self.trade_sequence {
+            let execution = BrokenExecution {
+                trade_sequence: sequence,
+                execution_number: routed.report.number,
+                order_id,
+                side,
+                price,
+                quantity,
+                remaining_quantity: open_quantity,
+                is_canceled: false,
+                executed_quantity,
+                average_price,
+            };
+            let labels = routed.labels.as_deref().copied().unwrap_or_default();
+            self.is_format_1_trade = labels.is_format_1;
+            self.sides.push(BrokenSide { session: routed.session, execution, label: labels.order });
+        }
+    }
+
+    fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
+        match control {
+            _ if symbol != self.symbol => {}
+            BookControl::SetReferencePrice(price) => {
+                self.prices.push(PriceEntry { trade_sequence: None, price, timestamp });
+            }
+            BookControl::RemoveReferencePrice => {
+                (self.initial_prices, self.prices) = (Some((None, None)), Vec::new());
+            }
+            BookControl::BreakTrade { change, .. } => {
+                self.prices.retain(|entry| entry.trade_sequence != Some(change.trade_sequence));
+                self.is_broken |= change.trade_sequence == self.trade_sequence;
+                if !self.has_standing_trade() {
+                    self.initial_prices = Some((change.last_price, change.reference_price));
+                }
+            }
+            BookControl::EndDay | BookControl::StartGeneration(_) => self.forget_trades(),
+            _ => {}
+        }
+    }
+
+    fn handle_day_end(&mut self, _: &DayBoundary) {
+        self.forget_trades();
+    }
+}

@@ -1,0 +1,95 @@
+//! The upgrade from a release that has no peer protocol version in common with this one.
+//!
+//! Opening a data directory makes it unreadable for that release. A node therefore leaves it
+//! unchanged until most nodes run this release (`journal/format-3.md`).
+
+use super::options::{create_driver_options, create_node_options};
+use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::Interrupt;
+use lotus_config::ClusterConfig;
+use lotus_driver::Driver;
+use lotus_journal::{ClusterId, FileSystem, Identity, OsFileSystem, StateFile};
+use lotus_placement::{Layout, check_founding};
+use lotus_runtime::SupervisorOptions;
+use lotus_transport::Cluster;
+use lotus_types::NodeId;
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// The releases that write an earlier file format cannot connect to this one.
+const FIRST_COMPATIBLE_FORMAT_VERSION: u16 = 3;
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// Returns the node's data directory and identity, if an incompatible release opened it last.
+fn find_old_directory(config: &ClusterConfig, node_id: u16) -> Option<(&Path, Identity)> {
+    let directory = config.nodes[usize::from(node_id)].data_directory.as_path();
+    let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
+    let version = lotus_journal::read_format_version(Arc::new(OsFileSystem), directory, identity)?;
+    (version < FIRST_COMPATIBLE_FORMAT_VERSION).then_some((directory, identity))
+}
+
+/// Fails if the node runs an incompatible release, whose peers would refuse it after a restart.
+pub fn check_rolling_upgrade(config: &ClusterConfig, node_id: u16) -> Result<()> {
+    let Some((directory, _)) = find_old_directory(config, node_id) else { return Ok(()) };
+    let lock = OsFileSystem.lock_directory(directory);
+    ensure!(
+        !lock.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
+        "node {node_id} is running on the data directory of a release that cannot connect to \
+         {RELEASE}; to upgrade, take a backup, stop every node, and then start each with {RELEASE}"
+    );
+    Ok(())
+}
+
+/// If an incompatible release opened the data directory last, runs only the peer transport until
+/// most members have connected. Returns false after a signal.
+pub fn wait_for_majority(
+    config: &ClusterConfig,
+    node_id: u16,
+    interrupt: &Interrupt,
+) -> Result<bool> {
+    let Some((directory, identity)) = find_old_directory(config, node_id) else { return Ok(true) };
+    let options = create_node_options(config, node_id)?.cluster;
+    if let Ok(store) = lotus_journal::read_store(Arc::new(OsFileSystem), directory, identity) {
+        check_founding(&store, NodeId(node_id), &options.placement)?;
+    }
+    let _lock = (OsFileSystem.lock_directory(directory))
+        .with_context(|| format!("cannot lock {}; is the node running?", directory.display()))?;
+    let mut driver = Driver::new(create_driver_options(config, node_id)?)
+        .context("cannot start the I/O driver")?;
+    let root = driver.get_runtime().get_root_supervisor();
+    let supervisor = root.start_supervisor("cluster", SupervisorOptions::default());
+    let peers = Cluster::start(root.get_system(), &supervisor, options);
+    let state_file = StateFile::new(Arc::new(OsFileSystem), directory, identity);
+    if let Some(Layout { placement, joined_nodes, .. }) = Layout::read_saved(state_file) {
+        peers.set_placement(placement, |node| joined_nodes[&node].peer_address);
+    }
+    let mut upgraded_nodes = BTreeSet::from([NodeId(node_id)]);
+    let mut warning_time = Instant::now();
+    while interrupt.check().is_ok() {
+        driver.run_iteration().context("cannot poll for I/O")?;
+        if let Some(reason) = driver.get_runtime().get_exit_reason() {
+            bail!("node {node_id} stopped: {reason}");
+        }
+        let placement = peers.get_placement();
+        upgraded_nodes
+            .extend(peers.iterate_remote_nodes().filter(|&node| peers.get_link(node).is_some()));
+        let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
+        let (upgraded, missing): (Vec<_>, Vec<_>) =
+            members.map(|node| node.0).partition(|&id| upgraded_nodes.contains(&NodeId(id)));
+        if upgraded.len() > missing.len() {
+            break;
+        } else if Instant::now() >= warning_time {
+            tracing::warn!(
+                "waiting until most nodes run {RELEASE}; nodes {missing:?} have not connected, and \
+                 the previous release can still open this node's data directory"
+            );
+            warning_time += WARNING_INTERVAL;
+        }
+    }
+    driver.shut_down();
+    Ok(interrupt.check().is_ok())
+}

@@ -1,0 +1,10 @@
+# Fill-or-kill checks blocked a partition
+
+- **Found by:** the independent tests of the overload area and, as `killed_orders_saturate_partition`, the access area.
+- **Symptom:** one session within its limits stopped a partition for 4 to 6 s at a time.
+- **Cause:** a check walks the queue up to the firm's own order, and only events were charged.
+- **Fix:** such a check costs one event per 8 orders of that queue, even if the order is rejected. The actual visits
+  depend on a cache that snapshots omit, so charging those would make replicas diverge. Each level now counts its
+  orders. It is a rule of format 3; earlier logs replay unchanged.
+- **Test:** `charges_a_fill_or_kill_order_for_the_queue_that_it_may_scan_whatever_is_cached` in `lotus-ledger`. It runs
+  under the rules of both formats, and asserts the defect for format 2.
