@@ -23,6 +23,7 @@ from lotus_exchange import (
     Side,
     Snapshot,
     format_price,
+    get_partition,
     parse_price,
 )
 from lotus_exchange.messages import (
@@ -34,6 +35,8 @@ from lotus_exchange.messages import (
     MassCanceled,
     Rejected,
     Replaced,
+    ReplayComplete,
+    ReportsExpired,
     SnapshotInstrument,
     TradeBroken,
 )
@@ -59,6 +62,7 @@ class MarketMaker:
         self.session, self.instrument, self.fair_price = session, instrument, fair_price
         self.quotes: dict[Side, Quote] = {}
         self.inventory = 0
+        self.replay_complete = asyncio.Event()
 
     async def follow_trades(self, feed: FeedSubscriber) -> None:
         """Takes the price of each trade as the fair price."""
@@ -66,12 +70,25 @@ class MarketMaker:
             if isinstance(event, FeedExecuted | FeedUncrossed):
                 self.fair_price = event.price
 
-    async def follow_reports(self) -> None:
+    async def follow_reports(self, expired_inventory: int | None) -> None:
         """Tracks the quotes and the inventory. The replay at login restores earlier fills."""
+        partition = None
         async for event in self.session:
             match event:
-                case LoggedIn() | Disconnected() | Rejected():
+                case LoggedIn():
+                    partition = get_partition(self.instrument.symbol, event.partition_count)
                     print(event, file=sys.stderr)
+                case Disconnected() | Rejected():
+                    print(event, file=sys.stderr)
+                case ReplayComplete() if event.partition == partition:
+                    self.replay_complete.set()
+                case ReportsExpired() if event.partition == partition:
+                    if expired_inventory is None or self.replay_complete.is_set():
+                        raise LotusError(
+                            f"the reports up to {event.last_report_number} have expired; "
+                            "pass the inventory after them as --expired-inventory"
+                        )
+                    self.inventory = expired_inventory
                 case Accepted(symbol=self.instrument.symbol, price=int(price)):
                     self.quotes[event.side] = Quote(event.order_id, price)
                 case Replaced(symbol=self.instrument.symbol):
@@ -90,6 +107,7 @@ class MarketMaker:
     async def quote_until(self, stop: asyncio.Event) -> None:
         """Quotes until `stop` is set, starting and ending without orders."""
         await self.cancel_quotes()
+        await self.replay_complete.wait()
         while not stop.is_set():
             await asyncio.sleep(QUOTE_INTERVAL)
             # The side that moves away goes first, so that the two quotes never cross.
@@ -143,6 +161,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--feed-addresses", metavar="HOST:PORT,...", required=True)
     parser.add_argument("--ca-file", help="use TLS and trust the authorities in this PEM file")
     parser.add_argument("--private-network", action="store_true", help="use no TLS beyond loopback")
+    parser.add_argument(
+        "--expired-inventory",
+        type=int,
+        metavar="QUANTITY",
+        help="the net quantity bought in the reports that the venue no longer retains",
+    )
     return parser.parse_args()
 
 
@@ -164,7 +188,8 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
         maker, stop = MarketMaker(session, snapshot.instrument, arguments.price), asyncio.Event()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-        coroutines = (maker.follow_trades(feed), maker.follow_reports(), maker.quote_until(stop))
+        reports = maker.follow_reports(arguments.expired_inventory)
+        coroutines = (maker.follow_trades(feed), reports, maker.quote_until(stop))
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:

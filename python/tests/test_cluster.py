@@ -4,12 +4,15 @@ import asyncio
 import os
 import random
 import signal
+import socket
 import sys
 import time
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from conftest import SETTINGS, Venue
 
 from lotus_exchange import (
     Credentials,
@@ -27,6 +30,7 @@ from lotus_exchange import (
     Side,
     TimeInForce,
     Voided,
+    channels,
     get_partition,
     parse_price,
 )
@@ -242,13 +246,11 @@ async def test_names_the_cause_of_a_failed_login_or_subscription(venue):
             await feed.receive_event()
 
 
-async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_exit(venue):
-    def has_quotes(bid, offer):
-        return lambda book: [book.get_best_price(side) for side in Side] == [bid, offer]
-
+@asynccontextmanager
+async def run_market_maker(venue, *arguments):
     maker = await asyncio.create_subprocess_exec(
         *(sys.executable, Path(__file__).parents[1] / "examples/market_maker.py", "AAPL", "100"),
-        *("--session=1", f"--ca-file={venue.ca_file}"),
+        *("--session=1", f"--ca-file={venue.ca_file}", *arguments),
         *(
             f"--{port}-addresses={','.join(venue.list_addresses(port))}"
             for port in ("order", "feed")
@@ -261,20 +263,82 @@ async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_ex
         stdout=asyncio.subprocess.PIPE,
     )
     try:
-        async with (
-            Session(venue.create_options(2)) as taker,
-            FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
-        ):
-            await follow_book(feed, has_quotes(PRICE - 5 * TICK, PRICE + 5 * TICK))
-            accepted = await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
-            await follow_book(feed, has_quotes(PRICE + TICK, PRICE + 11 * TICK))
-            arguments = ("admin", "break-trade", "AAPL", str(accepted.sequence + 1))
-            await asyncio.to_thread(venue.run_command, *arguments)
-            await follow_book(feed, has_quotes(PRICE, PRICE + 10 * TICK))
-            maker.terminate()
-            assert await maker.communicate() == (b"SELL 100 at 100.05, inventory -100\n", None)
-            assert maker.returncode == 0
-            await follow_book(feed, has_quotes(None, None))
+        yield maker
     finally:
         if maker.returncode is None:
             maker.kill()
+            await maker.wait()
+
+
+def has_quotes(bid, offer):
+    return lambda book: [book.get_best_price(side) for side in Side] == [bid, offer]
+
+
+async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_exit(venue):
+    async with (
+        run_market_maker(venue) as maker,
+        Session(venue.create_options(2)) as taker,
+        FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
+    ):
+        await follow_book(feed, has_quotes(PRICE - 5 * TICK, PRICE + 5 * TICK))
+        accepted = await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
+        await follow_book(feed, has_quotes(PRICE + TICK, PRICE + 11 * TICK))
+        arguments = ("admin", "break-trade", "AAPL", str(accepted.sequence + 1))
+        await asyncio.to_thread(venue.run_command, *arguments)
+        await follow_book(feed, has_quotes(PRICE, PRICE + 10 * TICK))
+        maker.terminate()
+        assert await maker.communicate() == (b"SELL 100 at 100.05, inventory -100\n", None)
+        assert maker.returncode == 0
+        await follow_book(feed, has_quotes(None, None))
+
+
+async def test_market_maker_needs_the_inventory_of_its_expired_reports(tmp_path):
+    venue = Venue(tmp_path / "cluster")
+    settings = [*SETTINGS, "retained_days=0", "discard_unarchived_days=true"]
+    with venue.run_cluster("--nodes=3", "--partitions=1", *(f"--set={text}" for text in settings)):
+        for session_id, side in ((1, Side.BUY), (2, Side.SELL)):
+            async with Session(venue.create_options(session_id)) as session:
+                await enter_order(session, side, 500, PRICE)
+        venue.run_command("admin", "cut-journal")
+        while any(
+            node["status"]["partitions"][0]["retention"]["finished_day_count"] == 0
+            for node in venue.wait_until_trading()["nodes"]
+        ):
+            await asyncio.sleep(0.05)
+
+    # The restart empties the memory of recent reports.
+    with venue.run_cluster():
+        async with run_market_maker(venue) as maker:
+            assert await maker.wait() == 1
+        async with (
+            run_market_maker(venue, "--expired-inventory=500"),
+            FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
+        ):
+            await follow_book(feed, has_quotes(None, PRICE))
+
+
+async def test_drop_copy_resumes_a_partition_without_reports_on_a_later_day(venue):
+    options = venue.create_options(1, "feed")
+    async with DropCopySubscriber(options) as copies:
+        while len(copies.get_last_numbers()) < PARTITION_COUNT:
+            await asyncio.sleep(0.01)
+    async with Session(venue.create_options(1)) as session:
+        accepted = await enter_order(session, Side.BUY, 1, PRICE)
+    venue.run_command("admin", "end-day")
+
+    async with DropCopySubscriber(options, copies.get_last_numbers()) as resumed:
+        copy = await resumed.receive_event()
+
+    assert copy.report == accepted
+    assert resumed.get_last_numbers() == copies.get_last_numbers() | {copy.partition: copy.number}
+
+
+async def test_subscribes_at_its_configured_addresses_if_the_listed_ones_are_unreachable(
+    venue, monkeypatch
+):
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        monkeypatch.setattr(channels, "format_address", lambda _: address)
+        async with FeedSubscriber(venue.create_options(1, "feed"), ["AAPL"]) as feed:
+            assert (await feed.receive_event()).symbol == "AAPL"

@@ -10,7 +10,8 @@ from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
 from dataclasses import dataclass
 
-from .client import Client, Event
+from .attempts import Attempt
+from .client import BACKLOG_LENGTH, Client, Event
 from .codec import Message
 from .connection import Backoff, Connection, ConnectionOptions, format_address, is_temporary
 from .errors import ExpiredError, HistoryLostError
@@ -29,8 +30,6 @@ from .messages import (
     SubscribeRejectReason,
 )
 
-# Reading pauses at this length. A node may then disconnect the subscriber, which loses nothing.
-_MAX_QUEUED_EVENTS = 1 << 16
 UNKNOWN_NUMBER = 0
 """The next number of a channel until its snapshot is complete."""
 DAY_START_NUMBER = 2**64 - 1
@@ -65,6 +64,8 @@ class ChannelSubscriber(Client[Event]):
         self._channels: dict[int, Channel] = {}
         # By address; `None` during the login.
         self._connections: dict[str, Connection | None] = {}
+        # The addresses whose last connection failed before its login.
+        self._unreachable_addresses: set[str] = set()
         self._is_fetching_replicas = False
 
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
@@ -77,6 +78,9 @@ class ChannelSubscriber(Client[Event]):
 
     def _handle_generation(self, message: GenerationStarted) -> None:
         """Handles the start of a generation in a channel that has lost no message."""
+
+    def _handle_day_start(self, channel: Channel) -> None:
+        """Handles the resolution of `DAY_START_NUMBER` to `channel.next_number`."""
 
     def _create_request(self, channel: Channel) -> Message:
         return Subscribe(partition=channel.partition, from_number=channel.next_number, count=0)
@@ -126,7 +130,10 @@ class ChannelSubscriber(Client[Event]):
             self._start_task(self._fetch_replicas())
 
     def _assign_channel(self, channel: Channel, failed_address: str | None) -> None:
-        replicas = self._replicas[channel.partition] or self._options.addresses
+        replicas = self._replicas[channel.partition]
+        if self._unreachable_addresses.issuperset(replicas):
+            # The configured addresses may reach them through a proxy or address translation.
+            replicas = list(dict.fromkeys([*replicas, *self._options.addresses]))
         index = replicas.index(failed_address) + 1 if failed_address in replicas else 0
         address = channel.address = replicas[index % len(replicas)]
         if address not in self._connections:
@@ -143,7 +150,11 @@ class ChannelSubscriber(Client[Event]):
             connection.send_message(Subscribe(partition=channel.partition, from_number=0, count=1))
 
         async def assign_after_backoff() -> None:
-            await asyncio.sleep(channel.backoff.record_failure())
+            # Most configured nodes lack the channel, and each round includes the listed replicas.
+            replicas = self._replicas[channel.partition]
+            is_fallback = bool(replicas) and self._unreachable_addresses.issuperset(replicas)
+            if failed_address in replicas or not is_fallback:
+                await asyncio.sleep(channel.backoff.record_failure())
             self._assign_channel(channel, failed_address)
 
         self._start_task(assign_after_backoff())
@@ -155,7 +166,8 @@ class ChannelSubscriber(Client[Event]):
     async def _open_connection(self, address: str) -> AsyncIterator[Connection]:
         """Logs in, which also lists the replicas."""
         with ExitStack() as stack:
-            async with asyncio.timeout(self._options.login_timeout):
+            attempt = Attempt(self._options, is_urgent=True)
+            async with attempt.run_with_timeout(self._options.login_timeout):
                 connection = await Connection.open(self._options, address)
                 stack.enter_context(closing(connection))
                 connection.send_message(self._login)
@@ -163,6 +175,7 @@ class ChannelSubscriber(Client[Event]):
                 partitions = range(accepted.partition_count)
                 infos = [await connection.expect_message(ChannelInfo) for _ in partitions]
             self._replicas = [list(map(format_address, info.addresses)) for info in infos]
+            self._unreachable_addresses.discard(address)
             timeout = self._options.response_timeout
             connection.start_heartbeats(
                 min(accepted.heartbeat_interval_ms / 2000, timeout), timeout
@@ -176,12 +189,14 @@ class ChannelSubscriber(Client[Event]):
                 for channel in self._list_channels(address):
                     connection.send_message(self._create_request(channel))
                 while True:
-                    await self._wait_until(lambda: len(self._events) < _MAX_QUEUED_EVENTS)
+                    # A node may disconnect a subscriber that pauses, which loses nothing.
+                    await self._wait_until(lambda: len(self._events) < BACKLOG_LENGTH)
                     await self._receive_message(address, connection)
         except Exception as error:
             if not is_temporary(error):
                 raise
-        del self._connections[address]
+        if self._connections.pop(address) is None:
+            self._unreachable_addresses.add(address)
         self._refresh_replicas()
         for channel in self._list_channels(address):
             self._move_channel(channel)
@@ -209,6 +224,7 @@ class ChannelSubscriber(Client[Event]):
                 channel = self._find_channel(address, message.partition)
                 if channel is not None and channel.next_number == DAY_START_NUMBER:
                     channel.next_number = message.next_number
+                    self._handle_day_start(channel)
             case ChannelHeartbeat() | Heartbeat():
                 pass
             case _:

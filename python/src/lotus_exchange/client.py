@@ -1,6 +1,7 @@
 """What sessions and subscribers share: background tasks, the event queue and stopping."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Generic, Self, TypeVar
@@ -9,6 +10,11 @@ from .connection import ConnectionOptions
 from .errors import NotConnectedError
 
 Event = TypeVar("Event")
+
+BACKLOG_LENGTH = 1 << 16
+"""The number of queued events at which a client's reader waits for the application."""
+# How long the application may take queued events before the other tasks run.
+_YIELD_INTERVAL = 0.002
 
 
 class _ClosedError(NotConnectedError):
@@ -25,6 +31,8 @@ class Client(Generic[Event]):
         self._state_changed = asyncio.Event()
         self._stop_cause: Exception | None = None
         self._last_failure = "none"
+        self._next_yield_time = 0.0
+        self._yielding_call_count = 0
 
     async def __aenter__(self) -> Self:
         # An unreadable CA file must fail here, and not as a connection error that is retried.
@@ -54,6 +62,8 @@ class Client(Generic[Event]):
 
         Cancelling the call loses no event.
         """
+        if self._events and time.monotonic() >= self._next_yield_time:
+            await self._yield_to_event_loop()
         await self._wait_until(lambda: bool(self._events))
         event = self._events.popleft()
         self._state_changed.set()
@@ -94,6 +104,14 @@ class Client(Generic[Event]):
         self._events.append(event)
         self._state_changed.set()
 
+    async def _yield_to_event_loop(self) -> None:
+        self._yielding_call_count += 1
+        try:
+            await asyncio.sleep(0)
+        finally:
+            self._yielding_call_count -= 1
+        self._next_yield_time = time.monotonic() + _YIELD_INTERVAL
+
     async def _wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():
             if self._stop_cause is not None:
@@ -102,10 +120,12 @@ class Client(Generic[Event]):
             await self._state_changed.wait()
 
     async def _wait_for_login(self) -> None:
-        timeout = self._options.connect_timeout
         try:
-            async with asyncio.timeout(timeout):
+            async with asyncio.timeout(self._options.connect_timeout):
                 await self._wait_until(lambda: self._stop_cause is None and self._is_logged_in())
         except TimeoutError:
-            message = f"no login within {timeout} s; last failure: {self._last_failure}"
-            raise NotConnectedError(message) from None
+            raise self._create_timeout_error() from None
+
+    def _create_timeout_error(self) -> NotConnectedError:
+        timeout = self._options.connect_timeout
+        return NotConnectedError(f"no login within {timeout} s; last failure: {self._last_failure}")

@@ -1,4 +1,4 @@
-"""An upper bound on a gateway's clock, for stamping expiries."""
+"""Bounds on a gateway's clock, for stamping expiries."""
 
 import time
 
@@ -6,16 +6,18 @@ _MAX_DRIFT_PPM = 200
 
 
 class GatewayClock:
-    """Never runs behind the gateway, so a slow reply can only lengthen an order's life."""
+    """The gateway read its clock between the send time and the receive time of one exchange."""
 
     def __init__(self, send_time_ns: int, gateway_time_ns: int) -> None:
         self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
+        self._receive_time_ns = time.monotonic_ns()
 
     def add_sample(self, send_time_ns: int, gateway_time_ns: int) -> None:
         """Records the gateway's time in its reply to a message sent at `send_time_ns`."""
         # A time above the present bound means that this machine's clock was suspended.
         if not self.convert_time(send_time_ns) <= gateway_time_ns <= self.get_time_ns():
             self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
+            self._receive_time_ns = time.monotonic_ns()
 
     def get_time_ns(self) -> int:
         """Returns the latest time that the gateway's clock can show now."""
@@ -25,3 +27,8 @@ class GatewayClock:
         """Returns the latest time that the gateway's clock can show at `local_time_ns`."""
         elapsed_ns = local_time_ns - self._send_time_ns
         return self._gateway_time_ns + elapsed_ns + elapsed_ns * _MAX_DRIFT_PPM // 1_000_000
+
+    def convert_deadline(self, local_time_ns: int) -> int:
+        """Returns the earliest time that the gateway's clock can show at `local_time_ns`."""
+        elapsed_ns = local_time_ns - self._receive_time_ns
+        return self._gateway_time_ns + elapsed_ns - elapsed_ns * _MAX_DRIFT_PPM // 1_000_000

@@ -1,4 +1,4 @@
-"""One connection to a node: TLS, framing, heartbeats and failure detection."""
+"""One connection to a node: options, framing, heartbeats and failure detection."""
 
 import asyncio
 import ipaddress
@@ -6,6 +6,7 @@ import os
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -21,10 +22,10 @@ from .messages import (
     Logout,
     LogoutReason,
 )
+from .stream import Stream
 
 ExpectedMessage = TypeVar("ExpectedMessage")
 
-_READ_SIZE = 1 << 16
 _TIMEOUT_STEP_COUNT = 4
 _TEMPORARY_REASONS = {LogoutReason.IDLE_TIMEOUT, LogoutReason.SLOW_CONSUMER, LogoutReason.MOVE}
 
@@ -128,12 +129,13 @@ class Backoff:
 class Connection:
     """A connection that fails when its node stops responding."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+    def __init__(self, stream: Stream) -> None:
+        self._stream = stream
         self._input = bytearray()
         self._heartbeat_task: asyncio.Task[None] | None = None
         self._has_sent_since_heartbeat = False
-        self._is_awaiting_heartbeat = False
+        # The `client_time` of each heartbeat that has no reply yet.
+        self._heartbeat_times: deque[int] = deque()
         self._is_reading = False
         self._silent_step_count = 0
 
@@ -141,41 +143,48 @@ class Connection:
     async def open(cls, options: ConnectionOptions, address: str) -> Self:
         """Connects to `address` and completes any TLS handshake."""
         host, port = options.parse_address(address)
-        return cls(*await asyncio.open_connection(host, port, ssl=options.ssl_context))
+        return cls(await Stream.open(host, port, options.ssl_context))
 
     def close(self) -> None:
         """Closes the connection at once."""
         if self._heartbeat_task is not None:
             self._heartbeat_task.cancel()
-        self._writer.transport.abort()
+        self._stream.close()
 
     def fail(self, error: Exception) -> None:
         """Makes `receive_message` raise `error`."""
-        self._reader.set_exception(error)
+        self._stream.fail(error)
 
     def get_peer_address(self) -> str:
         """Returns the node's numeric address, as `format_address` would."""
-        host, port, *_ = self._writer.get_extra_info("peername") or ("", 0)
-        return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        return self._stream.get_peer_address()
+
+    def find_unanswered_heartbeat(self) -> int | None:
+        """Returns the `client_time` of the oldest heartbeat that has no reply."""
+        return next(iter(self._heartbeat_times), None)
+
+    def has_unread_input(self) -> bool:
+        """Returns whether the reader is behind, so that a response may have arrived unnoticed."""
+        return not self._is_reading or self._stream.has_unread_input()
 
     def send_message(self, message: Message) -> None:
         """Sends `message` without waiting. `receive_message` reports a failure."""
-        self._writer.write(encode_message(message))
+        self._stream.write(encode_message(message))
         self._has_sent_since_heartbeat = True
 
     async def receive_message(self) -> Message:
         """Returns the next message. A `Logout` raises `LoggedOutError`."""
         while (message := take_message(self._input)) is None:
             self._is_reading = True
-            data = await self._reader.read(_READ_SIZE)
+            data = await self._stream.read()
             self._is_reading, self._silent_step_count = False, 0
             if not data:
                 raise ConnectionError("the node closed the connection")
             self._input += data
         if isinstance(message, Logout):
             raise LoggedOutError(message)
-        if isinstance(message, Heartbeat):
-            self._is_awaiting_heartbeat = False
+        if isinstance(message, Heartbeat) and self._heartbeat_times:
+            self._heartbeat_times.popleft()
         return message
 
     async def expect_message(self, expected_class: type[ExpectedMessage]) -> ExpectedMessage:
@@ -195,11 +204,10 @@ class Connection:
         next_heartbeat_time = 0.0
         while self._silent_step_count * step < response_timeout:
             if self._has_sent_since_heartbeat or time.monotonic() >= next_heartbeat_time:
-                if self._writer.is_closing():
-                    return
-                self.send_message(HeartbeatRequest(client_time=time.monotonic_ns()))
-                self._has_sent_since_heartbeat, self._is_awaiting_heartbeat = False, True
+                self._heartbeat_times.append(time.monotonic_ns())
+                self.send_message(HeartbeatRequest(client_time=self._heartbeat_times[-1]))
+                self._has_sent_since_heartbeat = False
                 next_heartbeat_time = time.monotonic() + interval
             await asyncio.sleep(step)
-            self._silent_step_count += self._is_awaiting_heartbeat and self._is_reading
+            self._silent_step_count += bool(self._heartbeat_times) and self._is_reading
         self.fail(TimeoutError(f"no response within {response_timeout} s"))

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from .channels import DAY_START_NUMBER, ChannelSubscriber
+from .channels import DAY_START_NUMBER, Channel, ChannelSubscriber
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
@@ -28,21 +28,35 @@ class DropCopyReport:
 class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
 
-    `last_numbers` has the last `DropCopyReport.number` already processed, by partition. Any other
-    partition is replayed from the start of the trading day.
+    `last_numbers` is the result of `get_last_numbers` in an earlier process. A partition that it
+    lacks is replayed from the start of the current trading day.
     """
 
     def __init__(
         self, options: ConnectionOptions, last_numbers: Mapping[int, int] | None = None
     ) -> None:
         super().__init__(options, DropCopyLogin)
-        self._first_numbers = {index: number + 1 for index, number in (last_numbers or {}).items()}
+        self._last_numbers = dict(last_numbers or {})
+
+    def get_last_numbers(self) -> dict[int, int]:
+        """Returns the position after the events received so far. Save it after handling them.
+
+        It has the last `DropCopyReport.number` by partition. It also covers each partition that a
+        node has served without a report, so that a restart on a later day skips nothing there.
+        """
+        return dict(self._last_numbers)
 
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
         return {
-            index: self._first_numbers.get(index, DAY_START_NUMBER)
+            index: self._last_numbers.get(index, DAY_START_NUMBER - 1) + 1
             for index in range(partition_count)
         }
+
+    def _handle_day_start(self, channel: Channel) -> None:
+        self._last_numbers[channel.partition] = channel.next_number - 1
+
+    def _record_delivery(self, event: DropCopyReport) -> None:
+        self._last_numbers[event.partition] = event.number
 
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
         report = await connection.receive_message()

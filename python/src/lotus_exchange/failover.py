@@ -2,16 +2,19 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack, closing, suppress
+from dataclasses import replace
 
-from .client import Client
+from .attempts import Attempt
+from .client import BACKLOG_LENGTH, Client
 from .clock import GatewayClock
-from .codec import Message
+from .codec import encode_message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
 from .errors import LoggedOutError, LotusError
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition
 from .gateways import Gateway, Silence, get_directory
+from .held import HeldRequests, Request, RequestBatch
 from .ledger import Ledger
 from .messages import (
     PROTOCOL_VERSION,
@@ -24,8 +27,6 @@ from .messages import (
     LogoutRequest,
     MoveRequest,
     NewOrder,
-    Refused,
-    RefuseReason,
     Replace,
     Report,
     ReportsExpired,
@@ -34,7 +35,6 @@ from .monitor import GatewayMonitor, MoveError, probe_gateway
 
 _MAX_QUEUED_EVENTS = 1 << 20
 _MAX_HEARTBEAT_INTERVAL = 1.0
-_RETRY_AFTER_US = 10_000
 _MOVE_ALL_SESSIONS = 1
 # A request skips a backoff up to this length, which covers three consecutive failures.
 _MAX_SKIPPED_BACKOFF = 0.02
@@ -67,7 +67,9 @@ class FailoverSession(Client[SessionEvent]):
         self._connection: Connection | None = None
         self._monitor: GatewayMonitor | None = None
         self._directory = get_directory(options.addresses)
+        self._held = HeldRequests(options.connect_timeout, self._create_timeout_error)
         self._has_waiting_request = asyncio.Event()
+        self._attempt: Attempt | None = None
         self._clock = GatewayClock(0, 0)
         self._order_deadline_ns = 0
         self._has_raised_epoch = False
@@ -91,41 +93,58 @@ class FailoverSession(Client[SessionEvent]):
         finally:
             await super().close()
 
-    async def _submit_request(
-        self, request_class: Callable[..., Message], symbol: str, **values: object
-    ) -> Outcome:
+    def _submit_request(
+        self, request_class: Callable[..., Request], symbol: str, **values: object
+    ) -> asyncio.Future[Outcome]:
+        return self._submit_requests(request_class, [symbol], **values)[0]
+
+    def _submit_requests(
+        self, request_class: Callable[..., Request], symbols: Iterable[str], **values: object
+    ) -> list[asyncio.Future[Outcome]]:
+        """Sends or holds one request per symbol. It never suspends, so calls keep their order."""
+        if self._stop_cause is not None:
+            raise self._stop_cause
         if self._monitor is not None:
             self._monitor.leave_failed_gateway()
-        if not self._is_logged_in():
-            self._has_waiting_request.set()
-        expiry = 0
+        batch, expiry = RequestBatch(expiry_ns=None), 0
         if request_class in (NewOrder, Replace):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
-            end_time_ns = time.monotonic_ns() + lifetime_ns
-            try:
-                async with asyncio.timeout(None if self._is_logged_in() else lifetime_ns / 1e9):
-                    await self._wait_for_login()
-            except TimeoutError:
-                return self._refuse_unsent_request()
-            expiry = max(self._clock.convert_time(end_time_ns), 1)
+            batch.expiry_ns = time.monotonic_ns() + lifetime_ns
+            expiry = max(self._clock.convert_time(batch.expiry_ns), 1)
+        for symbol in symbols:
+            request_id = self._ledger.last_request_id = self._ledger.last_request_id + 1
+            request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
+            batch.requests.append((request, asyncio.get_running_loop().create_future()))
+        if self._is_logged_in():
+            for request, outcome in batch.requests:
+                self._send_request(request, outcome)
         else:
-            await self._wait_for_login()
-        assert self._connection is not None and self._monitor is not None
-        request_id = self._ledger.last_request_id + 1
-        request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
-        self._connection.send_message(request)
-        outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        self._ledger.add_request(request_id, symbol, outcome)
-        self._monitor.watch_requests()
-        return await outcome
+            self._hold_batch(batch)
+        return [outcome for _, outcome in batch.requests]
 
-    def _refuse_unsent_request(self) -> Refused:
-        self._ledger.last_request_id += 1
-        return Refused(
-            request_id=self._ledger.last_request_id,
-            retry_after_us=_RETRY_AFTER_US,
-            reason=RefuseReason.UNAVAILABLE,
-        )
+    def _send_request(self, request: Request, outcome: asyncio.Future[Outcome]) -> None:
+        assert self._connection is not None and self._monitor is not None
+        self._connection.send_message(request)
+        self._ledger.add_request(request.request_id, request.symbol, outcome)
+        self._monitor.watch_requests()
+
+    def _hold_batch(self, batch: RequestBatch) -> None:
+        for request, _ in batch.requests:
+            # An invalid value must fail its own call, and not the next login.
+            encode_message(request)
+        self._held.add_batch(batch)
+        self._has_waiting_request.set()
+        if self._attempt is not None:
+            self._attempt.raise_priority()
+
+    def _send_held_requests(self) -> None:
+        for batch in self._held.take_batches():
+            expiry = 0
+            if batch.expiry_ns is not None:
+                # The upper bound would add the duration of the login to the lifetime.
+                expiry = max(self._clock.convert_deadline(batch.expiry_ns), 1)
+            for request, outcome in batch.requests:
+                self._send_request(replace(request, expiry=expiry), outcome)
 
     def _is_logged_in(self) -> bool:
         return not (self._monitor is None or self._monitor.is_leaving or self._is_logging_out)
@@ -140,6 +159,7 @@ class FailoverSession(Client[SessionEvent]):
 
     def _stop(self, cause: Exception) -> None:
         super()._stop(cause)
+        self._held.fail_requests(cause)
         self._ledger.abandon_requests(cause)
 
     async def _connect(self) -> None:
@@ -206,10 +226,15 @@ class FailoverSession(Client[SessionEvent]):
         return True
 
     async def _run_connection(self, gateway: Gateway, connection: Connection | None) -> None:
+        is_urgent = self._ledger.has_requests() or self._held.has_requests()
+        self._attempt = Attempt(self._options, is_urgent or connection is not None)
         async with AsyncExitStack() as stack:
-            async with asyncio.timeout(self._options.login_timeout):
-                connection = connection or await Connection.open(self._options, gateway.address)
+            if connection is not None:
                 stack.enter_context(closing(connection))
+            async with self._attempt.run_with_timeout(self._options.login_timeout):
+                if connection is None:
+                    connection = await Connection.open(self._options, gateway.address)
+                    stack.enter_context(closing(connection))
                 send_time = time.monotonic()
                 accepted = await self._log_in(connection)
             gateway.resolved_address = connection.get_peer_address()
@@ -225,10 +250,15 @@ class FailoverSession(Client[SessionEvent]):
             )
             self._connection, self._monitor = connection, stack.enter_context(closing(monitor))
             self._has_waiting_request.clear()
+            self._send_held_requests()
             if gateway is not self._get_first_gateway():
                 monitor.schedule_return(self._get_first_gateway())
             self._queue_event(LoggedIn(gateway.address, accepted.firm, accepted.partition_count))
             while len(self._events) < _MAX_QUEUED_EVENTS:
+                # An application that is taking events sets the pace of a long replay. Any other
+                # may be waiting for an outcome, so reading continues.
+                while len(self._events) >= BACKLOG_LENGTH and self._yielding_call_count:
+                    await asyncio.sleep(0)
                 message = await connection.receive_message()
                 monitor.handle_message(message)
                 if isinstance(message, Heartbeat):

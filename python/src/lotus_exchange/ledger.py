@@ -33,14 +33,28 @@ class _Request:
     is_in_doubt: bool = False
     """It was sent on an earlier connection."""
 
+    def is_unanswered(self) -> bool:
+        return not (self.is_pending or self.is_in_doubt)
+
+
+def _skip_unsaved_request_ids(position: SessionPosition) -> int:
+    """Returns an id above those that a process can have used after it saved `position`.
+
+    It has sent less than one request per microsecond since the login at `login_epoch`.
+    """
+    now_us = time.time_ns() // 1000
+    if position.last_request_id <= now_us:
+        return now_us
+    request_id = position.last_request_id + abs(now_us - position.login_epoch)
+    return request_id if request_id < 2**64 else position.last_request_id
+
 
 class Ledger:
     """Resolves the future of each request with its one outcome."""
 
     def __init__(self, position: SessionPosition) -> None:
         self.login_epoch = position.login_epoch
-        # The process that saved the position may have sent more requests afterwards.
-        self.last_request_id = max(position.last_request_id, time.time_ns() // 1000)
+        self.last_request_id = _skip_unsaved_request_ids(position)
         self.last_report_numbers = list(position.last_report_numbers)
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
@@ -78,7 +92,6 @@ class Ledger:
 
     def add_request(self, request_id: int, symbol: str, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
-        self.last_request_id = request_id
         self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
 
     def has_requests(self) -> bool:
@@ -87,8 +100,11 @@ class Ledger:
 
     def is_awaiting_response(self) -> bool:
         """Returns whether a request of this connection has had no response of any kind."""
-        requests = reversed(self._requests.values())
-        return any(not (request.is_pending or request.is_in_doubt) for request in requests)
+        return any(request.is_unanswered() for request in reversed(self._requests.values()))
+
+    def find_unanswered_request(self) -> int | None:
+        """Returns the id of the oldest such request."""
+        return next((key for key, entry in self._requests.items() if entry.is_unanswered()), None)
 
     def handle_message(self, message: Message) -> SessionEvent | None:
         """Applies `message`, and returns it if it is an event for the application."""

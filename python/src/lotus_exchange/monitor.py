@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Coroutine
 
+from .attempts import Attempt
 from .codec import Message
 from .connection import Connection, ConnectionOptions, format_address, is_temporary
 from .gateways import Gateway, GatewayDirectory, Silence
@@ -34,7 +35,7 @@ async def probe_gateway(
         return None
     gateway.is_probed, connection = True, None
     try:
-        async with asyncio.timeout(timeout):
+        async with Attempt(options, is_urgent=False).run_with_timeout(timeout):
             connection = await Connection.open(options, gateway.address)
             connection.send_message(Probe())
             await connection.expect_message(Heartbeat)
@@ -92,10 +93,13 @@ class GatewayMonitor:
     def watch_requests(self) -> None:
         """Detects silence for as long as a request has no outcome."""
         self._start_task(self._detect_silence)
+        self._start_task(self._detect_missing_response)
 
     def handle_message(self, message: Message) -> None:
         """Records what `message` shows about the gateways."""
         self._gateway.record_input()
+        if self._connection.find_unanswered_heartbeat() is not None:
+            self._start_task(self._detect_missing_response)
         if isinstance(message, Report):
             if getattr(message, "request_id", None):
                 self._gateway.record_success()
@@ -140,6 +144,27 @@ class GatewayMonitor:
                 silent_step_count += 1
                 is_suspected = silent_step_count >= _STEP_COUNT
                 self._gateway.record_failure(Silence.SUSPECTED if is_suspected else Silence.OVERDUE)
+
+    def _find_awaited_message(self) -> tuple[str, int] | None:
+        if (request_id := self._ledger.find_unanswered_request()) is not None:
+            return "request", request_id
+        client_time = self._connection.find_unanswered_heartbeat()
+        return None if client_time is None else ("heartbeat", client_time)
+
+    async def _detect_missing_response(self) -> None:
+        """Times the oldest unanswered message. Other input does not show that it has arrived."""
+        timeout = self._options.response_timeout + 2 * self._order_deadline
+        previous, step_count = None, 0
+        while not self.is_leaving and (awaited := self._find_awaited_message()) is not None:
+            if awaited != previous:
+                previous, step_count = awaited, 0
+            elif not self._connection.has_unread_input():
+                step_count += 1
+            if step_count == _STEP_COUNT:
+                self.is_leaving = True
+                error = TimeoutError(f"a {awaited[0]} had no response within {timeout:g} s")
+                self._connection.fail(error)
+            await asyncio.sleep(timeout / _STEP_COUNT)
 
     async def _follow_other_sessions(self) -> None:
         while not self.is_leaving:

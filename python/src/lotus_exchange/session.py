@@ -30,8 +30,9 @@ class Session(FailoverSession):
 
     Each request waits for a login, is sent once and returns its one outcome, even if that arrives
     through another gateway. Concurrent requests are sent in the order in which they start.
-    Cancelling a call does not withdraw its request. Every report, outcomes included, is also an
-    event, exactly once. The session stops if 1,048,576 events are not received.
+    Cancelling a call does not withdraw its request, which waits for a login for up to
+    `connect_timeout`. Every report, outcomes included, is also an event, exactly once. The session
+    stops if 1,048,576 events are not received.
 
     Without a `position`, all the session's reports are replayed. With `cancel_on_disconnect`, the
     venue cancels the session's day orders once it has had no connection for
@@ -114,11 +115,14 @@ class Session(FailoverSession):
         Raises `LotusError` if a partition does not list its orders. It is safe to repeat.
         """
         symbols = await self._list_wildcards() if symbol is None else [symbol]
-        listings = await asyncio.gather(*map(self._fetch_listing, symbols))
+        requests = self._submit_requests(MassStatusRequest, symbols, side=OptionalSide.NONE)
+        listings = await asyncio.gather(*map(self._receive_listing, symbols, requests))
         return [order for listing in listings for order in listing]
 
-    async def _fetch_listing(self, symbol: str) -> list[OrderStatus]:
-        outcome = await self._submit_request(MassStatusRequest, symbol, side=OptionalSide.NONE)
+    async def _receive_listing(
+        self, symbol: str, request: asyncio.Future[Outcome]
+    ) -> list[OrderStatus]:
+        outcome = await request
         listing = self._ledger.listings.pop(getattr(outcome, "request_id", 0), [])
         if isinstance(outcome, OrderStatus):
             return [*listing, outcome]
@@ -139,10 +143,7 @@ class Session(FailoverSession):
         """
         optional_side = OptionalSide.NONE if side is None else OptionalSide[side.name]
         symbols = await self._list_wildcards() if symbol is None else [symbol]
-        requests = (
-            self._submit_request(MassCancel, symbol, scope=scope, side=optional_side)
-            for symbol in symbols
-        )
+        requests = self._submit_requests(MassCancel, symbols, scope=scope, side=optional_side)
         return await asyncio.gather(*requests)
 
     async def set_kill_switch(self, is_engaged: bool) -> list[Outcome]:
@@ -151,11 +152,11 @@ class Session(FailoverSession):
         It is complete only if every outcome is `MassCanceled`. It is safe to repeat.
         """
         symbols = await self._list_wildcards()
-        requests = (
-            self._submit_request(KillSwitch, symbol, is_engaged=is_engaged) for symbol in symbols
-        )
+        requests = self._submit_requests(KillSwitch, symbols, is_engaged=is_engaged)
         return await asyncio.gather(*requests)
 
     async def _list_wildcards(self) -> list[str]:
-        await self._wait_for_login()
+        """Suspends only before the first login, which tells the number of partitions."""
+        if not self._ledger.last_report_numbers:
+            await self._wait_for_login()
         return [f"*{partition}" for partition in range(len(self._ledger.last_report_numbers))]
